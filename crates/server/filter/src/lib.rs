@@ -19,9 +19,12 @@ mod sink;
 mod tenant;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -37,8 +40,10 @@ pub use crate::rules::limits::{PREFIXES_V4, PREFIXES_V6};
 use crate::rules::tables::Role;
 pub use crate::settings::Settings;
 use crate::sharing::Attached;
+pub use crate::sink::DropCount;
 use crate::sink::Sink;
 use crate::tenant::Tenant;
+pub use crate::tokens::{TokenKey, Tokens};
 
 /// A node's filter. Clones share it, and it is removed when the last one is dropped.
 ///
@@ -51,6 +56,9 @@ struct Shared {
     settings: Settings,
     listeners: Vec<(SocketAddr, Role)>,
     sink: Option<Sink>,
+    token_key: Option<TokenKey>,
+    /// Datagrams that an edge or its sockets have dropped.
+    dropped_by_edge: AtomicU64,
     tenants: RwLock<Vec<Arc<Tenant>>>,
     /// Why XDP is not in use everywhere that it is wanted.
     obstacle: Mutex<Option<String>>,
@@ -77,9 +85,28 @@ impl Filter {
         registry: &mut Registry,
     ) -> io::Result<Self> {
         let data = data.into();
-        let (settings, sink) = (settings.clone(), data.map(Sink::bind).transpose()?);
+        let sink = data.map(Sink::bind).transpose()?;
+        let listeners = placement::listeners(data.as_slice(), others);
+        let settings = settings.clone();
+        Self::start_with(Shared { settings, listeners, sink, ..Shared::default() }, registry)
+    }
+
+    /// Like [`Filter::start`], for an edge. That binds its `data` ports for UDP itself, and is passed
+    /// hellos and the datagrams that have a true token.
+    pub fn start_for_edge(
+        settings: &Settings,
+        (data, token_key): (&[SocketAddr], TokenKey),
+        others: &[SocketAddr],
+        registry: &mut Registry,
+    ) -> io::Result<Self> {
         let listeners = placement::listeners(data, others);
-        let shared = Arc::new(Shared { settings, listeners, sink, ..Shared::default() });
+        let settings = settings.clone();
+        let token_key = Some(token_key);
+        Self::start_with(Shared { settings, listeners, token_key, ..Shared::default() }, registry)
+    }
+
+    fn start_with(shared: Shared, registry: &mut Registry) -> io::Result<Self> {
+        let shared = Arc::new(shared);
         if !shared.listeners.is_empty() {
             host::check_settings();
         }
@@ -95,6 +122,24 @@ impl Filter {
     /// Whether XDP sees a flood of forged TCP now, which may be overrunning the receive queue.
     pub fn is_flooded(&self) -> bool {
         self.0.tenants.read().iter().any(|tenant| tenant.is_flooded())
+    }
+
+    /// The secret of the tokens, if the node takes datagrams.
+    pub fn token_key(&self) -> Option<TokenKey> {
+        self.0.token_key
+    }
+
+    /// Counts forged datagrams that an edge or its sockets have dropped.
+    pub fn count_dropped(&self, datagrams: u64) {
+        self.0.dropped_by_edge.fetch_add(datagrams, Relaxed);
+    }
+
+    /// Says that more datagrams with true tokens come than the edge can read. Each call halves the rate
+    /// that XDP allows a source, which then recovers by itself.
+    pub fn note_overrun(&self) {
+        for tenant in self.0.tenants.read().iter() {
+            tokens::tighten(&tenant.slot().datagrams);
+        }
     }
 
     /// The names of the interfaces on which it has XDP.
@@ -190,7 +235,8 @@ impl Shared {
             Some(sink) => sink.socket.try_clone()?,
             None => Sink::bind((place.address, 0).into())?.socket,
         };
-        let tenant = Tenant::move_in(place, attached, sign_of_life)?;
+        let place = Place { token_key: self.token_key, ..place.clone() };
+        let tenant = Tenant::move_in(&place, attached, sign_of_life)?;
         self.tenants.write().push(Arc::new(tenant));
         self.take_census();
         Ok(())
@@ -218,6 +264,9 @@ fn keep_up(shared: &Weak<Shared>) {
         thread::sleep(UPKEEP_EVERY);
         let Some(shared) = shared.upgrade() else { return };
         shared.sink.as_ref().map(Sink::dropped);
+        for tenant in shared.tenants.read().iter() {
+            tokens::relax(&tenant.slot().datagrams);
+        }
         if shared.wants_xdp() {
             // While a host's nodes are upgraded one by one, the old build's program keeps the
             // interface. The last node to restart attaches the new one, and the others join it.

@@ -16,3 +16,10 @@ pub const UPKEEP_EVERY: Duration = Duration::from_secs(2);
 pub const CENSUS_EVERY: Duration = Duration::from_secs(30);
 
 const _: () = assert!(4 * CENSUS_EVERY.as_nanos() < crate::rules::limits::CENSUS_LIFE as u128);
+
+/// The datagrams a second that each source may send once an edge is overrun by true tokens. It is
+/// enough for 4 Gbit/s.
+pub const SOURCE_RATE_MAX: u64 = 8000;
+
+/// That rate is halved for as long as the edge stays overrun, down to this. It is enough for 100 Mbit/s.
+pub const SOURCE_RATE_MIN: u64 = 250;

@@ -1,6 +1,7 @@
 //! The filter's counters. The kernel keeps them, so they are read when the metrics are.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::{fmt, fs};
 
@@ -47,9 +48,12 @@ impl Collector for Reader {
         let in_use = i64::from(shared.uses_xdp());
         encoder.encode_descriptor("xdp", help, None, MetricType::Gauge)?.encode_gauge(&in_use)?;
 
-        let at_socket = shared.sink.as_ref().map_or(0, |sink| sink.dropped());
+        let at_socket = shared.sink.as_ref().map_or(0, |sink| sink.dropped())
+            + shared.dropped_by_edge.load(Relaxed);
         let drops = [
             ("datagram", counted(Verdict::Datagram) + at_socket),
+            ("hello", counted(Verdict::Welcome)),
+            ("too_many_requests", counted(Verdict::TooManyRequests)),
             ("fragment", counted(Verdict::Fragment)),
             ("malformed", counted(Verdict::Malformed)),
             ("syn", counted(Verdict::Cookie)),
@@ -71,6 +75,8 @@ impl Collector for Reader {
             ("segment", counted(Verdict::Fits)),
             ("syn", counted(Verdict::Syn)),
             ("flood_syn", counted(Verdict::FloodSyn)),
+            ("hello", counted(Verdict::Hello)),
+            ("requests", counted(Verdict::Requests)),
             ("handshake", counted(Verdict::Handshake)),
         ];
         family(

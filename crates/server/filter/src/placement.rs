@@ -9,8 +9,8 @@ use nix::ifaddrs::{InterfaceAddress, getifaddrs};
 use nix::sys::socket::SockaddrStorage;
 use socket2::{Domain, Socket, Type};
 
-use crate::Settings;
 use crate::rules::tables::{ANY_PORT, Role};
+use crate::{Settings, TokenKey};
 
 /// One of a node's addresses, on one interface.
 #[derive(Clone, Debug)]
@@ -18,6 +18,8 @@ pub(crate) struct Place {
     pub interface: Interface,
     pub address: IpAddr,
     pub ports: Vec<(u16, Role)>,
+    /// `None` if the node takes no datagrams.
+    pub token_key: Option<TokenKey>,
 }
 
 #[derive(Clone, Debug)]
@@ -28,12 +30,9 @@ pub(crate) struct Interface {
 }
 
 /// The ports to filter. Loopback addresses are left out, since no flood comes to them.
-pub(crate) fn listeners(
-    data: Option<SocketAddr>,
-    others: &[SocketAddr],
-) -> Vec<(SocketAddr, Role)> {
+pub(crate) fn listeners(data: &[SocketAddr], others: &[SocketAddr]) -> Vec<(SocketAddr, Role)> {
     let others = others.iter().map(|&address| (address, Role::Listener));
-    let all = data.map(|data| (data, Role::DataPort)).into_iter().chain(others);
+    let all = data.iter().map(|&data| (data, Role::DataPort)).chain(others);
     all.filter(|(address, _)| !address.ip().to_canonical().is_loopback()).collect()
 }
 
@@ -59,6 +58,7 @@ pub(crate) fn places(settings: &Settings, listeners: &[(SocketAddr, Role)]) -> R
         }
         for name in names {
             places.push(Place {
+                token_key: None,
                 interface: Interface::find(&name, &known)?,
                 address,
                 ports: ports.clone(),

@@ -12,7 +12,7 @@ use socket2::{Domain, SockFilter, Socket, Type};
 #[derive(Debug)]
 pub(crate) struct Sink {
     pub socket: Socket,
-    dropped: Mutex<u64>,
+    dropped: Mutex<DropCount>,
 }
 
 impl Sink {
@@ -25,22 +25,31 @@ impl Sink {
         // A node's next process binds it while the last one drains.
         socket.set_reuse_address(true)?;
         socket.bind(&address.into())?;
-        Ok(Self { socket, dropped: Mutex::new(0) })
+        Ok(Self { socket, dropped: Mutex::default() })
     }
 
-    /// The datagrams dropped so far. The kernel counts in 32 bits, so this must be called at least
-    /// once in every 4 billion.
     pub fn dropped(&self) -> u64 {
-        let mut dropped = self.dropped.lock();
-        *dropped = widen(*dropped, self.kernel_count().unwrap_or(*dropped as u32));
-        *dropped
+        self.dropped.lock().read(&self.socket)
+    }
+}
+
+/// The datagrams that a socket has dropped, by its filter or for want of room.
+#[derive(Debug, Default)]
+pub struct DropCount(u64);
+
+impl DropCount {
+    /// The count so far. The kernel counts in 32 bits, so this must be called at least once in every
+    /// 4 billion.
+    pub fn read(&mut self, socket: &impl AsRawFd) -> u64 {
+        self.0 = widen(self.0, Self::in_kernel(socket).unwrap_or(self.0 as u32));
+        self.0
     }
 
     #[expect(unsafe_code, reason = "no socket library wraps SO_MEMINFO")]
-    fn kernel_count(&self) -> Option<u32> {
+    fn in_kernel(socket: &impl AsRawFd) -> Option<u32> {
         let mut info = [0_u32; libc::SK_MEMINFO_DROPS as usize + 1];
         let mut length = size_of_val(&info) as libc::socklen_t;
-        let (socket, into) = (self.socket.as_raw_fd(), info.as_mut_ptr().cast());
+        let (socket, into) = (socket.as_raw_fd(), info.as_mut_ptr().cast());
         // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
         let status = unsafe {
             libc::getsockopt(socket, libc::SOL_SOCKET, libc::SO_MEMINFO, into, &mut length)

@@ -122,6 +122,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
         (&slot.address, words(place.address).0),
         (&slot.mask, mask),
         (&slot.key, Address::v6(key).0),
+        (&slot.datagrams.key, place.token_key.map_or([0; 2], |key| key.0)),
     ] {
         fields.iter().zip(values).for_each(|(field, value)| field.set(value));
     }
@@ -132,6 +133,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
     slot.trials.clear();
     slot.flood_until.set(0);
     slot.rations_until.set(0);
+    slot.datagrams.source_interval.set(0);
     slot.census_until.set(0);
     for &(port, role) in &place.ports {
         let has_room = replace(&tables.ports[usize::from(port)], 0, PortClaim::new(number, role).0);
@@ -168,7 +170,7 @@ fn hash(tables: &Tables, slot: &Slot, port: u16, peer: SocketAddr) -> u64 {
 }
 
 /// The programs' clock.
-fn now() -> u64 {
+pub(crate) fn now() -> u64 {
     Duration::try_from(clock_gettime(ClockId::MonotonicCoarse)).unwrap_or_default().as_nanos()
         as u64
 }

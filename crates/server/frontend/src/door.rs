@@ -84,7 +84,7 @@ impl Door {
     }
 }
 
-fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
+pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
     let (shared, payer) = (&local.shared, Payer::at(peer));
     if local.turns.scheduler().is_short(now) {
         let admission = shared.ledger.lock().admit(now, payer);

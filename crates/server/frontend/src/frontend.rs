@@ -30,7 +30,7 @@ use crate::scheduler::Ledger;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
 use crate::worker::{Inbox, Worker};
-use crate::{HttpSettings, ServeSettings, socket};
+use crate::{HttpSettings, ServeSettings, datagrams, socket};
 use parking_lot::Mutex;
 
 /// Why the ports could not be opened.
@@ -117,6 +117,8 @@ pub(crate) struct Shared {
     pub capacity: usize,
     /// It may have this many more, where a newcomer would otherwise close a download.
     pub spare_places: usize,
+    /// The sessions that one worker's UDP socket may have. They take no descriptors.
+    pub sessions_max: usize,
     pub shared_bytes: Option<u64>,
     pub round_waiters: Waiters,
     pub hasher: RandomState,
@@ -182,6 +184,14 @@ impl Frontend {
         let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
         let access_log =
             serve.access_log.as_ref().filter(|_| is_edge).map(start_log).transpose()?;
+        let hosts = [ports.data.ip()].into_iter().chain(second_host);
+        let hosts = Vec::from_iter(hosts.filter(|_| filter.token_key().is_some()));
+        let bind = |&host| {
+            let address = SocketAddr::new(host, ports.data.port());
+            datagrams::bind(address).map_err(|error| StartError::Listen(address, error))
+        };
+        let sockets = (0..workers).map(|_| hosts.iter().map(bind).collect());
+        let sockets: Vec<Vec<_>> = sockets.collect::<Result<_, _>>()?;
         let shared = Arc::new(Shared {
             access_log,
             relay,
@@ -196,6 +206,7 @@ impl Frontend {
             spare_places: connections_max(serve)
                 .min(CONNECTIONS_MAX)
                 .div_ceil(workers * SMALL_PART as usize),
+            sessions_max: serve.connections_max.div_ceil(workers).max(1),
             shared_bytes,
             round_waiters: Waiters::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
@@ -211,7 +222,7 @@ impl Frontend {
             listeners: Vec::new(),
             workers: Vec::new(),
         };
-        for (number, handed) in handed.into_iter().enumerate() {
+        for (number, (handed, sockets)) in handed.into_iter().zip(sockets).enumerate() {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .thread_name("read")
                 .max_blocking_threads(ridgeline_relay::limits::READERS_PER_WORKER)
@@ -225,7 +236,9 @@ impl Frontend {
             let (shared, stop_by) = (frontend.shared.clone(), frontend.stop_by.subscribe());
             let thread = thread::Builder::new().name(format!("worker-{number}")).spawn(move || {
                 shared.placement.settle(number);
-                let work = async { Worker::new(shared, number).run(own, handed, stop_by).await };
+                let work = async {
+                    Worker::new(shared, number).run((own, sockets), handed, stop_by).await
+                };
                 tokio::task::LocalSet::new().block_on(&runtime, work);
                 // A read that hangs on a bad disk must not hang the shutdown.
                 runtime.shutdown_background();

@@ -7,6 +7,8 @@
 //! A connection goes from `door` (accepting) and `worker` (time-outs, eviction) through `protocols`
 //! (TLS) to `asks` or `http`. Its `session` decides what it may have, whatever the transport. Its `asker` is charged for all that it causes, and the [`scheduler`],
 //! which `turns` runs, decides who goes next. Every byte leaves through `sender`, which is where a revocation stops it.
+//!
+//! An edge's players may ask by UDP instead. `datagrams` serves them, through the same sessions.
 
 mod access_log;
 mod activity;
@@ -14,6 +16,7 @@ mod asker;
 mod asks;
 mod congestion;
 mod connection;
+mod datagrams;
 mod door;
 mod eviction;
 mod frontend;

@@ -102,8 +102,27 @@ metrics! {
     }
 }
 
+metrics! {
+    /// What only UDP counts. Its sessions and bytes are also among the data port's connections and bytes.
+    pub(crate) struct DatagramMetrics {
+        /// Sessions open.
+        sessions: Gauge,
+        /// Datagrams read from the sockets.
+        received: Counter,
+        /// Bytes sent in datagrams.
+        sent_bytes: HotCounter,
+        /// Bursts and single datagrams handed to the kernel.
+        sends: HotCounter,
+        /// Those of them that it sent without a copy.
+        zero_copy_sends: HotCounter,
+        /// Those that it refused.
+        failed_sends: HotCounter,
+    }
+}
+
 pub(crate) struct Metrics {
-    data_port: PortMetrics,
+    pub datagrams: DatagramMetrics,
+    pub data_port: PortMetrics,
     http_ports: PortMetrics,
     pub http: HttpMetrics,
     pub serve: ServeMetrics,
@@ -115,6 +134,7 @@ impl Metrics {
         let refusals = Labelled::default();
         registry.register("relay_refusals", "Asks that got no data, by reason", refusals.clone());
         Self {
+            datagrams: DatagramMetrics::register(registry.sub_registry_with_prefix("udp")),
             data_port: PortMetrics::register(registry.sub_registry_with_prefix("data")),
             http_ports: PortMetrics::register(registry.sub_registry_with_prefix("http")),
             http: HttpMetrics::register(registry.sub_registry_with_prefix("http")),

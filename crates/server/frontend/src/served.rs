@@ -28,15 +28,16 @@ impl Counts {
         self.0.borrow_mut().drain().map(|(_, counted)| counted).collect()
     }
 
-    fn add(&self, stretch: &Stretch, bytes: u64) {
+    /// Counts bytes of `file`. `sends_notices` says that their asker tells of each finished download.
+    pub fn add(&self, file: &Arc<BoundFile>, bytes: u64, sends_notices: bool) {
         if bytes == 0 {
             return;
         }
         let bytes = bytes as i64;
-        let bytes_without_notice = if stretch.sends_notices { 0 } else { bytes };
+        let bytes_without_notice = if sends_notices { 0 } else { bytes };
         let mut counts = self.0.borrow_mut();
-        let new = || (stretch.file.clone(), FileCount::default());
-        let (_, count) = counts.entry(Arc::as_ptr(&stretch.file)).or_insert_with(new);
+        let new = || (file.clone(), FileCount::default());
+        let (_, count) = counts.entry(Arc::as_ptr(file)).or_insert_with(new);
         *count += FileCount { bytes, bytes_without_notice, notices: 0 };
     }
 }
@@ -80,7 +81,7 @@ impl Meter {
         };
         let is_full = stretches.len() == STRETCHES_MAX;
         if let Some(oldest) = stretches.pop_front_if(|it| is_full || it.bytes == 0) {
-            counts.add(&oldest, oldest.bytes);
+            counts.add(&oldest.file, oldest.bytes, oldest.sends_notices);
         }
         stretches.push_back(Stretch { file: file.clone(), sends_notices, bytes: 0, end });
     }
@@ -108,7 +109,7 @@ impl Meter {
             let is_last = stretches.len() == 1;
             let Some(first) = stretches.front_mut() else { return };
             let left = first.bytes.min(first.end.saturating_sub(acknowledged));
-            counts.add(first, first.bytes - left);
+            counts.add(&first.file, first.bytes - left, first.sends_notices);
             first.bytes = left;
             if left > 0 || is_last {
                 return self.due.set((left > 0).then_some(now + COUNT_EVERY));

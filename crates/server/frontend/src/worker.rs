@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::net::{IpAddr, TcpStream};
+use std::net::{IpAddr, TcpStream, UdpSocket};
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use tokio::time::sleep;
 
 use crate::connection::Connection;
+use crate::datagrams::Port;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder, Loss, Room};
 use crate::frontend::{Protocol, Shared};
@@ -62,7 +63,7 @@ pub(crate) struct Local {
 
 impl Local {
     /// Only an edge's askers are players.
-    fn report_served(&self) {
+    pub fn report_served(&self) {
         let (served, relay) = (self.served.take(), &self.shared.relay);
         if !served.is_empty() && relay.member().role == ridgeline_proof::Role::Edge {
             relay.directory().count_served(served);
@@ -72,7 +73,11 @@ impl Local {
     /// Leaves the cache what the connections of all workers could not come to need.
     fn fit_cache(&self, now: Time) {
         let Shared { shared_bytes, inboxes, relay, .. } = &*self.shared;
-        if let Some(shared) = shared_bytes.filter(|_| self.number == 0) {
+        if self.number != 0 {
+            return;
+        }
+        relay.review_framed(now);
+        if let Some(shared) = shared_bytes {
             let open: usize = inboxes.iter().map(|inbox| inbox.connections.load(Relaxed)).sum();
             relay.fit_cache(now, shared.saturating_sub(open as u64 * CONNECTION_BYTES));
         }
@@ -114,7 +119,7 @@ impl Worker {
     /// Serves until `stop_by` names a time, then drains until that time.
     pub async fn run(
         self: Rc<Self>,
-        doors: Vec<Door>,
+        (doors, sockets): (Vec<Door>, Vec<UdpSocket>),
         handed: mpsc::Receiver<Handed>,
         mut stop_by: watch::Receiver<Option<Time>>,
     ) {
@@ -126,7 +131,13 @@ impl Worker {
         let open = |doors: Vec<Door>| {
             Vec::from_iter(doors.into_iter().map(|door| spawn_local(self.clone().accept(door))))
         };
-        let (data, http) = (open(data), open(http));
+        let http = open(http);
+        let mut data = open(data);
+        if let Some(key) = self.local.shared.filter.token_key() {
+            let ports =
+                sockets.into_iter().map(|socket| Port::new(self.local.clone(), socket, key));
+            data.extend(ports.map(|port| spawn_local(port.run())));
+        }
         let taking = spawn_local(self.clone().take_handed(handed));
         let deadline = stop_by.wait_for(Option::is_some).await.ok().and_then(|deadline| *deadline);
 

@@ -10,9 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use prometheus_client::registry::Registry;
 use ridgeline_control::{Identity, local_address};
-use ridgeline_filter::Filter;
+use ridgeline_filter::{Filter, TokenKey};
 use ridgeline_metrics::endpoint::{self, Health, Readers};
-use ridgeline_proof::{Addresses, Member, Role};
+use ridgeline_proof::{Addresses, Hash, Member, Role, random_bytes};
 use ridgeline_registry::Replica;
 use tokio::runtime::Handle;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -184,11 +184,20 @@ fn start_filter(
     let control = (member.role != Role::Edge).then_some(control);
     let listed = [control, publish, http, https].into_iter().flatten();
     let mut others: Vec<_> = listed.clone().map(|port| identity.listen_address(port)).collect();
-    if let Some(host) = identity.second_listen_host() {
-        others.extend(listed.chain(data).map(|port| SocketAddr::new(host, port.port())));
-    }
+    let at_second_host = |port: SocketAddr| {
+        identity.second_listen_host().map(|host| SocketAddr::new(host, port.port()))
+    };
+    others.extend(listed.filter_map(at_second_host));
     let data = data.map(|port| identity.listen_address(port));
-    let filter = Filter::start(&file.filter, data, &others, metrics).with_context(|| {
+    let second_data = data.and_then(at_second_host);
+    let filter = if member.role == Role::Edge {
+        let ports = Vec::from_iter(data.into_iter().chain(second_data));
+        Filter::start_for_edge(&file.filter, (&ports, token_key(identity)), &others, metrics)
+    } else {
+        others.extend(second_data);
+        Filter::start(&file.filter, data, &others, metrics)
+    };
+    let filter = filter.with_context(|| {
         format!("cannot listen on {}", data.unwrap_or(member.addresses.control))
     })?;
     if let Some(address) = data {
@@ -196,6 +205,15 @@ fn start_filter(
     }
     ridgeline_filter::give_up_privileges()?;
     Ok(filter)
+}
+
+/// It is the same for each of a node's processes until the host restarts. Where the kernel does not name
+/// its start, each process draws its own, and a hand-over sends players to TCP for a moment.
+fn token_key(identity: &Identity) -> TokenKey {
+    let boot = std::fs::read("/proc/sys/kernel/random/boot_id");
+    let boot = boot.unwrap_or_else(|_| random_bytes::<16>().into());
+    let hash = Hash::of(&[b"ridgeline/1 token key", &identity.secret().seed()[..], &boot].concat());
+    TokenKey::new(*hash.0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// The endpoint has no password, so it never widens to every interface unless the file says so.

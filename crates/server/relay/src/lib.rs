@@ -16,6 +16,7 @@
 //! | [`fetch`], `link` | the run from a parent |
 
 mod credential;
+mod cursor;
 mod directory;
 mod disk;
 mod disk_reads;
@@ -41,10 +42,11 @@ mod upstream;
 mod worker;
 
 pub use credential::credential;
+pub use cursor::Cursor;
 pub use directory::{Directory, Fate, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
-pub use memory::{Cache, Claim, Payload, Run, Speed, Wait};
+pub use memory::{Cache, Claim, FramedRun, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
 pub use reader::{Allowance, Reader};
 pub use reading::{Need, Reading};

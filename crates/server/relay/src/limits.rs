@@ -318,3 +318,16 @@ pub const PREWARM_NAMES_MAX: usize = 1 << 20;
 pub const PREWARM_RUNS: usize = 16;
 
 const _: () = assert!(ALIVE_EVERY.as_millis() < silent_after(Role::Core).as_millis());
+
+/// Ready-framed runs take at most one part in this many of the memory cache. Other runs are framed
+/// as they are sent, at the cost of two copies.
+pub const FRAMED_PARTS: usize = 2;
+
+/// They take and leave memory in chunks of this size: 15 runs, with 6% unused.
+pub const FRAMED_CHUNK_BYTES: usize = 8 * BLOCK_BYTES;
+
+/// A chunk goes once most of its runs have not been read for this long.
+pub const FRAMED_REVIEW_EVERY: Duration = Duration::from_secs(30);
+
+/// Framing runs takes at most one part in this many of one worker's time.
+pub const FRAMING_TIME_PARTS: u32 = 3;

@@ -61,6 +61,8 @@ metrics! {
         failovers: Counter,
         /// Bytes in the memory cache.
         memory_cache_bytes: Gauge,
+        /// Bytes of the memory cache that are set aside for runs that are ready to be sent as datagrams.
+        framed_bytes: Gauge,
         /// Bytes of the disk cache's quota that are in use.
         disk_cache_bytes: Gauge,
         /// Segments left out of the disk cache because the disk was slow or full.

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
@@ -64,6 +64,33 @@ impl Reader {
         now: Time,
         listed: &Listed,
         span: Span,
+        miss: (usize, Need),
+    ) -> Result<Reading, Refusal> {
+        let reading = self.begin_piece(now, listed, span, miss)?;
+        Ok(self.note_begun(now, listed, reading))
+    }
+
+    /// Starts bringing such a piece into the cache, for a [`Cursor`](crate::Cursor) to read.
+    pub fn fetch(
+        self: &Rc<Self>,
+        now: Time,
+        listed: &Listed,
+        span: Span,
+        bytes: usize,
+    ) -> Result<Reading, Refusal> {
+        let reading = self.begin_piece(now, listed, span, (bytes, Need::Later))?;
+        if !reading.was_hit && !reading.is_done() {
+            self.fetch_opening(now, &listed.file, &reading.rest);
+            self.fetch_neighbours(listed);
+        }
+        Ok(reading)
+    }
+
+    fn begin_piece(
+        self: &Rc<Self>,
+        now: Time,
+        listed: &Listed,
+        span: Span,
         (bytes, need): (usize, Need),
     ) -> Result<Reading, Refusal> {
         let Range { start, end } = span.indexes();
@@ -77,7 +104,7 @@ impl Reader {
         if let Some(run) = reading.run.upgrade().filter(|_| !reading.is_done()) {
             reading.rest.end = reading.rest.end.min(run.room().end);
         }
-        Ok(self.note_begun(now, listed, reading))
+        Ok(reading)
     }
 
     fn note_begun(self: &Rc<Self>, now: Time, listed: &Listed, reading: Reading) -> Reading {
@@ -151,6 +178,11 @@ impl Reading {
     /// The binding that it reads under.
     pub fn file(&self) -> &Arc<BoundFile> {
         &self.file
+    }
+
+    /// The segments that have yet to be taken.
+    pub fn rest(&self) -> Range<u32> {
+        self.rest.clone()
     }
 
     /// The segment after its last.
@@ -320,14 +352,19 @@ impl Reading {
 
     /// Waits until all of it is in memory.
     pub(crate) async fn arrived(mut self) -> Result<(), Refusal> {
+        std::future::poll_fn(|cx| self.poll_arrived(cx, Time::now())).await
+    }
+
+    /// Passes over the segments that have arrived, and is ready once all have.
+    pub fn poll_arrived(&mut self, cx: &Context, now: Time) -> Poll<Result<(), Refusal>> {
         while !self.is_done() {
             let (rest, skip) = (self.rest.clone(), |run: &Run, rest: &mut Range<u32>| {
                 let verified = run.verified(rest);
                 rest.start = verified.end;
                 (!verified.is_empty()).then_some(())
             });
-            std::future::poll_fn(|cx| self.poll(cx, Time::now(), rest.clone(), skip)).await?;
+            ready!(self.poll(cx, now, rest, skip))?;
         }
-        Ok(())
+        Poll::Ready(Ok(()))
     }
 }

@@ -132,6 +132,11 @@ impl Relay {
         &*self.directory
     }
 
+    /// Lets go of ready-framed runs that are no longer read. Call it every second or so.
+    pub fn review_framed(&self, now: Time) {
+        self.metrics.framed_bytes.set(self.cache.review_framed(now) as i64);
+    }
+
     /// The size of its memory cache.
     pub fn memory_bytes(&self) -> usize {
         self.cache.bytes_max()

@@ -54,7 +54,7 @@ impl Traffic {
         let excess_asks = metrics.sum("serve_excess_asks") + refusals(&["unknown_ask"]);
         let asks = false_names + false_urls + excess_asks;
         let junk = [
-            ("datagrams", drops(&["datagram", "fragment"])),
+            ("datagrams", drops(&["datagram", "fragment", "hello", "too_many_requests"])),
             (FORGED, drops(&["malformed", "no_connection", "out_of_window", "forged_icmp"])),
             (SYNS, drops(&["syn"]) + metrics.sum_where("filter_passed", "kind", "flood_syn")),
             ("connections", unopened + silent + cuts(&["rationed", "not_admitted"])),

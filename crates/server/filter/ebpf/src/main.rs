@@ -38,7 +38,7 @@ fn ridgeline_judge(mut context: XdpContext) -> u32 {
     // SAFETY: the helper takes no arguments.
     tables.count(unsafe { bpf_get_smp_processor_id() }, slot, verdict);
     match verdict {
-        Verdict::Cookie => XDP_TX,
+        Verdict::Cookie | Verdict::Welcome => XDP_TX,
         _ if verdict.passes() => XDP_PASS,
         _ => XDP_DROP,
     }

@@ -85,6 +85,18 @@ pub const COOKIE_PERIOD: u64 = 1 << 35;
 /// A cookie is good in its own period and the next.
 pub const COOKIE_LIFE: u64 = 2 * COOKIE_PERIOD;
 
+/// Tokens change every 17 s, and are good in their own period and the next.
+pub const TOKEN_PERIOD: u64 = 1 << 34;
+
+/// Hellos that the edge gets to answer. XDP answers the rest.
+pub const HELLOS: Rate = Rate::new(5000, 5000);
+
+/// Requests with a false token that the edge gets to answer with a true one. The rest are dropped.
+pub const FALSE_TOKENS: Rate = Rate::new(200, 200);
+
+/// Places for the rates of the sources of datagrams.
+pub const SOURCES: usize = 1 << 17;
+
 /// SYNs with the addresses and ports of a socket that exists, which nobody follows up. The rest are dropped.
 pub const REPEATED_SYNS: Rate = Rate::new(2000, 2000);
 

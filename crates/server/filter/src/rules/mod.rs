@@ -15,6 +15,7 @@ mod reply;
 mod sightings;
 pub mod tables;
 mod thinning;
+pub mod tokens;
 pub mod trial;
 pub mod word;
 
@@ -94,10 +95,18 @@ pub enum Verdict {
     Handshake,
     /// Passed so that the kernel resets its sender: it belongs to no connection.
     Stray,
+    /// Passed: a datagram that the edge answers with a token.
+    Hello,
+    /// Passed: a datagram with a true token.
+    Requests,
     /// Sent back: a SYN, turned into a SYN-ACK with a cookie.
     Cookie,
-    /// Dropped: UDP.
+    /// Sent back: a hello, turned into a welcome with a token.
+    Welcome,
+    /// Dropped: any other datagram.
     Datagram,
+    /// Dropped: it has a true token, but the edge is overrun and its source sends more than others.
+    TooManyRequests,
     /// Dropped: a fragment of an IP packet.
     Fragment,
     /// Dropped: no TCP would send it.
@@ -126,7 +135,7 @@ impl Verdict {
 }
 
 /// Judges a frame as it arrives, and returns the slot of the node that it is aimed at. Other
-/// programs' frames give `None`. The frame is changed only if the verdict is [`Verdict::Cookie`].
+/// programs' frames give `None`. The frame is changed only if the verdict sends it back.
 #[inline(always)]
 pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Option<(u32, Verdict)> {
     let packet = Packet::parse(frame)?;
@@ -136,6 +145,9 @@ pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Optio
     let case = Case { packet: &packet, tables, slot, claim, trace, now };
     let verdict = match packet.kind {
         Kind::LaterFragment => Verdict::Fragment,
+        Kind::Udp if claim.role() == Role::DataPort && !packet.is_fragment => {
+            case.at_data_port(frame)
+        }
         Kind::Udp | Kind::IcmpAboutUdp => case.datagram(host)?,
         Kind::TruncatedTcp => Verdict::Malformed,
         Kind::Tcp | Kind::IcmpAboutTcp => case.segment(frame, host)?,

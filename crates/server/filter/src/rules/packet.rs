@@ -120,7 +120,7 @@ pub struct Packet {
     pub ack: u32,
     /// Where the IP header is in the frame.
     pub ip_at: usize,
-    /// Where the TCP header is.
+    /// Where the TCP or UDP header is.
     pub tcp_at: usize,
 }
 

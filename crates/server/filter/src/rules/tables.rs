@@ -15,6 +15,7 @@ use super::memory::Memory;
 use super::packet::{Address, Kind, Packet};
 use super::rations::Rations;
 use super::sightings::Sightings;
+use super::tokens::{DatagramRules, Sources};
 use super::trial::Trials;
 use super::word::{Word, blurred};
 use super::{Host, Verdict};
@@ -33,14 +34,15 @@ pub struct Tables {
     pub memory: Memory,
     /// Who is in debt.
     pub rations: Rations,
+    pub(super) sources: Sources,
     /// Until when a segment that returns a cookie may be on its way to the second program.
     pub admitting_until: Word,
     handshakes: [Handshake; HANDSHAKES],
     /// By processor, slot and verdict.
-    counts: [[[Word; 16]; SLOTS]; PROCESSORS],
+    counts: [[[Word; 32]; SLOTS]; PROCESSORS],
 }
 
-const _: () = assert!((Verdict::Thinned as usize) < 16 && CLAIMS_PER_PORT == 8);
+const _: () = assert!((Verdict::Thinned as usize) < 32 && CLAIMS_PER_PORT == 8);
 
 /// One address of one node.
 #[repr(C, align(64))]
@@ -69,6 +71,8 @@ pub struct Slot {
     pub(super) repeated_syns: Bucket,
     pub(super) strays: Bucket,
     pub(super) doubtful: Bucket,
+    /// Which datagrams it takes.
+    pub datagrams: DatagramRules,
     /// Where its cookies arrive.
     pub trials: Trials,
     /// The connections that it may have.
@@ -189,7 +193,7 @@ impl Tables {
     #[inline(always)]
     pub fn count(&self, processor: u32, slot: u32, verdict: Verdict) {
         let counts = &self.counts[processor as usize % PROCESSORS][slot as usize % SLOTS];
-        let count = &counts[verdict as usize % 16];
+        let count = &counts[verdict as usize % 32];
         count.set(count.get() + 1);
     }
 
@@ -258,6 +262,12 @@ impl Rate {
         Self { interval, credit: SECOND }
     }
 
+    /// One for each `interval`, and as many at once as fit `credit`.
+    #[inline(always)]
+    pub(super) fn within(interval: u64, credit: u64) -> Self {
+        Self { interval, credit }
+    }
+
     pub(super) const fn new(per_second: u64, burst: u64) -> Self {
         Self { interval: SECOND / per_second, credit: SECOND / per_second * burst }
     }
@@ -269,7 +279,7 @@ pub struct Bucket(Word);
 
 impl Bucket {
     #[inline(always)]
-    pub(super) fn take(&self, rate: Rate, now: u64) -> bool {
+    pub(crate) fn take(&self, rate: Rate, now: u64) -> bool {
         let has_one = self.has_one(rate, now);
         if has_one {
             self.0.set(self.0.get().max(now) + rate.interval);

@@ -8,6 +8,7 @@ use etherparse::{
 };
 
 use crate::rules::packet::{ACK, FIN, RST, SYN};
+use ridgeline_wire::datagram::{Header, Kind};
 
 pub const ETHERNET_BYTES: usize = 14;
 
@@ -71,8 +72,25 @@ impl Segment {
 }
 
 pub fn datagram(from: SocketAddr, to: SocketAddr) -> Vec<u8> {
+    udp(from, to, &[7; 40])
+}
+
+/// A datagram of the data port with this kind and token, cut or padded to `length`.
+pub fn message(
+    from: SocketAddr,
+    to: SocketAddr,
+    (kind, token): (Kind, u64),
+    length: usize,
+) -> Vec<u8> {
+    let mut payload = Vec::new();
+    Header { kind, token, ..Header::hello(0x0102_0304_0506_0708) }.encode(&mut payload);
+    payload.resize(length, 0);
+    udp(from, to, &payload)
+}
+
+fn udp(from: SocketAddr, to: SocketAddr, payload: &[u8]) -> Vec<u8> {
     let mut frame = Vec::new();
-    ip(from.ip(), to.ip()).udp(from.port(), to.port()).write(&mut frame, &[7; 40]).unwrap();
+    ip(from.ip(), to.ip()).udp(from.port(), to.port()).write(&mut frame, payload).unwrap();
     frame
 }
 

@@ -15,6 +15,7 @@ mod newcomers;
 #[cfg(feature = "root-tests")]
 mod paths;
 mod thinning;
+mod tokens;
 #[cfg(feature = "root-tests")]
 mod twin;
 mod verdicts;

@@ -22,6 +22,8 @@ pub const OUTGOING_PORT: u16 = 40_000;
 /// Where another program listens, for TCP and UDP.
 pub const OTHER_PORT: u16 = 22;
 
+const TOKEN_KEY: crate::TokenKey = crate::TokenKey([3, 4]);
+
 pub struct Model {
     pub tables: Box<Tables>,
     pub now: u64,
@@ -56,7 +58,12 @@ pub fn describe_node(tables: &Tables, settings: &Settings) {
         ];
         ports.extend(settings.whole_address.then_some((ANY_PORT, Role::WholeAddress)));
         let interface = Interface { name: String::new(), index: 0, mtu: 1500 };
-        let place = Place { interface, address: address.parse().unwrap(), ports };
+        let place = Place {
+            interface,
+            address: address.parse().unwrap(),
+            ports,
+            token_key: Some(TOKEN_KEY),
+        };
         furnish(tables, slot, &place, [slot as u8; 16]).unwrap();
     }
 }
@@ -99,6 +106,10 @@ impl Model {
         self.connections.push((peer, HTTP_PORT, open));
         assert_eq!(self.judge(answer.frame()).0, Some(Verdict::Fits));
         self.connections.pop();
+    }
+
+    pub fn token(&self, peer: SocketAddr) -> u64 {
+        rules::tokens::make(TOKEN_KEY.0, words(peer.ip()), peer.port(), self.now)
     }
 
     pub fn verdict(&self, segment: Segment) -> Verdict {

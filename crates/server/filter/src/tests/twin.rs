@@ -6,18 +6,19 @@ use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::os::fd::AsRawFd;
 
 use fastrand::Rng;
+use ridgeline_wire::datagram::Kind;
 use socket2::{Domain, Type};
 
 use super::frames::{
-    ETHERNET_BYTES, Segment, WITH_TIMESTAMPS, as_fragment, datagram, too_big, with_ip_options,
-    with_vlan_tag,
+    ETHERNET_BYTES, Segment, WITH_TIMESTAMPS, as_fragment, datagram, message, too_big,
+    with_ip_options, with_vlan_tag,
 };
 use super::model::{
     DATA_PORT, HTTP_PORT, Model, NODE, OTHER_PORT, OUTGOING_PORT, describe_node, node, peer,
 };
 use super::network::{Namespace, run};
 use crate::programs::{Mapped, Programs};
-use crate::rules::limits::SECOND;
+use crate::rules::limits::{HELLOS, SECOND};
 use crate::rules::packet::{ACK, SYN};
 use crate::rules::{Socket, State, Verdict};
 use crate::tenant::words;
@@ -70,6 +71,9 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
                 let (debtor, until) = (words(peer(slot == 1, 1).ip()), model.now + SECOND);
                 let bits = [PREFIXES_V4, PREFIXES_V6][slot as usize][0];
                 tables.rations.set(&tables.slots[slot as usize], debtor, bits, 1, until);
+                let datagrams = &tables.slots[slot as usize].datagrams;
+                datagrams.source_interval.set(SECOND / 100);
+                while seed > 0 && datagrams.hellos.take(HELLOS, model.now) {}
                 // The real listeners' queues stay empty, so a flood has to be declared.
                 tables.slots[slot as usize].flood_until.set(if seed > 0 { until } else { 0 });
             }
@@ -90,11 +94,11 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
                 model.connections.clear();
             }
             let segment = proof.take().unwrap_or_else(|| random_segment(&mut rng));
-            let frame = random_frame(segment, &mut rng);
+            let frame = random_frame(segment, model.token(segment.from), &mut rng);
             let (action, after, _) = bpf::test_run(&programs.judge, &frame, 1).unwrap();
             let (verdict, expected) = model.judge(frame.clone());
             let expected_action = match verdict {
-                Some(Verdict::Cookie) => SEND_BACK,
+                Some(Verdict::Cookie | Verdict::Welcome) => SEND_BACK,
                 Some(verdict) if !verdict.passes() => DROP,
                 _ => PASS,
             };
@@ -103,7 +107,7 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
                 (expected_action, &expected),
                 "{verdict:?} for {frame:02x?}"
             );
-            proof = (action == SEND_BACK)
+            proof = (verdict == Some(Verdict::Cookie))
                 .then(|| Segment { payload: rng.usize(..2), ..segment.after(&after) });
             seen.extend(verdict);
         }
@@ -143,10 +147,12 @@ fn random_segment(rng: &mut Rng) -> Segment {
     Segment { from, to: node(from, port), flags, seq, ack, payload }
 }
 
-fn random_frame(segment: Segment, rng: &mut Rng) -> Vec<u8> {
+fn random_frame(segment: Segment, token: u64, rng: &mut Rng) -> Vec<u8> {
     let Segment { from, to, .. } = segment;
-    let mut frame = match rng.u8(..16) {
+    let mut frame = match rng.u8(..19) {
         0 => datagram(from, to),
+        16 => message(from, to, (Kind::Hello, 0), rng.usize(20..60)),
+        17 | 18 => message(from, to, (Kind::Requests, token ^ rng.u64(..3)), 80),
         1 => too_big(from.ip(), to.ip(), &datagram(to, from)),
         2 => too_big(from.ip(), to.ip(), &Segment { from: to, to: from, ..segment }.frame()),
         3 | 4 => segment.frame_with(&WITH_TIMESTAMPS[..rng.usize(..=WITH_TIMESTAMPS.len())]),

@@ -13,6 +13,11 @@ pub(crate) fn denies() -> bool {
     lab::switch("say-not-found")
 }
 
+/// Whether it changes what it sends, and so cannot send ready frames.
+pub(crate) fn alters() -> bool {
+    ["invent-roots", "alter-proofs", "alter-payloads"].into_iter().any(lab::switch)
+}
+
 pub(crate) fn proof(honest: Bytes) -> Bytes {
     let altered = match () {
         _ if lab::switch("invent-roots") => 0..32,

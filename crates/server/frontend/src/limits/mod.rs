@@ -1,5 +1,6 @@
 //! Every bound of the frontend, with its reason and what happens at it.
 
+mod datagrams;
 mod reading;
 mod scheduling;
 mod sending;
@@ -8,6 +9,7 @@ use std::time::Duration;
 
 use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
 
+pub use self::datagrams::*;
 pub use self::reading::*;
 pub use self::scheduling::*;
 pub use self::sending::*;

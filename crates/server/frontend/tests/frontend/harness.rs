@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ridgeline_control::{Credential, Identity};
-use ridgeline_filter::Filter;
+use ridgeline_filter::{Filter, TokenKey};
 use ridgeline_frontend::{Frontend, HttpSettings, Ports, ServeSettings};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::Role;
@@ -17,6 +17,9 @@ use socket2::{Domain, Socket, Type};
 use crate::shelf::Shelf;
 
 pub const PATIENCE: Duration = Duration::from_secs(30);
+
+/// The smallest memory cache that there is.
+const MEMORY_MIB_MIN: u64 = 16;
 
 pub struct Edge {
     pub shelf: Arc<Shelf>,
@@ -31,16 +34,25 @@ impl Edge {
     }
 
     pub fn start_with(address: &str, serve: &ServeSettings) -> Self {
-        Self::start_on(Role::Edge, address, serve, &HttpSettings::default())
+        Self::start_on(Role::Edge, address, (serve, &HttpSettings::default()), MEMORY_MIB_MIN)
+    }
+
+    pub fn start_with_memory(memory_mib: u64) -> Self {
+        let settings = (&ServeSettings::default(), &HttpSettings::default());
+        Self::start_on(Role::Edge, "127.0.0.1:0", settings, memory_mib)
     }
 
     /// It has an HTTPS port too if `http` names a certificate.
     pub fn start_as(role: Role, address: &str, http: &HttpSettings) -> Self {
-        Self::start_on(role, address, &ServeSettings::default(), http)
+        Self::start_on(role, address, (&ServeSettings::default(), http), MEMORY_MIB_MIN)
     }
 
-    /// Its memory cache is the smallest that there is.
-    fn start_on(role: Role, address: &str, serve: &ServeSettings, http: &HttpSettings) -> Self {
+    fn start_on(
+        role: Role,
+        address: &str,
+        (serve, http): (&ServeSettings, &HttpSettings),
+        memory_mib: u64,
+    ) -> Self {
         // As a node does. The usual limit of 1,024 is below what some tests hold.
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let (shelf, mut registry) = (Arc::new(Shelf::default()), Registry::default());
@@ -50,17 +62,23 @@ impl Edge {
             congestion_control: None,
             identity: identity("node", role),
             data_dir: folder.path(),
-            settings: &ridgeline_relay::Settings { memory_mib: 16, ..Default::default() },
+            settings: &ridgeline_relay::Settings { memory_mib, ..Default::default() },
             store: Some(shelf.clone()),
             filter: Filter::default(),
         };
         let relay = Relay::start_on(shelf.clone(), parts, Metrics::default()).unwrap();
+        let filter = if role == Role::Edge {
+            let data = (&[][..], TokenKey::new([7; 16]));
+            Filter::start_for_edge(&Default::default(), data, &[], &mut registry).unwrap()
+        } else {
+            Filter::default()
+        };
         let https = http.certificate.as_ref().map(|_| address);
         let parts = ridgeline_frontend::Parts {
             ports: Ports { data: address, http: Some(address), https, second_host: None },
             relay: relay.clone(),
             admits: Box::new(|_| true),
-            filter: Filter::default(),
+            filter,
             shared_bytes: None,
             serve,
             http,

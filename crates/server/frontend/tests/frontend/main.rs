@@ -2,6 +2,7 @@
 
 mod asks;
 mod connections;
+mod datagrams;
 mod files;
 mod full_table;
 mod harness;

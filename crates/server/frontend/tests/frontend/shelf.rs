@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use ridgeline_proof::testing::{TestFile, TestKey, name};
 use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
 use ridgeline_relay::{Directory, Listed, Lookup, Store};
+use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
 
 #[derive(Default)]
@@ -46,6 +47,8 @@ pub struct State {
     pub lost_from: Option<u32>,
     /// The index of each segment read from the disk.
     pub asked: Vec<u32>,
+    /// What the edge has reported for `usage`.
+    pub served_bytes: i64,
 }
 
 impl Shelf {
@@ -96,6 +99,10 @@ impl State {
         self.files.insert(signed.file.name_id(), (listed, signed));
         self.keys.insert(key.row.id, key.granted);
         key.row.id
+    }
+
+    pub fn signed(&self, path: &str) -> &TestFile {
+        &self.files[&name(path).id()].1
     }
 
     pub fn retire(&mut self, path: &str) {
@@ -193,6 +200,10 @@ impl Directory for Shelf {
 
     fn channel(&self, channel: NameId) -> Option<Name> {
         self.state().channels.get(&channel).cloned()
+    }
+
+    fn count_served(&self, counts: Vec<(Arc<BoundFile>, FileCount)>) {
+        self.state().served_bytes += counts.iter().map(|(_, count)| count.bytes).sum::<i64>();
     }
 
     fn catch_up(&self) -> BoxFuture<'_, ()> {

@@ -22,7 +22,8 @@ use super::run::{Extent, Run};
 use crate::id::RunId;
 use crate::limits::{
     AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
-    FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
+    FRAMED_PARTS, FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX,
+    RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +80,8 @@ pub(super) struct Blocks {
     bytes_at_first: usize,
     /// What the runs' proofs and table entries take.
     overhead: usize,
+    /// What the framed runs take.
+    framed_bytes: usize,
     queued: HashMap<usize, Queued, RandomState>,
     queues: [VecDeque<usize>; 2],
     /// The blocks being filled: for each queue, one with small runs and one with large.
@@ -104,6 +107,7 @@ impl Blocks {
             bytes_max,
             bytes_at_first: bytes_max,
             overhead: 0,
+            framed_bytes: 0,
             queued: HashMap::default(),
             queues: Default::default(),
             open: Default::default(),
@@ -185,6 +189,7 @@ impl Blocks {
     /// Lowers the limit, and starts again from nothing if more than that is in use.
     pub fn shrink(&mut self, index: &Index, bytes_max: usize) {
         self.bytes_max = bytes_max;
+        self.framed_bytes = 0;
         if self.pool.in_use() > self.limit() + 1 {
             self.purge(index, |_| true);
         }
@@ -204,9 +209,25 @@ impl Blocks {
         }
     }
 
+    pub fn framed_bytes(&self) -> usize {
+        self.framed_bytes
+    }
+
+    pub fn framed_bytes_max(&self) -> usize {
+        self.bytes_max / FRAMED_PARTS
+    }
+
+    /// Leaves `bytes` to the framed runs.
+    pub fn set_framed_bytes(&mut self, search: Search, bytes: usize) {
+        if std::mem::replace(&mut self.framed_bytes, bytes) < bytes {
+            self.fit(search, self.bytes_max);
+            drop(self.pool.take(self.limit()));
+        }
+    }
+
     /// The most blocks that new runs may use. One more is for copying out of a block that goes.
     fn limit(&self) -> usize {
-        let tables = self.overhead + self.history.footprint();
+        let tables = self.overhead + self.history.footprint() + self.framed_bytes;
         let blocks = |bytes: usize| (bytes.saturating_sub(tables) / BLOCK_BYTES).max(2) - 1;
         // What was lent before it shrank cannot be taken back, and must leave other readers some room.
         let own = blocks(self.bytes_max);

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::BuildHasher;
+use std::ops::Range;
 use std::sync::Arc;
 
 use crossbeam_utils::CachePadded;
@@ -30,6 +31,20 @@ impl Index {
 
     pub fn find(&self, id: &RunId, is_it: impl Fn(&Run) -> bool) -> Option<Arc<Run>> {
         self.shard(id).read().get(id)?.iter().find(|run| is_it(run)).cloned()
+    }
+
+    /// The pieces that have all of `indexes`, in order, if each is verified throughout.
+    pub fn whole(&self, id: &RunId, mut indexes: Range<u32>) -> Option<Vec<Arc<Run>>> {
+        let mut pieces = Vec::new();
+        while !indexes.is_empty() {
+            let piece = self.get(id, indexes.start)?;
+            if piece.verified(&piece.room()) != piece.room() {
+                return None;
+            }
+            indexes.start = piece.room().end;
+            pieces.push(piece);
+        }
+        Some(pieces)
     }
 
     /// Where the first piece after segment `index` begins.

@@ -3,6 +3,7 @@
 #![expect(unsafe_code, reason = "runs are filled in place while other threads read them")]
 
 mod eviction;
+mod framed;
 mod history;
 mod index;
 mod passing;
@@ -36,6 +37,8 @@ use ridgeline_proof::{BoundFile, KeyId, NameId, ProvenRun, Time, payload_bytes};
 use ridgeline_wire::Refusal;
 
 use self::eviction::{Blocks, Newcomer, Search};
+pub use self::framed::FramedRun;
+use self::framed::FramedRuns;
 use self::history::History;
 use self::index::Index;
 use self::passing::Passing;
@@ -53,6 +56,7 @@ use crate::recent::Recent;
 pub struct Cache {
     index: Index,
     blocks: Mutex<Blocks>,
+    framed: FramedRuns,
     pool: Arc<Pool>,
     passing: Passing,
     history: Arc<History>,
@@ -73,7 +77,8 @@ impl Cache {
         let history = Arc::new(History::new(bytes_max));
         let blocks = Blocks::new(pool.clone(), history.clone(), bytes_max).into();
         let bytes_max = bytes_max.into();
-        Ok(Self { index, blocks, pool, passing, history, bytes_max, turnover, trusted })
+        let framed = FramedRuns::default();
+        Ok(Self { index, blocks, framed, pool, passing, history, bytes_max, turnover, trusted })
     }
 
     /// The run or piece that has room for segment `index` of `file`, if it is here.
@@ -84,6 +89,41 @@ impl Cache {
     /// Any piece of run `number` that has its proof.
     pub fn proven(&self, file: &BoundFile, number: u32) -> Option<Arc<Run>> {
         self.index.find(&RunId::of(file, number), |run| run.proof().is_some())
+    }
+
+    /// The ready frames of run `number`, if it has them.
+    pub fn framed(&self, file: &BoundFile, number: u32) -> Option<Arc<FramedRun>> {
+        self.framed.get(&RunId::of(file, number))
+    }
+
+    /// The same, but a run that is here whole and is popular may be framed now.
+    pub(crate) fn get_or_frame(
+        &self,
+        now: Time,
+        file: &Arc<BoundFile>,
+        number: u32,
+    ) -> Option<Arc<FramedRun>> {
+        self.framed(file, number).or_else(|| {
+            self.get(file, number * RUN_SEGMENTS).filter(|first| first.is_popular())?;
+            let make_room = |bytes| {
+                let mut blocks = self.blocks.lock();
+                let fits = bytes <= blocks.framed_bytes_max();
+                if fits {
+                    blocks.set_framed_bytes(Search { now, index: &self.index }, bytes);
+                }
+                fits
+            };
+            self.framed.frame(now, (file, number), &self.index, make_room)
+        })
+    }
+
+    /// Lets go of framed runs that are no longer read, and gives the memory that the rest take.
+    pub(crate) fn review_framed(&self, now: Time) -> usize {
+        let bytes_max = self.blocks.lock().framed_bytes_max();
+        self.framed.review(now, bytes_max, |bytes| {
+            self.blocks.lock().set_framed_bytes(Search { now, index: &self.index }, bytes);
+        });
+        self.blocks.lock().framed_bytes()
     }
 
     /// What has room for the first of `indexes`, which are within one run. If nothing has, a new and
@@ -181,11 +221,13 @@ impl Cache {
     /// Removes all that is under these keys, and takes none of it again.
     pub fn revoke(&self, keys: &HashSet<KeyId>) {
         self.blocks.lock().revoke(&self.index, keys);
+        self.framed.purge(|file| keys.contains(&file.key));
     }
 
     /// Removes all that is cached of these names.
     pub fn retire(&self, names: &HashSet<NameId>) {
         self.blocks.lock().purge(&self.index, |file| names.contains(&file.name_id()));
+        self.framed.purge(|file| names.contains(&file.name_id()));
     }
 
     /// Takes nothing of these names for a while, since fetches under way would bring them back.
@@ -206,12 +248,15 @@ impl Cache {
         let mut blocks = self.blocks.lock();
         blocks.kept_out.clear();
         blocks.purge(&self.index, |_| true);
+        drop(blocks);
+        self.framed.purge(|_| true);
     }
 
     /// From now on takes only a quarter of its size.
     pub(crate) fn shrink(&self) {
         let bytes_max = self.bytes_min();
         self.bytes_max.store(bytes_max, Relaxed);
+        self.framed.purge(|_| true);
         self.blocks.lock().shrink(&self.index, bytes_max);
     }
 

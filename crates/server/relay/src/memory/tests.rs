@@ -248,3 +248,39 @@ fn the_cache_keeps_nearly_the_best_choice_of_ten_times_its_size() {
     let hits = hits.enumerate().filter(|(step, hit)| *step >= 1000 && *hit).count();
     assert!(hits > 2000 * 56 / 100, "{hits}");
 }
+
+#[test]
+fn only_popular_runs_are_framed_and_their_frames_go_with_the_key_the_name_or_the_readers() {
+    let later = |seconds| Time::ZERO + Duration::from_secs(seconds);
+    let sample = Sample::new(0, 0, MIB);
+    let endings: [&dyn Fn(&Cache); 4] = [
+        &|cache| cache.revoke(&[sample.file.key].into()),
+        &|cache| cache.retire(&[sample.file.name_id()].into()),
+        &|cache| cache.clear(),
+        &|cache| assert!(cache.review_framed(later(100)) > 0),
+    ];
+    for ending in endings {
+        let cache = cache(64);
+        read(&cache, &sample);
+        assert!(cache.get_or_frame(Time::ZERO, &sample.file, 0).is_none());
+        read(&cache, &sample);
+        let framed = Arc::downgrade(&cache.get_or_frame(Time::ZERO, &sample.file, 0).unwrap());
+        ending(&cache);
+        assert_eq!(framed.strong_count() > 0, !cache.runs().is_empty());
+        assert_eq!(cache.review_framed(later(200)), 0);
+        assert_eq!(framed.strong_count(), 0);
+    }
+}
+
+#[test]
+fn framed_runs_take_their_memory_from_the_cache_and_at_most_half_of_it() {
+    let cache = cache(64);
+    for (second, sample) in (0..).zip(samples(0..80, MIB)) {
+        read(&cache, &sample);
+        read(&cache, &sample);
+        cache.get_or_frame(Time::ZERO + Duration::from_secs(1000 * second), &sample.file, 0);
+        let framed = cache.review_framed(Time::ZERO);
+        assert!(cache.pool.in_use() * BLOCK_BYTES + framed <= 64 * MIB);
+    }
+    assert_eq!(cache.review_framed(Time::ZERO), 32 * MIB);
+}

@@ -1,0 +1,127 @@
+//! What happens to a datagram at an edge's data port.
+//!
+//! A token is a keyed hash of a player's address and port, and of the period in which it was given.
+//! Its lowest bit says whether that period is odd. The layout is that of `ridgeline_wire::datagram`,
+//! which the kernel's programs cannot use.
+
+use core::hash::Hasher;
+
+use siphasher::sip::SipHasher13;
+
+use super::limits::{FALSE_TOKENS, HELLOS, SECOND, SOURCES, TOKEN_PERIOD};
+use super::packet::{Address, Frame};
+use super::tables::{Bucket, Rate};
+use super::word::{Word, mix};
+use super::{Case, Verdict, reply};
+
+/// The first four bytes of a hello.
+pub const HELLO: [u8; 4] = *b"\x80RD\x02";
+/// Those of a welcome.
+pub const WELCOME: [u8; 4] = *b"\x81RD\x02";
+/// Those of requests.
+pub const REQUESTS: [u8; 4] = *b"\x82RD\x02";
+/// Where in a datagram its session id is.
+pub const SESSION_AT: usize = 8;
+/// Where its token is.
+pub const TOKEN_AT: usize = 16;
+/// The length of UDP's own header.
+pub const UDP_BYTES: usize = 8;
+
+/// What one slot needs to judge datagrams.
+#[repr(C, align(64))]
+pub struct DatagramRules {
+    /// The secret of the tokens. While it is zero, the node takes no datagrams.
+    pub key: [Word; 2],
+    /// The nanoseconds that each source must leave between its datagrams, or zero for any rate.
+    pub source_interval: Word,
+    pub(crate) hellos: Bucket,
+    false_tokens: Bucket,
+}
+
+/// The datagrams that each source has lately sent. Sources that fall in one place share it.
+#[repr(transparent)]
+pub struct Sources([Bucket; SOURCES]);
+
+/// The token for an address and port.
+#[inline(always)]
+pub fn make(key: [u64; 2], address: Address, port: u16, now: u64) -> u64 {
+    seal(key, address, port, now / TOKEN_PERIOD)
+}
+
+/// Whether `token` was given to this address and port, in this period or the last.
+#[inline(always)]
+pub fn check(key: [u64; 2], address: Address, port: u16, token: u64, now: u64) -> bool {
+    let period = now / TOKEN_PERIOD;
+    token == seal(key, address, port, period.wrapping_sub((period ^ token) & 1))
+}
+
+#[inline(always)]
+fn seal(key: [u64; 2], address: Address, port: u16, period: u64) -> u64 {
+    let mut hasher = SipHasher13::new_with_keys(key[0], key[1]);
+    hasher.write_u64(address.0[0]);
+    hasher.write_u64(address.0[1]);
+    hasher.write_u64(period << 16 | u64::from(port));
+    hasher.finish() << 1 | period & 1
+}
+
+impl Case<'_> {
+    /// A whole datagram for the data port.
+    #[inline(always)]
+    pub(super) fn at_data_port(&self, frame: &mut impl Frame) -> Verdict {
+        let Self { packet, slot, now, .. } = *self;
+        let rules = &slot.datagrams;
+        let key = [rules.key[0].get(), rules.key[1].get()];
+        let at = packet.tcp_at + UDP_BYTES;
+        let Some((start, token)) = frame.get::<4>(at).zip(frame.get(at + TOKEN_AT)) else {
+            return Verdict::Datagram;
+        };
+        let start = u32::from_le_bytes(start);
+        if key[0] | key[1] == 0 {
+            Verdict::Datagram
+        } else if start == u32::from_le_bytes(HELLO) {
+            self.hello(frame, key)
+        } else if start != u32::from_le_bytes(REQUESTS) {
+            Verdict::Datagram
+        } else if check(key, packet.remote, packet.remote_port, u64::from_be_bytes(token), now) {
+            self.with_true_token()
+        } else if rules.false_tokens.take(FALSE_TOKENS, now) {
+            // The edge answers with a welcome, which heals a player whose address has changed.
+            Verdict::Hello
+        } else {
+            Verdict::Datagram
+        }
+    }
+
+    /// Replies from XDP do not arrive on every path, so the edge answers as many as it easily can.
+    #[inline(always)]
+    fn hello(&self, frame: &mut impl Frame, key: [u64; 2]) -> Verdict {
+        let Self { packet, slot, now, .. } = *self;
+        if slot.datagrams.hellos.take(HELLOS, now) {
+            return Verdict::Hello;
+        }
+        let token = make(key, packet.remote, packet.remote_port, now);
+        match reply::answer_hello(frame, packet, token) {
+            Some(()) => Verdict::Welcome,
+            None => Verdict::Datagram,
+        }
+    }
+
+    /// Only a true token takes from a source's rate, so a forger cannot use that up.
+    #[inline(always)]
+    fn with_true_token(&self) -> Verdict {
+        let Self { packet, slot, tables, now, .. } = *self;
+        let interval = slot.datagrams.source_interval.get();
+        if interval == 0 {
+            return Verdict::Requests;
+        }
+        // A source is an IPv4 address, or the first 48 bits of an IPv6 address.
+        let [leading, trailing] = packet.remote.0;
+        let source = if packet.remote.stands_for_v4() { trailing } else { leading << 16 };
+        let place = mix(mix(slot.salt.get(), source), 0) >> 40;
+        let bucket = &tables.sources.0[place as usize % SOURCES];
+        match bucket.take(Rate::within(interval, SECOND / 10), now) {
+            true => Verdict::Requests,
+            false => Verdict::TooManyRequests,
+        }
+    }
+}

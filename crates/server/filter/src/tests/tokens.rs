@@ -1,0 +1,88 @@
+//! What the rules decide of datagrams at an edge's data port.
+
+use std::net::SocketAddr;
+
+use ridgeline_wire::datagram::{FRAME_BYTES, HEADER_BYTES, Kind, TOKEN_LIFE};
+
+use super::frames::{as_fragment, message, with_vlan_tag};
+use super::model::{DATA_PORT, Model, in_both_families, node, peer};
+use crate::limits::SOURCE_RATE_MIN;
+use crate::rules::Verdict::{self, *};
+use crate::rules::limits::{SECOND, TOKEN_PERIOD};
+use crate::{Settings, tokens};
+
+fn requests(from: SocketAddr, token: u64) -> Vec<u8> {
+    message(from, node(from, DATA_PORT), (Kind::Requests, token), 80)
+}
+
+/// How many copies of `frame` get this verdict before one does not.
+fn count(model: &Model, frame: &[u8], verdict: Verdict) -> usize {
+    (0..100_000).take_while(|_| model.judge(frame.to_vec()).0 == Some(verdict)).count()
+}
+
+#[test]
+fn in_a_flood_a_token_passes_only_from_its_own_address_and_port_and_only_while_it_lives() {
+    assert_eq!(TOKEN_LIFE.as_nanos(), TOKEN_PERIOD.into());
+    in_both_families(&Settings::default(), |model, player| {
+        let token = model.token(player);
+        assert_eq!(count(model, &requests(player, token ^ 2), Hello), 200);
+        let other_port = SocketAddr::new(player.ip(), player.port() + 1);
+        for (frame, verdict) in [
+            (requests(player, token), Requests),
+            (with_vlan_tag(requests(player, token)), Requests),
+            (requests(player, token ^ 1), Datagram),
+            (requests(other_port, token), Datagram),
+            (requests(peer(player.is_ipv6(), 1), token), Datagram),
+            (as_fragment(requests(player, token), 0), Fragment),
+            (message(player, node(player, DATA_PORT), (Kind::Welcome, token), 80), Datagram),
+        ] {
+            assert_eq!(model.judge(frame.clone()), (Some(verdict), frame));
+        }
+        for is_good in [true, false, false] {
+            model.now += TOKEN_PERIOD;
+            assert_eq!(model.judge(requests(player, token)).0 == Some(Requests), is_good);
+        }
+    });
+}
+
+#[test]
+fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
+    in_both_families(&Settings::default(), |model, player| {
+        let edge = node(player, DATA_PORT);
+        let hello = |length| message(player, edge, (Kind::Hello, 0), length);
+        assert_eq!(count(model, &hello(HEADER_BYTES), Hello), 5000);
+        for length in [HEADER_BYTES, FRAME_BYTES] {
+            let (verdict, reply) = model.judge(hello(length));
+            let mut welcome = message(edge, player, (Kind::Welcome, model.token(player)), length);
+            welcome[..12].rotate_left(6);
+            assert_eq!((verdict, reply), (Some(Welcome), welcome));
+        }
+        assert_eq!(model.judge(hello(HEADER_BYTES - 1)).0, Some(Datagram));
+        for half in &model.tables.slots[usize::from(player.is_ipv6())].datagrams.key {
+            half.set(0);
+        }
+        assert_eq!(model.judge(hello(HEADER_BYTES)).0, Some(Datagram));
+    });
+}
+
+#[test]
+fn an_overrun_edge_limits_each_address_however_many_ports_it_has_and_then_recovers() {
+    in_both_families(&Settings::default(), |model, bot| {
+        let from = |model: &Model, sender| requests(sender, model.token(sender));
+        let slot = usize::from(bot.is_ipv6());
+        for _ in 0..10 {
+            tokens::tighten(&model.tables.slots[slot].datagrams);
+        }
+        assert_eq!(count(model, &from(model, bot), Requests) as u64, SOURCE_RATE_MIN / 10);
+        let other_port = SocketAddr::new(bot.ip(), 1);
+        assert_eq!(model.judge(from(model, other_port)).0, Some(TooManyRequests));
+        let player = if bot.is_ipv6() { "[fd66:0:1::1]:1" } else { "10.66.0.1:1" };
+        assert_eq!(model.judge(from(model, player.parse().unwrap())).0, Some(Requests));
+
+        model.now += SECOND;
+        for _ in 0..15 {
+            tokens::relax(&model.tables.slots[slot].datagrams);
+        }
+        assert_eq!(count(model, &from(model, bot), Requests), 100_000);
+    });
+}

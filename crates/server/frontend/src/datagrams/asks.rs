@@ -1,0 +1,356 @@
+//! A session's open asks, from their arrival until their frames are in the outbox.
+//!
+//! An ask is first *unread*. Once its payer may ask, its file or record is looked up. An ask for frames
+//! then waits in the queue for its pace, the payer's turn and room in the session's window. If its
+//! frames are not in memory, it steps aside among the [`Misses`] until they are.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use ridgeline_proof::{NameId, Time};
+use ridgeline_relay::{Cursor, Listed, Lookup};
+use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::{
+    FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk, encode_counted,
+    encode_frames,
+};
+use ridgeline_wire::frame::ASKS_OPEN_MAX;
+
+use super::challenges::Challenges;
+use super::job::Job;
+use super::misses::Misses;
+use super::outbox::Outbox;
+use super::socket::Route;
+use super::usage::Usage;
+use crate::asks::dishonest;
+use crate::limits::{LOOKUPS_OPEN_MAX, PACING_SLACK};
+use crate::session::{Recourse, Session};
+
+/// A request that has a number.
+pub(super) enum Numbered {
+    Frames(FramesAsk),
+    Intent(Intent),
+    Record(RecordAsk),
+}
+
+impl Numbered {
+    pub fn number(&self) -> u32 {
+        match self {
+            Self::Frames(ask) => ask.number,
+            Self::Intent(intent) => intent.number,
+            Self::Record(ask) => ask.number,
+        }
+    }
+}
+
+/// What answering takes, for one moment.
+pub(super) struct Answering<'a> {
+    pub now: Time,
+    pub session: &'a Session,
+    pub route: Route,
+    pub outbox: &'a mut Outbox,
+    pub challenges: &'a mut Challenges,
+}
+
+/// Why a session sends nothing more for now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Pause {
+    /// Its asks are answered, or wait for something that will wake it.
+    Done,
+    /// The player's pacing.
+    Until(Time),
+    InLine,
+    Unconfirmed,
+}
+
+#[derive(Default)]
+pub(super) struct OpenAsks {
+    unread: VecDeque<Numbered>,
+    records: Vec<(RecordAsk, Lookup<Bytes>)>,
+    files: Vec<(Numbered, Lookup<Listed>)>,
+    queue: VecDeque<Job>,
+    misses: Misses,
+    /// The file of its latest ask, which the next is likely to name too.
+    last_file: Option<Rc<Listed>>,
+    cursor: Option<Cursor>,
+    /// When its pacing allows the next burst.
+    next_burst_at: Time,
+    /// It has been given content, and so is not turned away under overload.
+    has_begun: bool,
+    usage: Usage,
+    /// What the player has yet to be told.
+    pub notices: Vec<Notice>,
+}
+
+impl OpenAsks {
+    pub fn len(&self) -> usize {
+        let looked_up = self.records.len() + self.files.len();
+        self.unread.len() + looked_up + self.queue.len() + self.misses.len()
+    }
+
+    pub fn push(&mut self, session: &Session, request: Numbered) {
+        if self.len() < ASKS_OPEN_MAX {
+            self.unread.push_back(request);
+        } else {
+            session.asker.note_request();
+            self.refuse(session, request.number(), Refusal::Busy);
+        }
+    }
+
+    pub fn cancel(&mut self, number: u32) {
+        self.unread.retain(|request| request.number() != number);
+        self.files.retain(|(request, _)| request.number() != number);
+        self.queue.retain(|job| job.number != number);
+        self.misses.cancel(number);
+    }
+
+    /// The numbers of the asks that wait for a parent, the disk or a round.
+    pub fn fetching(&self) -> impl Iterator<Item = u32> {
+        let records = self.records.iter().map(|(ask, _)| ask.number);
+        let files = self.files.iter().map(|(request, _)| request.number());
+        records.chain(files).chain(self.misses.waiting_numbers())
+    }
+
+    /// The notice for those that wait for their turn.
+    pub fn in_line(&self) -> Option<Notice> {
+        let numbers = self.queue.iter().map(|job| job.number);
+        let numbers = numbers.chain(self.unread.iter().map(Numbered::number));
+        Some(Notice::InLine { first: numbers.clone().min()?, last: numbers.max()? })
+    }
+
+    /// Reports what has been sent, and forgets the file, whose name may be signed again.
+    pub fn report(&mut self, session: &Session) {
+        self.usage.report(session);
+        self.last_file = None;
+    }
+
+    /// Answers as much as can be now.
+    pub fn answer(&mut self, cx: &mut Context, to: &mut Answering) -> Pause {
+        if !to.challenges.has_room() {
+            return if self.len() == 0 { Pause::Done } else { Pause::Unconfirmed };
+        }
+        self.poll_lookups(cx, to);
+        let reading = self.read_requests(cx, to);
+        loop {
+            self.poll_misses(cx, to);
+            let missed = self.misses.len();
+            let sending = self.send_queue(cx, to);
+            if self.misses.len() == missed {
+                return if sending == Pause::Done { reading } else { sending };
+            }
+        }
+    }
+
+    fn read_requests(&mut self, cx: &mut Context, to: &mut Answering) -> Pause {
+        while !self.unread.is_empty() && self.records.len() + self.files.len() < LOOKUPS_OPEN_MAX {
+            if !to.challenges.has_room() {
+                return Pause::Unconfirmed;
+            }
+            if !to.session.asker.may_ask(cx, to.now) {
+                return Pause::InLine;
+            }
+            let request = self.unread.pop_front().expect("there is one");
+            let number = request.number();
+            to.session.asker.note_request();
+            to.session.shared().metrics.serve.asks.inc();
+            if self.read(cx, to, request).is_pending() {
+                self.notices.push(Notice::Fetching(number));
+            }
+        }
+        if self.unread.is_empty() { Pause::Done } else { Pause::InLine }
+    }
+
+    fn read(&mut self, cx: &mut Context, to: &mut Answering, request: Numbered) -> Poll<()> {
+        let name = match request {
+            Numbered::Record(record) => {
+                let Some(ask) = record.ask else {
+                    let why = to.session.refuse_unknown_ask();
+                    self.notices.push(Notice::Refused(record.number, why));
+                    return Poll::Ready(());
+                };
+                return self.poll_record(cx, to, record, to.session.record(to.now, ask));
+            }
+            Numbered::Frames(_) if dishonest::stalls() => return Poll::Pending,
+            Numbered::Frames(ref ask) => {
+                // A proof must be that of the latest binding. The content is the same under each.
+                self.last_file.take_if(|_| ask.frames.start < PROOF_FRAMES);
+                ask.name
+            }
+            Numbered::Intent(intent) => intent.name,
+        };
+        match self.known_file(name) {
+            _ if dishonest::denies() => self.admit(to, request, Err(Refusal::NotFound)),
+            Some(listed) => self.admit(to, request, Ok(listed)),
+            None => {
+                return self.poll_file(cx, to, request, to.session.directory().file(to.now, name));
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn known_file(&self, name: NameId) -> Option<Rc<Listed>> {
+        self.last_file.clone().filter(|listed| listed.file.name_id() == name)
+    }
+
+    fn poll_lookups(&mut self, cx: &mut Context, to: &mut Answering) {
+        for (ask, lookup) in std::mem::take(&mut self.records) {
+            let _ = self.poll_record(cx, to, ask, lookup);
+        }
+        for (request, lookup) in std::mem::take(&mut self.files) {
+            let _ = self.poll_file(cx, to, request, lookup);
+        }
+    }
+
+    fn poll_record(
+        &mut self,
+        cx: &mut Context,
+        to: &mut Answering,
+        ask: RecordAsk,
+        mut lookup: Lookup<Bytes>,
+    ) -> Poll<()> {
+        match lookup.poll_unpin(cx) {
+            Poll::Pending => {
+                self.records.push((ask, lookup));
+                return Poll::Pending;
+            }
+            Poll::Ready(Err(why)) => self.refuse(to.session, ask.number, why),
+            Poll::Ready(Ok(record)) => {
+                let counted = encode_counted(&record);
+                if usize::from(ask.frames.start) * FRAME_PAYLOAD_BYTES >= counted.len() {
+                    self.refuse(to.session, ask.number, Refusal::PastEnd);
+                    return Poll::Ready(());
+                }
+                let bytes = to.outbox.add(to.route, |buffer| {
+                    let start = buffer.len();
+                    encode_frames(ask.label, (0, &counted), &ask.frames, (buffer, start));
+                });
+                to.challenges.note_sent(bytes);
+                to.session.asker.note_found();
+                to.session.asker.spend(bytes);
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn poll_file(
+        &mut self,
+        cx: &mut Context,
+        to: &Answering,
+        request: Numbered,
+        mut lookup: Lookup<Listed>,
+    ) -> Poll<()> {
+        let Poll::Ready(found) = lookup.poll_unpin(cx) else {
+            self.files.push((request, lookup));
+            return Poll::Pending;
+        };
+        let found = found
+            .and_then(|listed| to.session.may_have(to.now, &listed.file).map(|()| Rc::new(listed)));
+        self.last_file = found.clone().ok();
+        self.admit(to, request, found);
+        Poll::Ready(())
+    }
+
+    fn admit(&mut self, to: &Answering, request: Numbered, found: Result<Rc<Listed>, Refusal>) {
+        let may_begin = |listed: &Listed, span| match self.has_begun {
+            true => Ok(()),
+            false => to.session.may_begin(listed, span, Recourse::OtherEdge),
+        };
+        match request {
+            Numbered::Frames(ask) => {
+                let job = found.and_then(|listed| Job::new(&ask, listed));
+                match job.and_then(|job| may_begin(&job.listed, job.span()).map(|()| job)) {
+                    Ok(job) => {
+                        self.has_begun = true;
+                        to.session.asker.note_found();
+                        self.queue.push_back(job);
+                    }
+                    Err(why) => self.refuse(to.session, ask.number, why),
+                }
+            }
+            Numbered::Intent(Intent { number, span, .. }) => {
+                let admitted = found.and_then(|listed| {
+                    let span = span.within(listed.file.segments()).ok_or(Refusal::PastEnd)?;
+                    may_begin(&listed, span).map(|()| (listed, span))
+                });
+                match admitted {
+                    Ok((listed, span)) => self.misses.intend(number, listed, span),
+                    Err(why) => to.session.note_refusal(why),
+                }
+            }
+            Numbered::Record(_) => unreachable!("an ask for a record names no file"),
+        }
+    }
+
+    /// Asks whose frames have come go to the front of the queue, in their order.
+    fn poll_misses(&mut self, cx: &Context, to: &Answering) {
+        let mut refused = Vec::new();
+        let mut place = 0;
+        self.misses.poll(cx, (to.now, to.session), |job, outcome| match outcome {
+            Ok(()) => {
+                self.queue.insert(place, job);
+                place += 1;
+            }
+            // Only a relay has a use for the news that a parent has the name under another key.
+            Err(Refusal::Stale) => refused.push((job.number, Refusal::Unavailable)),
+            Err(why) => refused.push((job.number, why)),
+        });
+        for (number, why) in refused {
+            self.refuse(to.session, number, why);
+        }
+    }
+
+    fn send_queue(&mut self, cx: &Context, to: &mut Answering) -> Pause {
+        while !self.queue.is_empty() {
+            if to.now < self.next_burst_at {
+                return Pause::Until(self.next_burst_at);
+            }
+            if !to.challenges.has_room() {
+                return Pause::Unconfirmed;
+            }
+            let Poll::Ready(credit) = to.session.poll_credit(cx, to.now) else {
+                return Pause::InLine;
+            };
+            let mut job = self.queue.pop_front().expect("there is one");
+            match job.check(to.now, to.session) {
+                Ok(()) => self.send_burst(to, job, credit.div_ceil(FRAME_PAYLOAD_BYTES)),
+                Err(why) => {
+                    self.last_file = None;
+                    self.refuse(to.session, job.number, why);
+                }
+            }
+        }
+        Pause::Done
+    }
+
+    fn send_burst(&mut self, to: &mut Answering, mut job: Job, most: usize) {
+        let Answering { now, session, .. } = *to;
+        self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
+        let new = || Cursor::new(session.reader.clone(), job.listed.clone(), job.run);
+        let cursor = self.cursor.get_or_insert_with(new);
+        let Some(burst) = job.send_burst(now, cursor, most, (to.outbox, to.route)) else {
+            self.notices.push(Notice::Fetching(job.number));
+            return self.misses.wait_for(job);
+        };
+        let content = job.file_bytes(burst.frames.clone());
+        let content = (content.end - content.start) as usize;
+        to.challenges.note_sent(burst.bytes);
+        session.note_content(content);
+        session.reader.note_taken(now, content);
+        self.misses.note_sent(content);
+        let late_by = (now - self.next_burst_at).min(PACING_SLACK);
+        self.next_burst_at = now + job.pacing.pause_after(burst.frames.len());
+        self.next_burst_at = Time::ZERO + (self.next_burst_at - (Time::ZERO + late_by));
+        self.usage.note_sent(session, &job, burst.frames);
+        if !job.frames.is_empty() {
+            self.queue.push_front(job);
+        }
+    }
+
+    fn refuse(&mut self, session: &Session, number: u32, why: Refusal) {
+        session.note_refusal(why);
+        self.notices.push(Notice::Refused(number, why));
+    }
+}

@@ -1,0 +1,267 @@
+//! An edge's data port on UDP. `ridgeline_wire::datagram` describes the protocol.
+//!
+//! Each worker has a socket of its own, and one task that serves all of that socket's players in
+//! *rounds*: it reads what has come, answers it, serves those whose time has come, and sends.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | this one | Rounds, tokens, and answers to those who have no session |
+//! | `socket`, `outbox` | Reading and sending in batches |
+//! | `table` | Who has a session, and when it is served |
+//! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
+//! | `asks`, `job`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
+
+mod asks;
+mod challenges;
+mod job;
+mod misses;
+mod numbers;
+mod outbox;
+mod player;
+mod socket;
+mod table;
+mod usage;
+
+use std::hash::RandomState;
+use std::io::ErrorKind;
+use std::net::UdpSocket;
+use std::rc::Rc;
+use std::time::Duration;
+
+use ridgeline_filter::{DropCount, TokenKey, Tokens};
+use ridgeline_proof::{Budget, Time};
+use ridgeline_wire::datagram::{Datagram, Header, Kind, NO_CHALLENGE, Notice};
+use tokio::io::Interest;
+use tokio::task::yield_now;
+use tokio::time::{Instant, timeout_at};
+
+use self::outbox::Outbox;
+pub(crate) use self::socket::bind;
+use self::socket::{Inbox, Route};
+use self::table::Table;
+use crate::limits::{
+    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX,
+    STATELESS_ANSWERS_PER_SECOND, SWEEP_EVERY,
+};
+use crate::worker::Local;
+
+/// What every answer needs.
+struct Output {
+    outbox: Outbox,
+    tokens: Tokens,
+    /// The latest reading of the clock. It is read again after each session is served.
+    clock: Time,
+    /// The key from which challenges are drawn.
+    secret: RandomState,
+    stateless_answers: Budget,
+}
+
+impl Output {
+    fn send_notices(&mut self, to: Route, header: Header, notices: &[Notice]) -> usize {
+        self.outbox.add(to, |buffer| {
+            header.encode(buffer);
+            for notice in notices {
+                notice.encode(buffer);
+            }
+        })
+    }
+
+    /// Sends a notice about a session that is not open, or is about to end.
+    fn tell(&mut self, to: Route, session: u64, notice: Notice) {
+        let token = self.tokens.make(to.peer);
+        let header = Header { kind: Kind::Notices, challenge: NO_CHALLENGE, session, token };
+        self.send_notices(to, header, &[notice]);
+    }
+
+    /// The same, for one who has no account that could be charged.
+    fn tell_stranger(&mut self, to: Route, session: u64, notice: Notice) {
+        if self.stateless_answers.take(self.clock) {
+            self.tell(to, session, notice);
+        }
+        self.charge_nobody();
+    }
+
+    /// Sends a welcome of `length` bytes, if the worker has time for that.
+    fn welcome(&mut self, to: Route, session: u64, length: usize) -> bool {
+        let has_time = self.stateless_answers.take(self.clock);
+        if has_time {
+            let token = self.tokens.make(to.peer);
+            self.outbox.add(to, |buffer| {
+                let end = buffer.len() + length;
+                Header { kind: Kind::Welcome, token, ..Header::hello(session) }.encode(buffer);
+                buffer.resize(end, 0);
+            });
+        }
+        has_time
+    }
+
+    /// Keeps the work since the last reading of the clock from the account of the next session.
+    fn charge_nobody(&mut self) {
+        self.outbox.cost_of(Duration::ZERO);
+        self.clock = Time::now();
+    }
+}
+
+/// The datagrams of one round, or of the time since the last sweep.
+#[derive(Clone, Copy, Default)]
+struct Received {
+    all: usize,
+    /// Those that had no true token.
+    unproved: usize,
+}
+
+/// One worker's socket and its players. Dropping it tells them that their sessions are closed.
+pub(crate) struct Port {
+    local: Rc<Local>,
+    socket: Rc<UdpSocket>,
+    token_key: TokenKey,
+    inbox: Inbox,
+    output: Output,
+    table: Table,
+    swept_at: Time,
+    received: Received,
+    drops: (DropCount, u64),
+    /// Whether it reads its socket each millisecond, and is not woken by datagrams.
+    is_crowded: bool,
+}
+
+impl Port {
+    pub fn new(local: Rc<Local>, socket: UdpSocket, token_key: TokenKey) -> Self {
+        let socket = Rc::new(socket);
+        let now = Time::now();
+        let rate = STATELESS_ANSWERS_PER_SECOND;
+        Self {
+            inbox: Inbox::new(&socket),
+            output: Output {
+                outbox: Outbox::new(local.clone(), socket.clone()),
+                tokens: token_key.now(),
+                clock: now,
+                secret: RandomState::new(),
+                stateless_answers: Budget::new(rate, rate),
+            },
+            table: Table::new(local.clone()),
+            swept_at: now,
+            received: Received::default(),
+            drops: Default::default(),
+            is_crowded: false,
+            local,
+            socket,
+            token_key,
+        }
+    }
+
+    /// Serves for ever.
+    pub async fn run(mut self) {
+        let woken = self.table.woken.clone();
+        // While there is none, the core that receives a datagram has nobody to wake.
+        let mut watched: Option<tokio::net::UdpSocket> = None;
+        loop {
+            let began = Instant::now();
+            if let Some(socket) = &watched {
+                let _ =
+                    socket.try_io::<()>(Interest::READABLE, || Err(ErrorKind::WouldBlock.into()));
+            }
+            let received = self.round();
+            if self.is_crowded {
+                watched = None;
+            } else if watched.is_none() {
+                watched = self.socket.try_clone().and_then(tokio::net::UdpSocket::from_std).ok();
+            }
+            let has_more = received.all >= ROUND_DATAGRAMS_MAX;
+            match &watched {
+                // A flood that XDP has not stopped is read no faster than a round each millisecond.
+                _ if has_more && received.unproved < received.all / 2 => yield_now().await,
+                Some(socket) if !has_more => {
+                    let sweep_at = self.swept_at + SWEEP_EVERY;
+                    let until = self.table.next_timer().map_or(sweep_at, |at| at.min(sweep_at));
+                    let deadline = Instant::now() + (until - Time::now());
+                    tokio::select! {
+                        _ = socket.readable() => {}
+                        _ = timeout_at(deadline, woken.notify.notified()) => {}
+                    }
+                }
+                // The runtime's clock rounds this up to its next millisecond.
+                _ => _ = timeout_at(began, woken.notify.notified()).await,
+            }
+            // A session that wakes itself must not keep the worker's other tasks waiting.
+            tokio::task::consume_budget().await;
+        }
+    }
+
+    fn round(&mut self) -> Received {
+        self.output.tokens = self.token_key.now();
+        let mut received = Received::default();
+        while self.receive(&mut received) == BATCH && received.all < ROUND_DATAGRAMS_MAX {}
+        self.table.serve_due(&mut self.output);
+        self.output.outbox.flush();
+        self.received.all += received.all;
+        self.received.unproved += received.unproved;
+        if self.output.clock - self.swept_at >= SWEEP_EVERY {
+            self.sweep();
+        }
+        received
+    }
+
+    /// Reads and answers one batch, and gives its size.
+    fn receive(&mut self, received: &mut Received) -> usize {
+        let Self { inbox, socket, output, table, .. } = self;
+        let mut count = 0;
+        let mut dropped = 0;
+        let batch = inbox.receive(socket);
+        output.charge_nobody();
+        for datagram in batch {
+            count += 1;
+            let message = datagram.and_then(|(route, bytes)| match Datagram::decode(bytes) {
+                Ok(Datagram::Message(header, body)) => Some((route, header, body, bytes.len())),
+                _ => None,
+            });
+            match message {
+                Some((route, header @ Header { kind: Kind::Requests, .. }, body, length)) => {
+                    if output.tokens.check(route.peer, header.token) {
+                        table.take(route, header, body, output);
+                        continue;
+                    }
+                    output.welcome(route, header.session, length - body.len());
+                    dropped += 1;
+                }
+                Some((route, Header { kind: Kind::Hello, session, .. }, _, length)) => {
+                    dropped += u64::from(!output.welcome(route, session, length));
+                }
+                _ => dropped += 1,
+            }
+            received.unproved += 1;
+            output.charge_nobody();
+        }
+        if dropped > 0 {
+            self.local.shared.filter.count_dropped(dropped);
+        }
+        received.all += count;
+        count
+    }
+
+    fn sweep(&mut self) {
+        let shared = &self.local.shared;
+        let elapsed = self.output.clock - std::mem::replace(&mut self.swept_at, self.output.clock);
+        let received = std::mem::take(&mut self.received);
+        let (count, before) = &mut self.drops;
+        let total = count.read(&*self.socket);
+        let dropped = total - std::mem::replace(before, total);
+        shared.filter.count_dropped(dropped);
+        shared.metrics.datagrams.received.inc_by(received.all as u64);
+        if dropped > 0 || received.all as f64 > DATAGRAMS_PER_SECOND_MAX * elapsed.as_secs_f64() {
+            shared.filter.note_overrun();
+        }
+        let active = self.table.sweep(&mut self.output);
+        self.is_crowded = active >= CROWD_SESSIONS || received.unproved >= ROUND_DATAGRAMS_MAX;
+        self.output.outbox.flush();
+    }
+}
+
+impl Drop for Port {
+    fn drop(&mut self) {
+        self.output.charge_nobody();
+        self.table.close(&mut self.output);
+        self.output.outbox.flush();
+        self.local.report_served();
+    }
+}

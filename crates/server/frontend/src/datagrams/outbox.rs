@@ -1,0 +1,277 @@
+//! What one worker is about to send. The bursts of many sessions leave in one system call.
+//!
+//! The kernel or the card cuts a burst into datagrams. Ready frames are sent from where they lie.
+
+use std::io::IoSlice;
+use std::net::{IpAddr, UdpSocket};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use nix::errno::Errno;
+use nix::sys::socket::{
+    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
+};
+use ridgeline_proof::Time;
+use ridgeline_relay::FramedRun;
+use ridgeline_wire::datagram::FRAME_BYTES;
+
+use super::socket::{Route, batch_headers, set_option};
+use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT};
+use crate::worker::Local;
+
+/// Copied bytes are sent once there are this many, while the processor's cache still has them.
+const COPIED_BYTES_MAX: usize = 128 << 10;
+
+/// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
+const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
+
+enum Content {
+    Copied(Range<usize>),
+    Ready(Arc<FramedRun>, Range<u16>),
+}
+
+/// What all sends of one system call have in common.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Manner {
+    own_address: Option<IpAddr>,
+    is_zero_copy: bool,
+}
+
+pub(super) struct Outbox {
+    local: Rc<Local>,
+    socket: SendingSocket,
+    manner: Manner,
+    peers: Vec<Option<SockaddrStorage>>,
+    contents: Vec<Content>,
+    copied: Vec<u8>,
+    /// What the kernel has lately taken for a frame, with a copy and without.
+    frame_times: [Duration; 2],
+    /// What it is expected to take for all that was added since [`Outbox::cost_of`].
+    cost: Duration,
+    /// What it has taken meanwhile, for earlier sessions too.
+    flush_time: Duration,
+}
+
+impl Outbox {
+    pub fn new(local: Rc<Local>, socket: Rc<UdpSocket>) -> Self {
+        Self {
+            local,
+            socket: SendingSocket::new(socket),
+            manner: Manner::default(),
+            peers: Vec::new(),
+            contents: Vec::new(),
+            copied: Vec::new(),
+            frame_times: Default::default(),
+            cost: Duration::ZERO,
+            flush_time: Duration::ZERO,
+        }
+    }
+
+    /// Adds what `write` appends to a buffer, and gives its length. Past a frame's length it is a burst.
+    pub fn add(&mut self, to: Route, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.make_room(Manner { own_address: to.own, is_zero_copy: false });
+        let start = self.copied.len();
+        write(&mut self.copied);
+        let bytes = start..self.copied.len();
+        self.push(to, bytes.len(), Content::Copied(bytes))
+    }
+
+    /// Adds a burst of ready frames, and gives its length.
+    pub fn add_ready(&mut self, to: Route, run: Arc<FramedRun>, frames: Range<u16>) -> usize {
+        // For a receiver on this host the kernel would copy them after all, at a higher cost.
+        let is_zero_copy = self.socket.has_zero_copy && !to.peer.ip().to_canonical().is_loopback();
+        self.make_room(Manner { own_address: to.own, is_zero_copy });
+        self.push(to, run.frames(frames.clone()).len(), Content::Ready(run, frames))
+    }
+
+    /// What the work since the last call has cost, if it took `elapsed`. It pays for sending what it
+    /// added, and not for the batches that it happened to end.
+    pub fn cost_of(&mut self, elapsed: Duration) -> Duration {
+        elapsed.saturating_sub(std::mem::take(&mut self.flush_time))
+            + std::mem::take(&mut self.cost)
+    }
+
+    fn make_room(&mut self, manner: Manner) {
+        let is_full = self.contents.len() == BATCH || self.copied.len() >= COPIED_BYTES_MAX;
+        if is_full || manner != self.manner {
+            self.flush();
+            self.manner = manner;
+        }
+    }
+
+    fn push(&mut self, to: Route, bytes: usize, content: Content) -> usize {
+        self.peers.push(Some(to.peer.into()));
+        self.contents.push(content);
+        let frame_time = self.frame_times[usize::from(self.manner.is_zero_copy)];
+        self.cost += frame_time * bytes.div_ceil(FRAME_BYTES) as u32;
+        bytes
+    }
+
+    /// Sends all of it. What the kernel does not take is lost, and the players ask again.
+    pub fn flush(&mut self) {
+        if self.contents.is_empty() {
+            return;
+        }
+        let began = Time::now();
+        let bursts = Vec::from_iter(self.contents.iter().map(|content| match content {
+            Content::Copied(bytes) => [IoSlice::new(&self.copied[bytes.clone()])],
+            Content::Ready(run, frames) => [IoSlice::new(run.frames(frames.clone()))],
+        }));
+        let outcome = self.socket.send_all(&bursts, &self.peers, self.manner);
+        let bytes: usize = bursts.iter().map(|[burst]| burst.len()).sum();
+        let frames: usize = bursts.iter().map(|[burst]| burst.len().div_ceil(FRAME_BYTES)).sum();
+
+        let now = Time::now();
+        let frame_time = &mut self.frame_times[usize::from(self.manner.is_zero_copy)];
+        // Time is read off the wall, so one reading may be another thread's.
+        let reading =
+            ((now - began) / frames as u32).min(*frame_time * 2 + Duration::from_micros(1));
+        *frame_time = (*frame_time * 7 + reading) / 8;
+        self.flush_time += now - began;
+        // The uplink counts in TCP's payload.
+        let on_the_wire = bytes + frames * WIRE_OVERHEAD_BYTES;
+        self.local
+            .turns
+            .uplink
+            .note_sent(now, on_the_wire * usize::from(UPLINK_PAYLOAD_PERCENT) / 100);
+        let metrics = &self.local.shared.metrics;
+        metrics.data_port.sent_bytes.inc_by(bytes as u64);
+        metrics.datagrams.sends.inc_by(bursts.len() as u64);
+        metrics.datagrams.sent_bytes.inc_by(bytes as u64);
+        metrics.datagrams.zero_copy_sends.inc_by(outcome.zero_copy);
+        metrics.datagrams.failed_sends.inc_by(outcome.failed);
+        self.peers.clear();
+        self.contents.clear();
+        self.copied.clear();
+    }
+}
+
+/// Counts of the bursts of one batch.
+#[derive(Default)]
+struct Outcome {
+    zero_copy: u64,
+    failed: u64,
+}
+
+struct SendingSocket {
+    socket: Rc<UdpSocket>,
+    headers: MultiHeaders<SockaddrStorage>,
+    completions: MultiHeaders<()>,
+    has_zero_copy: bool,
+    has_segmentation: bool,
+    /// Sends without a copy since the kernel's reports of them were last read.
+    unreported: usize,
+}
+
+impl SendingSocket {
+    fn new(socket: Rc<UdpSocket>) -> Self {
+        let set = |level, name, value| set_option(&*socket, level, name, value).is_ok();
+        Self {
+            headers: batch_headers(&socket),
+            completions: MultiHeaders::preallocate(BATCH, None),
+            has_zero_copy: set(libc::SOL_SOCKET, libc::SO_ZEROCOPY, 1),
+            has_segmentation: set(libc::SOL_UDP, libc::UDP_SEGMENT, FRAME_BYTES as i32),
+            unreported: 0,
+            socket,
+        }
+    }
+
+    fn send_all(
+        &mut self,
+        bursts: &[[IoSlice; 1]],
+        peers: &[Option<SockaddrStorage>],
+        mut manner: Manner,
+    ) -> Outcome {
+        let mut outcome = Outcome::default();
+        let mut next = 0;
+        while next < bursts.len() {
+            let sent = match self.has_segmentation {
+                true => self.send(&bursts[next..], &peers[next..], manner),
+                false => self.send_one_by_one(&bursts[next][0], peers[next], manner),
+            };
+            match sent {
+                Ok(count) if manner.is_zero_copy => {
+                    outcome.zero_copy += count as u64;
+                    self.unreported += count;
+                    next += count;
+                }
+                Ok(count) => next += count,
+                Err(Errno::ENOBUFS) if self.unreported > 0 => self.discard_completions(),
+                // The process may lock no more pages, or the burst lies in too many.
+                Err(Errno::ENOBUFS | Errno::EMSGSIZE) if manner.is_zero_copy => {
+                    manner.is_zero_copy = false;
+                }
+                // Older kernels cut no burst for a card that computes no checksums.
+                Err(Errno::EIO) if self.has_segmentation => {
+                    tracing::warn!("the kernel cannot cut UDP bursts, so each frame costs a send");
+                    self.has_segmentation = false;
+                    self.has_zero_copy = false;
+                    let _ = set_option(&*self.socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0);
+                }
+                Err(_) => {
+                    outcome.failed += 1;
+                    next += 1;
+                }
+            }
+        }
+        if self.unreported >= BATCH {
+            self.discard_completions();
+        }
+        outcome
+    }
+
+    fn send_one_by_one(
+        &mut self,
+        burst: &[u8],
+        peer: Option<SockaddrStorage>,
+        manner: Manner,
+    ) -> nix::Result<usize> {
+        let frames = Vec::from_iter(burst.chunks(FRAME_BYTES).map(|frame| [IoSlice::new(frame)]));
+        self.send(&frames, &vec![peer; frames.len()], manner).map(|_| 1)
+    }
+
+    fn send(
+        &mut self,
+        bursts: &[[IoSlice; 1]],
+        peers: &[Option<SockaddrStorage>],
+        manner: Manner,
+    ) -> nix::Result<usize> {
+        let flags = if manner.is_zero_copy { libc::MSG_ZEROCOPY } else { 0 };
+        let flags = MsgFlags::from_bits_retain(flags);
+        let mut send_with = |control: &[ControlMessage]| {
+            sendmmsg(self.socket.as_raw_fd(), &mut self.headers, bursts, peers, control, flags)
+                .map(Iterator::count)
+        };
+        match manner.own_address {
+            None => send_with(&[]),
+            Some(IpAddr::V4(own)) => {
+                let own = libc::in_addr { s_addr: u32::from_ne_bytes(own.octets()) };
+                let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: own, ipi_addr: own };
+                send_with(&[ControlMessage::Ipv4PacketInfo(&info)])
+            }
+            Some(IpAddr::V6(own)) => {
+                let ipi6_addr = libc::in6_addr { s6_addr: own.octets() };
+                let info = libc::in6_pktinfo { ipi6_ifindex: 0, ipi6_addr };
+                send_with(&[ControlMessage::Ipv6PacketInfo(&info)])
+            }
+        }
+    }
+
+    /// Ready frames are never written again, so it does not matter when the kernel is done with them.
+    /// But its reports take the room that further sends need.
+    fn discard_completions(&mut self) {
+        self.unreported = 0;
+        loop {
+            let mut nowhere: [[std::io::IoSliceMut; 0]; BATCH] = [const { [] }; BATCH];
+            let socket = self.socket.as_raw_fd();
+            let flags = MsgFlags::MSG_ERRQUEUE;
+            let read = recvmmsg(socket, &mut self.completions, &mut nowhere, flags, None);
+            if read.map_or(0, Iterator::count) < BATCH {
+                return;
+            }
+        }
+    }
+}

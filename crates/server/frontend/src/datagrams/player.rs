@@ -1,0 +1,243 @@
+//! One player that asks by datagram: its requests, the notices that it is sent, and its account.
+
+use std::hash::BuildHasher;
+use std::rc::Rc;
+use std::task::Context;
+
+use ridgeline_proof::Time;
+use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::{
+    HEADER_BYTES, Header, Kind, MESSAGE_BYTES_MAX, Notice, Request, SESSION_IDLE_MAX,
+};
+
+use super::Output;
+use super::asks::{Answering, Numbered, OpenAsks, Pause};
+use super::challenges::Challenges;
+use super::numbers::SeenNumbers;
+use super::socket::Route;
+use crate::eviction::{Claim, Holder, Loss};
+use crate::limits::{ESTABLISHED_AFTER_BYTES, IN_LINE_AFTER, LAP_TIME, QUIET_MAX};
+use crate::metrics::Cut;
+use crate::scheduler::Progress;
+use crate::session::Session;
+use crate::worker::Local;
+
+const NOTICES_PER_DATAGRAM: usize = (MESSAGE_BYTES_MAX - HEADER_BYTES) / Notice::ENCODED_BYTES_MAX;
+
+pub(super) struct Player {
+    /// The secret that the player drew for this session.
+    pub id: u64,
+    pub route: Route,
+    pub challenges: Challenges,
+    pub heard_at: Time,
+    session: Session,
+    seen: SeenNumbers,
+    asks: OpenAsks,
+    pause: Pause,
+    /// When it is next told that it waits for its turn.
+    in_line_notice_at: Option<Time>,
+    /// Whether a datagram of its has come since it was last sent notices.
+    is_owed_notices: bool,
+    /// When it was last sent content, or began.
+    sent_content_at: Time,
+    /// The bytes that had been sent before its oldest content that is not known to have arrived.
+    unconfirmed_from: Option<u64>,
+    /// The bytes sent up to the end of its newest content.
+    content_end: u64,
+    reported_at: Time,
+}
+
+impl Player {
+    /// Opens a session for the requests in `body`, which begin with the credential if there is one.
+    pub fn open(
+        local: Rc<Local>,
+        now: Time,
+        (route, id): (Route, u64),
+        body: &[u8],
+    ) -> Result<Self, Refusal> {
+        let session = Session::new(local, now, route.peer.ip().to_canonical());
+        let credential = match Request::decode_all(body).next() {
+            Some(Ok(Request::Credential(credential))) => credential,
+            _ => &[],
+        };
+        session.greet(now, credential)?;
+        Ok(Self {
+            id,
+            route,
+            challenges: Challenges::default(),
+            heard_at: now,
+            session,
+            seen: SeenNumbers::default(),
+            asks: OpenAsks::default(),
+            pause: Pause::Done,
+            in_line_notice_at: None,
+            is_owed_notices: true,
+            sent_content_at: now,
+            unconfirmed_from: None,
+            content_end: 0,
+            reported_at: now,
+        })
+    }
+
+    /// Takes a datagram. The error says that the session ends, with the reason unless the player asked.
+    pub fn take(&mut self, now: Time, challenge: u32, body: &[u8]) -> Result<(), Option<Cut>> {
+        self.heard_at = now;
+        self.is_owed_notices = true;
+        let is_proved = self.challenges.take(challenge);
+        for request in Request::decode_all(body) {
+            let numbered = match request {
+                Ok(Request::Frames(ask)) => Numbered::Frames(ask),
+                Ok(Request::Intent(intent)) => Numbered::Intent(intent),
+                Ok(Request::Record(ask)) => Numbered::Record(ask),
+                Ok(Request::Cancel(number)) => {
+                    self.asks.cancel(number);
+                    continue;
+                }
+                // Whoever could end a session without receiving would get a new window with the next.
+                Ok(Request::Close) if is_proved => return Err(None),
+                Err(_) if is_proved => return Err(Some(Cut::Malformed)),
+                Ok(Request::Credential(_) | Request::Close) | Err(_) => continue,
+            };
+            if self.seen.insert(numbered.number()) {
+                self.asks.push(&self.session, numbered);
+                self.in_line_notice_at = self.in_line_notice_at.min(Some(now + IN_LINE_AFTER));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends what it can, and charges for the time since `began`. Gives when to call it again, unless it is
+    /// woken before.
+    pub fn serve(&mut self, cx: &mut Context, began: Time, output: &mut Output) -> Option<Time> {
+        let now = began;
+        let sent = self.challenges.sent();
+        let content = self.session.asker.content();
+        let Self { session, route, challenges, .. } = self;
+        let outbox = &mut output.outbox;
+        let mut answering = Answering { now, session, route: *route, outbox, challenges };
+        let pause = self.asks.answer(cx, &mut answering);
+        let has_stopped = std::mem::replace(&mut self.pause, pause) != pause;
+        if self.session.asker.content() > content {
+            self.sent_content_at = now;
+            self.unconfirmed_from.get_or_insert(sent);
+            self.content_end = self.challenges.sent();
+        }
+        let due = self.in_line_notice_at.take().unwrap_or(now + IN_LINE_AFTER);
+        match pause {
+            Pause::InLine if due <= now => {
+                self.asks.notices.extend(self.asks.in_line());
+                self.in_line_notice_at = Some(now + LAP_TIME / 2);
+            }
+            Pause::InLine => self.in_line_notice_at = Some(due),
+            Pause::Unconfirmed if has_stopped || self.is_owed_notices => {
+                self.asks.notices.push(Notice::Unconfirmed);
+            }
+            _ => {}
+        }
+        let is_active = self.is_owed_notices || self.challenges.sent() > sent;
+        if !self.asks.notices.is_empty() || (is_active && self.challenges.is_due(now)) {
+            self.send_notices(now, output);
+        }
+        output.clock = Time::now();
+        let time = output.outbox.cost_of(output.clock - began);
+        self.session.charge(output.clock, time, self.challenges.sent() - sent);
+        match pause {
+            Pause::Until(time) => Some(time),
+            _ => self.in_line_notice_at,
+        }
+    }
+
+    fn send_notices(&mut self, now: Time, output: &mut Output) {
+        self.is_owed_notices = false;
+        let draw = || output.secret.hash_one((self.id, self.route.peer, now)) as u32;
+        let challenge = self.challenges.current(now, draw);
+        let token = output.tokens.make(self.route.peer);
+        let header = Header { kind: Kind::Notices, challenge, session: self.id, token };
+        let mut parts = self.asks.notices.chunks(NOTICES_PER_DATAGRAM);
+        let first = parts.next().unwrap_or_default();
+        for notices in std::iter::once(first).chain(parts) {
+            self.challenges.note_sent(output.send_notices(self.route, header, notices));
+        }
+        self.asks.notices.clear();
+    }
+
+    /// Settles its account, and repeats the notices that it may have lost. The error ends the session.
+    pub fn sweep(&mut self, now: Time, output: &mut Output) -> Result<(), Option<Cut>> {
+        if now - self.heard_at > SESSION_IDLE_MAX {
+            return Err(None);
+        }
+        let is_kept_waiting = self.asks.len() > 0 && self.pause != Pause::Unconfirmed;
+        if now - self.reported_at >= LAP_TIME {
+            self.reported_at = now;
+            self.asks.report(&self.session);
+        }
+        if self.challenges.has_room() {
+            let fetching = Vec::from_iter(self.asks.fetching().map(Notice::Fetching));
+            self.asks.notices.extend(fetching);
+        } else if self.asks.len() > 0 {
+            self.asks.notices.push(Notice::Unconfirmed);
+        }
+        if !self.asks.notices.is_empty() {
+            self.send_notices(now, output);
+        }
+        if !self.session.asker.is_settled(now) {
+            let progress = self.progress(now, is_kept_waiting);
+            self.session.asker.settle(now, progress);
+        }
+        let is_stalled = self.pause == Pause::Unconfirmed && now - self.sent_content_at > QUIET_MAX;
+        if is_stalled { Err(Some(Cut::TimedOut)) } else { Ok(()) }
+    }
+
+    /// What has become of its content since the last call. A challenge that comes back is the only sign
+    /// that any was taken, and that needs a lap and a round trip.
+    fn progress(&mut self, now: Time, is_kept_waiting: bool) -> Progress {
+        let confirmed = self.challenges.confirmed();
+        match self.unconfirmed_from {
+            Some(from) if confirmed > from => {
+                self.unconfirmed_from = Some(confirmed).filter(|_| confirmed < self.content_end);
+                Progress::Taken
+            }
+            _ if is_kept_waiting => Progress::UnderWay,
+            Some(_) if now - self.sent_content_at < LAP_TIME => Progress::UnderWay,
+            _ if confirmed >= ESTABLISHED_AFTER_BYTES => Progress::Paused,
+            _ => {
+                if self.pause == Pause::Unconfirmed {
+                    self.session.asker.suspect(|suspicion| suspicion.note_unread(now));
+                }
+                Progress::Stalled
+            }
+        }
+    }
+
+    /// What it has to show for its place in a full table.
+    pub fn claim(&self, now: Time) -> Claim {
+        let asker = &self.session.asker;
+        let payer = asker.payer();
+        let quiet_for = now - self.sent_content_at;
+        let is_kept_waiting = self.asks.len() > 0 && self.pause != Pause::Unconfirmed;
+        let has_taken = asker.content() > 0 && quiet_for < 2 * LAP_TIME;
+        let is_downloading = !asker.is_debtor() && (is_kept_waiting || has_taken);
+        Claim {
+            holder: Holder { payer, places: self.session.local.turns.scheduler().places(payer) },
+            is_debtor: asker.is_debtor(),
+            is_downloading,
+            loss: if is_downloading { Loss::Time } else { Loss::Nothing },
+            content: asker.content(),
+            quiet_for,
+        }
+    }
+
+    /// Settles what is left, as its session ends.
+    pub fn finish(mut self, now: Time, cut: Option<Cut>) {
+        self.asks.report(&self.session);
+        let asker = &self.session.asker;
+        if cut == Some(Cut::Malformed) {
+            return asker.settle(now, Progress::Forfeited);
+        }
+        // A short download ends before a challenge could confirm it.
+        if self.unconfirmed_from.is_some() && self.pause != Pause::Unconfirmed {
+            asker.settle(now, Progress::Taken);
+        }
+        asker.settle(now, Progress::Stalled);
+    }
+}

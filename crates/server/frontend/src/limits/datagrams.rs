@@ -1,0 +1,49 @@
+//! The bounds of the datagram path.
+
+use std::time::Duration;
+
+use ridgeline_wire::datagram::FRAME_BYTES;
+
+/// The datagrams that are received, or the bursts that are sent, in one system call.
+pub const BATCH: usize = 64;
+
+/// The most frames in one send: what fits the largest IP packet.
+pub const BURST_FRAMES_MAX: u16 = ((u16::MAX as usize - 48) / FRAME_BYTES) as u16;
+
+/// The datagrams that a worker reads before its other tasks run.
+pub const ROUND_DATAGRAMS_MAX: usize = 8 * BATCH;
+
+/// From this many active sessions on, a worker reads its socket each millisecond, and is not woken for
+/// each datagram. It does so in a flood too.
+pub const CROWD_SESSIONS: usize = 32;
+
+/// Reading this many datagrams a second takes about half of a worker. Past it, XDP limits each source.
+pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
+
+/// The answers that a worker sends each second to those who have no session. The rest get none.
+pub const STATELESS_ANSWERS_PER_SECOND: u32 = 20_000;
+
+/// The receive buffer asked for. It holds a tenth of a second of a full worker's requests.
+pub const DATAGRAM_RECEIVE_BYTES: usize = 8 << 20;
+
+/// The send buffer asked for, which bounds what waits for the card. Past it, bursts are dropped.
+pub const DATAGRAM_SEND_BYTES: usize = 4 << 20;
+
+/// The most that a session is sent past its last confirmed challenge: 2.5 Gbit/s at 200 ms.
+pub const UNCONFIRMED_BYTES_MAX: u64 = 64 << 20;
+
+/// The challenges of one session that can still be returned. A further one pushes the oldest out.
+pub const CHALLENGES_MAX: usize = 16;
+
+/// A session that waits this long for its payer's turn is told so.
+pub const IN_LINE_AFTER: Duration = Duration::from_millis(10);
+
+/// A paced session that is served late makes up for this much: a few steps of the worker's clock.
+pub const PACING_SLACK: Duration = Duration::from_millis(3);
+
+/// A miss fetches at least this many segments, so that a slow reader's fetches stay few.
+pub const MISS_SEGMENTS_MIN: u32 = 8;
+
+/// The stretches of frames that a session remembers having sent. A repair of an older one counts again
+/// in `usage`.
+pub const SENT_STRETCHES_MAX: usize = 512;
