@@ -35,7 +35,8 @@ The catalogue shows a purge of a held name just as it shows the end of a hold. S
 deletion counts as a purge. Holds that ended before the upgrade have no fact, and need `--revive` too, which errs towards not serving.
 
 The publisher asks before it uploads, so that origins are not sent the bytes again, and the commit's rule checks once more. Commands of
-0.3.1 cannot give the option, so they can bring back no purged name. They state no name either, and can still publish a retired one again.
+0.3.1 cannot give the option, so they can bring back no name. At first a commit with no statement could, since the rule looked only at the
+stated name. Now a retired name comes back only as a file of the stated name, or of a release in the same commit.
 
 ## Many runs of one name
 

@@ -13,7 +13,7 @@ use ridgeline_proof::{
     random_bytes,
 };
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::{Error, Refusal};
+use ridgeline_registry_client::{Commit, Error, Refusal, Terms};
 use ridgeline_upload::{Layout, Need, Put, Refused, Reply, Request, Run, Sketch, Success};
 
 use super::{ORIGINS, block_on, start, studio};
@@ -169,28 +169,54 @@ async fn hold_receipts_of(
 }
 
 #[test]
-#[should_panic(expected = "known issue: the bound is the publisher's own word")]
 fn racing_commits_that_state_no_bound_take_no_more_room_than_there_is() {
     let overlay = start(&[]);
     overlay.line(&format!("publisher set studio --quota-bytes {}", 2 * BYTES.len())).succeeds();
-    let committed = block_on(async {
-        let mut racers = Vec::new();
+    block_on(async {
+        let mut commits = Vec::new();
         for left_out in ORIGINS {
             let majority = Vec::from_iter(ORIGINS.into_iter().filter(|id| *id != left_out));
             let name = format!("/studio/{left_out}");
-            racers.push(hold_receipts_of(&overlay, &majority, &name).await);
+            let (upload, binding, receipts) = hold_receipts_of(&overlay, &majority, &name).await;
+            commits.push(Commit { upload, bindings: vec![binding], receipts });
         }
+        let last = commits.pop().unwrap();
         let publisher = studio(&overlay).await;
-        let mut committed = 0;
-        for (upload, binding, receipts) in racers {
-            match publisher.registry().commit(upload, vec![binding], receipts).await {
-                Err(Error::Refused(Refusal::OverQuota { .. })) => {}
-                outcome => committed += outcome.map(|()| 1).unwrap(),
-            }
+        let registry = publisher.registry();
+        for Commit { upload, bindings, receipts } in commits {
+            registry.commit(upload, bindings, receipts).await.unwrap();
         }
-        committed
+        let outcome = registry.publish(last.clone(), Terms::default()).await;
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::OverQuota { .. }))), "{outcome:?}");
+        // A command of 0.3.1 is sent for new receipts, since its rivals may share their bytes.
+        let outcome = registry.commit(last.upload, last.bindings, last.receipts).await;
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::StaleReceipts))), "{outcome:?}");
     });
-    assert!(committed <= 2, "known issue: the bound is the publisher's own word");
+}
+
+#[test]
+fn commits_that_state_nothing_are_charged_once_for_the_bytes_that_they_share() {
+    let overlay = start(&[]);
+    overlay.line("publisher set studio --quota-bytes 1000").succeeds();
+    for copy in 0..3 {
+        overlay.publish(&format!("/studio/copy-{copy}"), &[7; 600]);
+    }
+    overlay.settle(&ORIGINS, 3);
+    block_on(async {
+        let (upload, binding, _) = hold_receipts(&overlay, "/studio/old").await;
+        let publisher = studio(&overlay).await;
+        // The first receipts may not count the last copy yet, and a command of 0.3.1 then asks again.
+        let mut receipts = Vec::new();
+        for origin in &ORIGINS[..2] {
+            let mut raw = Raw::open(&overlay, origin, upload).await;
+            raw.seal(&binding).await.unwrap();
+            let sign = Request::Sign(publisher.registry().challenge().await.unwrap());
+            raw.call(sign.clone()).await.unwrap();
+            let Ok(Success::Receipt(again)) = raw.call(sign).await else { panic!("no receipt") };
+            receipts.push(again);
+        }
+        publisher.registry().commit(upload, vec![binding], receipts).await.unwrap();
+    });
 }
 
 #[test]

@@ -41,3 +41,23 @@ fn a_manifest_of_any_length_is_read_but_no_file_and_none_of_another_folder() {
         assert!(refused.to_string().contains("for this key"), "{refused}");
     });
 }
+
+#[test]
+fn a_purge_deletes_a_manifest_only_once_it_has_read_it_and_a_rerun_then_has_no_doubt() {
+    let mut overlay = start();
+    overlay.publish("/studio/1/notes", b"an older neighbour");
+    // With no statement, as version 0.3 publishes.
+    let manifest = Item::bytes(name("/studio/1"), "manifest").of_kind(Kind::Release);
+    block_on(async { overlay.studio().await.publish(vec![manifest]).await.unwrap() });
+    let origins = ["origin-0", "origin-1", "origin-2"];
+    origins.iter().for_each(|id| overlay.kill(id).unwrap());
+    for _ in 0..2 {
+        assert!(overlay.line("retire /studio/1 --now").fails_with(1).contains("/studio/1/notes"));
+    }
+    origins.iter().for_each(|id| overlay.revive(id));
+    for _ in 0..2 {
+        overlay.line("retire /studio/1 --now").succeeds();
+    }
+    assert_eq!(overlay.names("--all"), ["/studio/1/notes"]);
+    assert!(overlay.names("--held").is_empty());
+}

@@ -44,7 +44,7 @@ pub use digest::{Digester, PayloadHash};
 pub use hash::{Hash, random_bytes};
 pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
 pub use name::{Label, Name, NameError, NameId};
-pub use receipt::{Challenge, Receipt, UploadId};
+pub use receipt::{Challenge, Receipt, UploadId, Weight};
 pub use records::{
     ChannelRow, Grant, GrantedKey, KeyRow, Member, Publisher, Revocation, Role, Standing,
 };

@@ -20,6 +20,26 @@ pub struct Challenge {
     pub issued_ms: u64,
 }
 
+impl Challenge {
+    /// The clock of a leader that reads [weights](Receipt::weight) starts here. Publishers of version
+    /// 0.3.1 carry challenges to origins, and would not carry another field.
+    pub const WEIGHING_EPOCH_MS: u64 = 1 << 62;
+
+    /// Whether the receipt is to have a weight.
+    pub fn asks_for_weight(self) -> bool {
+        self.issued_ms >= Self::WEIGHING_EPOCH_MS
+    }
+}
+
+/// What a commit would do to a publisher's quota of bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weight {
+    /// What committed names count for.
+    pub used: u64,
+    /// The bytes of the commit's trees that are not among those.
+    pub added: u64,
+}
+
 /// Signed by an origin that, after seeing `challenge`, had every tree of these bindings synced to
 /// disk, and had checked their signatures, their leaves and each file's digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +55,9 @@ pub struct Receipt {
     pub challenge: Challenge,
     /// See [`Receipt::hash_bindings`].
     pub bindings: Hash,
+    /// The commit's weight, and the number of catalogue entries whose names that counts as committed.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    pub weight: Option<(Weight, u64)>,
 }
 
 impl Receipt {

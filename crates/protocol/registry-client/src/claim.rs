@@ -13,7 +13,7 @@ impl RegistryClient {
         self.claim_within(upload, bindings, None).await
     }
 
-    /// Like [`RegistryClient::claim`], within a [bound on bytes](crate::Terms::lengths_max). A registry
+    /// Like [`RegistryClient::claim`], within a [bound on bytes](Change::ClaimWithin). A registry
     /// that is not upgraded yet leaves those to the origins.
     pub async fn claim_within(
         &self,

@@ -130,7 +130,8 @@ pub enum Change {
     Begin(Name, ChannelStart),
     /// Gives the registry its next seats. They take over once enough of them vote.
     OfferSeating(SignedSeating),
-    /// Like [`Change::Claim`], within this [bound on bytes](Terms::lengths_max).
+    /// Like [`Change::Claim`], if the lengths of the publisher's names would then
+    /// [count for](crate::Quota::counted_bytes) at most so much. Each commit is still held to the quota.
     ClaimWithin(UploadClaim, u64),
     /// Another change, with its author's signature.
     Ordered(SignedOrder),

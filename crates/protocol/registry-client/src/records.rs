@@ -1,6 +1,8 @@
 //! The record of a publish, and the client's methods that write and read it.
 
-use ridgeline_proof::{Hash, KeyId, Label, Name, UploadId, codec};
+use std::collections::HashSet;
+
+use ridgeline_proof::{Binding, Hash, KeyId, Kind, Label, Name, UploadId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DELTA_BASES_MAX, NAMES_MAX, name_batches};
@@ -46,12 +48,20 @@ pub struct Terms {
     pub statement: Option<Statement>,
     /// Tells apart the machines that use one key. It is the publisher's own word.
     pub machine: Option<u64>,
-    /// Whether it may bring back names that the operator has purged, and the statement's name if that
-    /// is retired.
+    /// Whether it may bring back names that are retired, or that the operator has purged.
     pub may_revive_purged: bool,
-    /// The most that the lengths of the publisher's names may then [count for](crate::Quota::counted_bytes).
-    /// It is the quota, or more if origins have said that names share bytes.
-    pub lengths_max: Option<u64>,
+}
+
+impl Terms {
+    /// The first of the `retired` names among `bindings` that these terms may not bring back. The files
+    /// of a release may have expired while it was uploaded, and it needs them, so they do not count.
+    pub fn first_revived<'a>(&self, bindings: &[Binding], retired: &'a [Name]) -> Option<&'a Name> {
+        let releases = bindings.iter().filter(|binding| binding.kind == Kind::Release);
+        let stated = self.statement.as_ref().map(|statement| &statement.name);
+        let owners: HashSet<_> = releases.map(|release| &release.name).chain(stated).collect();
+        let is_owned = |name: &Name| name.folders().any(|folder| owners.contains(&folder));
+        retired.iter().find(|name| !self.may_revive_purged && !is_owned(name))
+    }
 }
 
 /// What a publisher says of a publish, in each of its commits.
@@ -129,6 +139,8 @@ pub struct PublishRecord {
     /// `None` if the publisher said nothing, as those before version 0.4 do. The registry has then
     /// derived the rest of the record.
     pub statement: Option<Statement>,
+    /// The keys that have signed the name since, oldest first.
+    pub later_keys: Vec<KeyId>,
 }
 
 /// What a name under a release has to do with it.

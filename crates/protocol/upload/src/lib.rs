@@ -25,7 +25,6 @@ mod sketch;
 pub use layout::{Layout, Run, Slot, leaves_of};
 pub use messages::{
     Described, Fetch, Kept, Need, Offered, Purged, Put, Refused, Reply, Request, Stored, Success,
-    Weight,
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};

@@ -1,7 +1,7 @@
 //! The messages of upload and repair links.
 
 use ridgeline_proof::{
-    Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, UploadId,
+    Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, UploadId, Weight,
 };
 use serde::{Deserialize, Serialize};
 
@@ -163,15 +163,6 @@ pub enum Kept {
     /// Freed bytes could neither be punched out nor overwritten.
     #[error("could not write to its disk, and tries again when it is restarted")]
     Disk,
-}
-
-/// What a commit would do to a publisher's quota of bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Weight {
-    /// What committed names count for now.
-    pub used: u64,
-    /// The bytes of the trees that are not among those.
-    pub added: u64,
 }
 
 /// An origin's answer to one [`Request`].

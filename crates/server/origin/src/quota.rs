@@ -10,11 +10,11 @@ use std::io;
 
 use parking_lot::Mutex;
 use ridgeline_metrics::set_quota;
-use ridgeline_proof::{GrantedKey, Hash, Label, Publisher};
+use ridgeline_proof::{GrantedKey, Hash, Label, Publisher, Weight};
 use ridgeline_registry_client::Quota;
 use ridgeline_registry_client::limits::{FOLDER_KEY_SHARE, QUOTA_GAUGE_PAUSE};
 use ridgeline_upload::limits::WEIGHED_TREES_MAX;
-use ridgeline_upload::{Refused, Reply, Stored, Success, Weight};
+use ridgeline_upload::{Refused, Reply, Stored, Success};
 use tokio::time::{sleep, timeout};
 
 use crate::Replica;
@@ -175,10 +175,28 @@ impl Replica {
     }
 
     /// What all that was committed before the call counts for, and what these trees would add to it.
-    pub async fn weight(&self, publisher: &Label, key: &GrantedKey, roots: Vec<Hash>) -> Reply {
+    pub async fn weight(&self, key: &GrantedKey, roots: Vec<Hash>) -> Reply {
         if roots.len() > WEIGHED_TREES_MAX {
             return Err(invalid(format_args!("a request may weigh {WEIGHED_TREES_MAX} trees")));
         }
+        self.count_commits().await?;
+        let rows = read_rows(self, &roots).await?;
+        let mut trees = Vec::new();
+        for (root, row) in roots.iter().zip(rows) {
+            let row = row.filter(|row| row.publisher == *key.publisher() && row.intact().is_some());
+            trees.push(row.ok_or(Refused::Lacking(*root))?);
+        }
+        Ok(Success::Weight(self.weight_of(key, &trees)))
+    }
+
+    /// The number of catalogue entries whose trees are all counted here.
+    pub fn counted_entries(&self) -> u64 {
+        let size = self.indexed().size;
+        self.store.summary().missing.whole_entries(size)
+    }
+
+    /// Waits until all that was committed before the call is counted, and gives the number of entries.
+    pub async fn count_commits(&self) -> Result<u64, Refused> {
         self.catch_up().await?;
         let size = self.indexed().size;
         let repaired = async {
@@ -188,23 +206,26 @@ impl Replica {
         };
         // A tree that is lost for good must not stop all publishing, so the rest are then weighed.
         let _ = timeout(WEIGH_PATIENCE, repaired).await;
+        Ok(size)
+    }
+
+    /// What the publisher's names count for, and what these trees would add.
+    pub fn weight_of<'a>(
+        &self,
+        key: &GrantedKey,
+        trees: impl IntoIterator<Item = &'a TreeRow>,
+    ) -> Weight {
         // A folder key could bring back what is held, so that counts for it too.
         let counted: &[_] = match key.folder() {
             Some(_) => &[Purpose::Live, Purpose::Held],
             None => &[Purpose::Live],
         };
-        let mut copies = Vec::new();
-        for (root, row) in roots.iter().zip(read_rows(self, &roots).await?) {
-            let row =
-                row.filter(|row| row.publisher == *publisher).ok_or(Refused::Lacking(*root))?;
-            let copy = row.intact().ok_or(Refused::Lacking(*root))?;
-            if !counted.contains(&row.purpose()) {
-                copies.push(copy.clone());
-            }
-        }
+        let uncounted = trees.into_iter().filter(|row| !counted.contains(&row.purpose()));
+        let copies = Vec::from_iter(uncounted.filter_map(TreeRow::intact).cloned());
         let summary = self.store.summary();
-        let used = counted.iter().map(|&purpose| summary.usage_of(publisher).bytes(purpose)).sum();
-        Ok(Success::Weight(Weight { used, added: summary.bytes_beyond(&copies, counted) }))
+        let usage = summary.usage_of(key.publisher());
+        let used = counted.iter().map(|&purpose| usage.bytes(purpose)).sum();
+        Weight { used, added: summary.bytes_beyond(&copies, counted) }
     }
 
     /// Keeps the gauges of how full the quotas are current.

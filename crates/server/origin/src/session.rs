@@ -166,7 +166,7 @@ impl Session<'_> {
             },
             Request::Gaps { upload, roots } => self.gaps(upload, roots).await,
             Request::Weight(roots) => match self.authorize().await {
-                Ok(account) => self.replica.weight(&account.name, &self.key, roots).await,
+                Ok(_) => self.replica.weight(&self.key, roots).await,
                 Err(refused) => Err(refused),
             },
             Request::Unfinished { .. }
@@ -334,19 +334,29 @@ impl Session<'_> {
     async fn sign(&mut self, challenge: Challenge) -> Reply {
         let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
         let (bindings, needed) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
-        // The last receipt was refused, perhaps by a restored registry that has yet to be heard of.
+        let mut counted_entries = self.replica.counted_entries();
+        // The last receipt was refused, perhaps for an old weight, or by a restored registry that has
+        // yet to be heard of.
         if self.signed.replace(bindings) == Some(bindings) {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
+            if challenge.asks_for_weight() {
+                counted_entries = self.replica.count_commits().await.unwrap_or(counted_entries);
+            }
         }
         // Read before the rows, so that a receipt from an index that is then lost dies with it.
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
         let is_new = self.level >= ERASING_LEVEL && self.replica.is_new();
+        let key = self.key.clone();
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&Vec::from_iter(needed.keys().copied())).map_err(disk)?;
+            let mut weight = None;
+            if challenge.asks_for_weight() {
+                weight = Some((replica.weight_of(&key, rows.iter().flatten()), counted_entries));
+            }
             check_kept(&needed, rows, upload)?;
             replica.metrics.origin_receipts.inc();
             let origin = replica.me.id.clone();
-            let receipt = Receipt { origin, incarnation, upload, challenge, bindings };
+            let receipt = Receipt { origin, incarnation, upload, challenge, bindings, weight };
             let receipt = replica.follower.identity().secret().sign(&receipt);
             Ok(if is_new {
                 Success::ReceiptOfNewOrigin(receipt)

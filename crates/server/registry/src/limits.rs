@@ -301,6 +301,10 @@ pub const MOVE_COST_NAMES: usize = NAMES_MAX / 8;
 /// than the log takes in a round trip. Every other change waits for that search.
 pub const OVERTAKING_ENTRIES_MAX: u64 = 4 * NAMES_MAX as u64;
 
+/// The most entries that are searched for what an origin had not yet weighed. An older weight shows
+/// no room, and the publisher gets new receipts.
+pub const UNWEIGHED_ENTRIES_MAX: u64 = 16 * OVERTAKING_ENTRIES_MAX;
+
 /// The folders that are no releases which one change remembers. It looks further ones up each time.
 pub const PLAIN_FOLDERS_KEPT: usize = NAMES_MAX;
 

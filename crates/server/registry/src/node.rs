@@ -326,7 +326,13 @@ impl Node {
     async fn raise_level(&self, report: &Report, ledger: &Ledger) {
         if ledger.level() < LEVEL && self.all_are_upgraded(report, ledger) {
             let (id, action) = (ChangeId(random_bytes()), Action::Raise(LEVEL));
-            if self.propose(ledger, Encoded::new(&Proposal { id, key: None, action })).await.is_ok()
+            if self
+                .propose(
+                    ledger,
+                    Encoded::new(&Proposal { id, key: None, action, lengths_max: None }),
+                )
+                .await
+                .is_ok()
             {
                 tracing::info!("every replica is upgraded, so this version's rules are in force");
             }

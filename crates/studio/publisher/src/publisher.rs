@@ -165,8 +165,8 @@ impl Publisher {
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
     }
 
-    /// Lets it publish names again that the operator has purged, and a [stated](Self::with_statement)
-    /// name that is retired. Otherwise it refuses them, since a job that is run again must not undo that.
+    /// Lets it publish names again that are retired, or that the operator has purged. Otherwise it
+    /// refuses them, since a job that is run again must not undo that.
     pub fn with_revival(self) -> Self {
         let terms = Terms { may_revive_purged: true, ..Terms::clone(&self.terms) };
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
@@ -320,11 +320,9 @@ impl Publisher {
             retired.push(old.name.clone());
         }
         self.registry.check_unpurged(&retired).await?;
-        match &self.terms.statement {
-            Some(Statement { name, .. }) if retired.contains(name) => {
-                Err(Refusal::Retired(name.clone()).into())
-            }
-            _ => Ok(()),
+        match self.terms.first_revived(ours, &retired) {
+            Some(name) => Err(Refusal::Retired(name.clone()).into()),
+            None => Ok(()),
         }
     }
 

@@ -1,9 +1,8 @@
-//! Finds out whether an upload fits the quota of bytes, in terms that the registry can check.
+//! Finds out whether a whole upload fits the quota of bytes.
 //!
-//! Each origin sees only the uploads that reach it, so only the registry can say which of several
-//! get the last room. But it knows just the lengths of names, and the quota counts shared bytes once.
-//! While the lengths fit the quota, that is enough. Past that, origins weigh the upload, and it is
-//! committed on condition that the lengths have not grown since by more than the room that was left.
+//! The registry holds each commit to the weights in its receipts. A publisher weighs for two other
+//! reasons: to claim room for all of its commits at once, and to tell a full quota from one that rivals
+//! only seem to fill.
 
 use std::collections::BTreeSet;
 use std::time::Instant;
@@ -11,10 +10,10 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
-use ridgeline_proof::{Binding, Hash, Member};
+use ridgeline_proof::{Binding, Hash, Member, Weight};
 use ridgeline_registry_client::{Balance, Quota, Refusal, Usage};
 use ridgeline_upload::limits::WEIGHED_TREES_MAX;
-use ridgeline_upload::{ERASING_LEVEL, Request, Success, Weight};
+use ridgeline_upload::{ERASING_LEVEL, Request, Success};
 use tokio::time::sleep;
 
 use crate::limits::{QUESTION_TIME_MAX, RETRY_PAUSE};
@@ -22,7 +21,7 @@ use crate::plan::roots_of;
 use crate::{Error, Fault, Origins, Publisher};
 
 impl Publisher {
-    /// The [bound](ridgeline_registry_client::Terms::lengths_max) for committing `bindings`, whose trees
+    /// The [bound](ridgeline_registry_client::Change::ClaimWithin) for claiming `bindings`, whose trees
     /// a majority has. Fails if they do not fit.
     pub(crate) async fn weigh(&self, bindings: &[Binding]) -> Result<Option<u64>, Error> {
         // Read first, so that origins count at least the names that it does.

@@ -43,9 +43,9 @@ pub(crate) struct Upload {
     /// `None` once a registry that is still being upgraded has refused them. It then derives the
     /// record, which must not be half stated.
     terms: Option<Terms>,
-    /// The bound on bytes for the claim, or for the only commit.
+    /// The bound on bytes for the claim.
     lengths_max: Option<u64>,
-    /// When the registry first refused that bound.
+    /// When the registry first found too little room.
     short_of_room_since: Option<Instant>,
     total_bytes: u64,
     origins: Vec<Standing>,
@@ -141,7 +141,6 @@ impl Upload {
             {
                 self.find_room(error.into()).await?;
             }
-            self.lengths_max = None;
         }
         self.list_standing_files().await?;
         for batch in commit_batches(&plan.bindings) {
@@ -160,6 +159,7 @@ impl Upload {
 
     async fn commit_batch(&mut self, bindings: Range<usize>) -> Result<(), Error> {
         let mut job = Job { bindings, attempt: 1 };
+        let mut stale = 1;
         loop {
             self.jobs.send_replace(Some(job.clone()));
             self.wait_for_receipts(&job).await?;
@@ -170,18 +170,18 @@ impl Upload {
             let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
             match self.send_commit(commit).await.map_err(Error::from) {
                 Err(error)
-                    if error.refusal() == Some(&Refusal::StaleReceipts)
-                        && job.attempt < ATTEMPTS_MAX =>
+                    if error.refusal() == Some(&Refusal::StaleReceipts) && stale < ATTEMPTS_MAX =>
                 {
-                    job.attempt += 1;
+                    stale += 1;
                 }
                 Err(error) => self.find_room(error).await?,
                 Ok(()) => return Ok(()),
             }
+            job.attempt += 1;
         }
     }
 
-    /// Sets another bound on bytes if the registry has refused the last, and the upload fits the
+    /// Prepares for another try if the registry has found too little room, and the upload fits the
     /// quota all the same. Any other error is given back.
     async fn find_room(&mut self, error: Error) -> Result<(), Error> {
         if !error.refusal().is_some_and(Refusal::is_over_bytes) {
@@ -202,10 +202,7 @@ impl Upload {
             return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
         }
         if let Some(terms) = self.terms.clone() {
-            match client
-                .publish(commit.clone(), Terms { lengths_max: self.lengths_max, ..terms })
-                .await
-            {
+            match client.publish(commit.clone(), terms).await {
                 Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
                 outcome => return outcome,
             }

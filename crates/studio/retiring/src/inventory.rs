@@ -29,6 +29,8 @@ pub struct Provenance {
     pub id: PublishId,
     /// The key that it used. A name may have been signed again since.
     pub key: KeyId,
+    /// The keys that did so, oldest first.
+    pub later_keys: Vec<KeyId>,
     /// The registry's date, in seconds since 1970. Version 0.2 noted none.
     pub date: Option<u64>,
     /// The mark of the machine that it says it ran on. Versions before 0.4 give none.
@@ -45,6 +47,7 @@ impl From<PublishRecord> for Provenance {
         Self {
             id: record.id,
             key: record.key,
+            later_keys: record.later_keys,
             date: record.unix_seconds,
             machine: record.machine,
             channel: start.map(|start| start.channel),

@@ -8,7 +8,7 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::{Left, Origins, Purged};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Known, Life, Log, RegistryClient, Span};
+use ridgeline_registry_client::{Known, Life, Log, Refusal, RegistryClient, Span};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::Error;
@@ -72,6 +72,9 @@ impl Retire {
             !takes_all_it_needs(release) && all.has_doubt(release.name())
         };
         reader.settle(&tables, is_wanted).await?;
+        if was_purged_whole(client, &tables, &reader.inventory, &self.name).await? {
+            reader.inventory.settle(&self.name, &HashSet::new());
+        }
 
         let mut counted_only = None;
         let reach = match self.older_than {
@@ -103,6 +106,24 @@ impl Remains {
     /// Whether no origin has the content, or anything that gives it away.
     pub fn is_empty(&self) -> bool {
         self.names.is_empty() && self.origins.is_empty()
+    }
+}
+
+/// Whether `name` is a release whose files a purge has taken. A purge deletes a manifest only once it
+/// has read it, so the names that are left in doubt are not in it. Under a revoked key it is not believed.
+async fn was_purged_whole(
+    client: &RegistryClient,
+    tables: &Tables,
+    inventory: &Inventory,
+    name: &Name,
+) -> Result<bool, Error> {
+    let is_gone = |item: &Recorded| item.is_gone() && !tables.is_revoked(item.binding.key);
+    if !inventory.get(name).is_some_and(is_gone) || !inventory.has_doubt(name) {
+        return Ok(false);
+    }
+    match client.check_unpurged(std::slice::from_ref(name)).await {
+        Err(ridgeline_registry_client::Error::Refused(Refusal::Purged(_))) => Ok(true),
+        unpurged => Ok(unpurged.map(|()| false)?),
     }
 }
 
@@ -149,7 +170,11 @@ pub(crate) async fn apply(
         tokio::time::sleep(REVOCATION_WINDOW).await;
     }
     let mut names = [&releases[..], &files, &copies].concat();
-    if depth == Depth::Free || name_batches(&names).nth(1).is_some() {
+    if depth == Depth::Purge && withdrawal.lacks_manifest {
+        // Only the manifest can tell a rerun which of the other names to take.
+        client.retire(&releases).await?;
+        names = [&files[..], &copies].concat();
+    } else if depth == Depth::Free || name_batches(&names).nth(1).is_some() {
         // A rerun finds everything else by the releases, so they are deleted last.
         client.retire(&releases).await?;
         client.purge(&copies).await?;

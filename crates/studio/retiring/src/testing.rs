@@ -75,6 +75,7 @@ impl World {
             publish: Provenance {
                 id: PublishId(u128::from(publish).to_le_bytes()),
                 key: key.row.id,
+                later_keys: Vec::new(),
                 date: Some(publish),
                 machine: self.machine,
                 channel: None,
@@ -157,7 +158,10 @@ impl World {
     }
 
     pub(crate) fn sign_again(&mut self, name: &str, key: u32) -> &mut Self {
-        self.edit(&full(name), |item| item.binding.key = key_id(key))
+        self.edit(&full(name), |item| {
+            item.binding.key = key_id(key);
+            item.publish.later_keys.push(key_id(key));
+        })
     }
 
     pub(crate) fn point(&mut self, channel: &str, release: &str) -> &mut Self {

@@ -120,6 +120,7 @@ impl Clients {
         let (bindings, upload) = (vec![Binding::clone(&file)], UploadId([1; 16]));
         let (challenge, hash) = (self.studio.challenge().await?, Receipt::hash_bindings(&bindings));
         let receipt = Receipt {
+            weight: None,
             origin: label("origin-0"),
             incarnation: 0,
             upload,

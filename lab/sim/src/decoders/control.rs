@@ -56,6 +56,7 @@ fn binding() -> Binding {
 fn receipt() -> ridgeline_proof::Signed<Receipt> {
     let (origin, bindings) = (label("origin-0"), Receipt::hash_bindings(&[binding()]));
     operator().sign(&Receipt {
+        weight: None,
         origin,
         incarnation: 0,
         upload: UPLOAD,
@@ -392,11 +393,15 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Files { files: vec![(binding().name, binding().digest)], next: None }),
         Err(Refused::Disk("full".into())),
     ];
-    let of_level_3: [upload::Reply; 4] = [
+    let of_level_3: [upload::Reply; 5] = [
         Ok(Success::Kept { why: Some(upload::Kept::Spared), next: Some(Hash::ZERO) }),
         Ok(Success::Gaps(vec![None, Some(need().ranges)])),
-        Ok(Success::Weight(upload::Weight { used: 9, added: 300 })),
+        Ok(Success::Weight(ridgeline_proof::Weight { used: 9, added: 300 })),
         Ok(Success::ReceiptOfNewOrigin(receipt())),
+        Ok(Success::Receipt(operator().sign(&Receipt {
+            weight: Some((ridgeline_proof::Weight { used: 9, added: 300 }, 7)),
+            ..receipt().peek_unverified().expect("it was just encoded")
+        }))),
     ];
     [encode_each(replies), encode_each([Some((layout(), sketch()))]), encode_each(of_level_3)]
         .concat()

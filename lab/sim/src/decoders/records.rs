@@ -114,6 +114,7 @@ fn requests() -> Vec<Vec<u8>> {
 fn replies() -> Vec<Vec<u8>> {
     let known = Known { binding: binding(), first: 9, life: Life::Live };
     let record = PublishRecord {
+        later_keys: vec![known.binding.key],
         id: PublishId([2; 16]),
         key: known.binding.key,
         unix_seconds: Some(1000),

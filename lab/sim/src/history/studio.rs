@@ -76,6 +76,7 @@ impl Studio {
         let client = RegistryClient::new(publisher_identity(key), vec![self.registry]);
         let upload = UploadId(fastrand::u128(..).to_le_bytes());
         let receipt = secret(ORIGIN).sign(&Receipt {
+            weight: None,
             origin: label(ORIGIN),
             incarnation: 0,
             upload,

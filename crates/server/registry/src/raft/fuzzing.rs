@@ -29,7 +29,12 @@ pub fn samples() -> Vec<Vec<u8>> {
         bindings,
         origins: vec![label("origin-0")],
     };
-    let proposal = Proposal { id: ChangeId([2; 16]), key: None, action: Action::CommitV1(stored) };
+    let proposal = Proposal {
+        id: ChangeId([2; 16]),
+        key: None,
+        action: Action::CommitV1(stored),
+        lengths_max: None,
+    };
     let log_id = ledger.applied.clone().expect("just seated");
     let entry = LogEntry { log_id, payload: EntryPayload::Normal(Encoded::new(&proposal)) };
     let append = AppendEntriesRequest {

@@ -11,6 +11,7 @@ use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use super::secrecy::{may_bind_secret, names_of};
+use super::room::Demand;
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};
@@ -57,8 +58,14 @@ impl Desk {
             _ => pace::Kind::Other,
         };
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
-        let check = move || desk.checker(&asking, &seen).change(id, change);
-        let proposal = blocking(check).await?;
+        let check = move || {
+            let demand = Demand::of(&seen, &asking.peer, &change);
+            desk.checker(&asking, &seen).change(id, change).map(|proposal| (proposal, demand))
+        };
+        let (mut proposal, demand) = blocking(check).await?;
+        if let Some(demand) = &demand {
+            proposal.lengths_max = self.lengths_max(demand).await?;
+        }
         let order = asker.order.clone();
         let (early, mut proposal) =
             blocking(move || (for_log(&proposal, order.as_deref()), proposal)).await;
@@ -78,7 +85,10 @@ impl Desk {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
         };
-        Ok(self.node.propose(&ledger, change).await??)
+        match (self.node.propose(&ledger, change).await?, demand) {
+            (Err(refusal), Some(demand)) => Err(demand.explain(refusal).into()),
+            (outcome, _) => Ok(outcome?),
+        }
     }
 
     /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns. A
@@ -186,7 +196,7 @@ fn for_log(proposal: &Proposal, order: Option<&SignedOrder>) -> Encoded {
     let Some(order) = order else { return Encoded::new(proposal) };
     let unix_seconds = if let Action::Dated(date, _) = proposal.action { date } else { 0 };
     let action = Action::Ordered(unix_seconds, order.clone());
-    Encoded::new(&Proposal { id: proposal.id, key: proposal.key, action })
+    Encoded::new(&Proposal { action, ..*proposal })
 }
 
 /// How many names a change is about. `None` for the operator's records and an origin's start, which

@@ -27,10 +27,11 @@ impl Stopwatch {
         Self(u64::from_le_bytes(random_bytes()))
     }
 
-    /// The catalogue's `size` rides on the clock's number, so the leader need not remember it.
-    pub(super) fn challenge(self, now: Time, size: u64) -> Challenge {
-        let issued_ms = (now - Time::ZERO).as_millis() as u64;
-        Challenge { clock: self.0.wrapping_add(size), issued_ms }
+    /// The catalogue's size rides on the clock's number, so the leader need not remember it.
+    pub(super) fn challenge(self, now: Time, ledger: &Ledger) -> Challenge {
+        let epoch_ms = if ledger.level() >= 2 { Challenge::WEIGHING_EPOCH_MS } else { 0 };
+        let issued_ms = epoch_ms + (now - Time::ZERO).as_millis() as u64;
+        Challenge { clock: self.0.wrapping_add(ledger.catalogue.size), issued_ms }
     }
 
     fn size_at(self, challenge: Challenge) -> u64 {
@@ -43,9 +44,9 @@ impl Stopwatch {
         receipts.map(|it| self.size_at(it.challenge)).min()
     }
 
-    fn is_fresh(self, now: Time, size: u64, challenge: Challenge) -> bool {
-        let age_ms = self.challenge(now, size).issued_ms.checked_sub(challenge.issued_ms);
-        self.size_at(challenge) <= size
+    fn is_fresh(self, now: Time, ledger: &Ledger, challenge: Challenge) -> bool {
+        let age_ms = self.challenge(now, ledger).issued_ms.checked_sub(challenge.issued_ms);
+        self.size_at(challenge) <= ledger.catalogue.size
             && age_ms.is_some_and(|ms| ms <= RECEIPT_AGE_MAX.as_millis() as u64)
     }
 }
@@ -117,7 +118,7 @@ impl Checker<'_> {
             self.in_good_standing()?;
             key = self.publisher_key().ok().map(GrantedKey::id);
         }
-        Ok(Proposal { id, key, action: self.action(change)? })
+        Ok(Proposal { id, key, action: self.action(change)?, lengths_max: None })
     }
 
     /// The operator's records speak for themselves, so anyone may carry them in.
@@ -283,21 +284,13 @@ impl Checker<'_> {
     /// The members that signed a receipt for exactly this commit. An old receipt could stand for
     /// a disk that has since been lost.
     fn origins(&self, commit: &Commit) -> Result<Vec<(Label, u64)>, Refusal> {
-        let bindings = Receipt::hash_bindings(&commit.bindings);
-        let open = |receipt: &Signed<Receipt>| {
-            let signer = self.ledger.tables.members.get(&receipt.peek_unverified().ok()?.origin)?;
-            receipt.open(&signer.key).ok()
-        };
-        let fitting =
-            |receipt: &Receipt| (receipt.upload, receipt.bindings) == (commit.upload, bindings);
         let signer = |receipt: Receipt| {
-            let size = self.ledger.catalogue.size;
-            let is_fresh = self
-                .arrival
-                .is_none_or(|(stopwatch, now)| stopwatch.is_fresh(now, size, receipt.challenge));
+            let is_fresh = self.arrival.is_none_or(|(stopwatch, now)| {
+                stopwatch.is_fresh(now, self.ledger, receipt.challenge)
+            });
             is_fresh.then_some((receipt.origin, receipt.incarnation)).ok_or(Refusal::StaleReceipts)
         };
-        commit.receipts.iter().filter_map(open).filter(fitting).map(signer).collect()
+        receipts_for(self.ledger, commit).map(signer).collect()
     }
 
     fn open<T: Record>(&self, record: &Signed<T>) -> Result<T, Refusal> {
@@ -357,6 +350,18 @@ impl Checker<'_> {
         }
         self.may_change(release)
     }
+}
+
+/// The receipts that members have signed for exactly this commit.
+pub(super) fn receipts_for(ledger: &Ledger, commit: &Commit) -> impl Iterator<Item = Receipt> {
+    let bindings = Receipt::hash_bindings(&commit.bindings);
+    let open = |receipt: &Signed<Receipt>| {
+        let signer = ledger.tables.members.get(&receipt.peek_unverified().ok()?.origin)?;
+        receipt.open(&signer.key).ok()
+    };
+    let fits =
+        move |receipt: &Receipt| receipt.upload == commit.upload && receipt.bindings == bindings;
+    commit.receipts.iter().filter_map(open).filter(fits)
 }
 
 fn batch<T>(items: &[T]) -> Result<&[T], Refusal> {

@@ -212,7 +212,12 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
             Some(words) => Action::Aged(unix_seconds, step, words),
             None => Action::Dated(unix_seconds, step),
         };
-        Encoded::new(&Proposal { id: ChangeId(random_bytes()), key: of.1.key, action })
+        Encoded::new(&Proposal {
+            id: ChangeId(random_bytes()),
+            key: of.1.key,
+            action,
+            lengths_max: None,
+        })
     };
     let due = |mut names: Vec<Name>, old: &Due| {
         names.retain(node.state.ledger().expires_by(&of.0));

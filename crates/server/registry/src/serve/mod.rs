@@ -10,6 +10,7 @@ mod intake;
 mod lines;
 mod parts;
 mod requests;
+mod room;
 mod rounds;
 mod secrecy;
 mod served;

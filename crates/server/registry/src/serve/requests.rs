@@ -220,9 +220,7 @@ impl Desk {
         }
         Ok(encode(match query {
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
-            Query::Challenge => {
-                Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger.catalogue.size))
-            }
+            Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
             Query::PurgeOrder(position) => {
                 let state = self.node.state.clone();

@@ -121,7 +121,8 @@ mod tests {
 
     fn apply(state: &State, action: Action) -> Outcome {
         let last = state.ledger().applied.clone().unwrap();
-        let proposal = Proposal { id: ChangeId(random_bytes()), key: None, action };
+        let proposal =
+            Proposal { id: ChangeId(random_bytes()), key: None, action, lengths_max: None };
         let payload = EntryPayload::Normal(Encoded::new(&proposal));
         state
             .apply(LogEntry { log_id: LogId::new(last.leader_id, last.index + 1), payload })

@@ -16,7 +16,7 @@ use crate::limits::LOG_PAGE_ENTRIES;
 
 /// The catalogue, the facts and their index, while nothing is being appended.
 pub(crate) struct Names<'a> {
-    pub(super) catalogue: &'a Catalogue,
+    pub(crate) catalogue: &'a Catalogue,
     pub(super) logs: &'a Logs,
     pub(super) rows: Rows,
 }

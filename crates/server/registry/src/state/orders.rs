@@ -37,7 +37,14 @@ pub(super) fn decide<'a>(
         return Draft::decide(names, ledger, proposal);
     }
     if let Action::Ordered(unix_seconds, order) = proposal.action {
-        return obey(names, ledger, (proposal.id, unix_seconds), order, anchor);
+        return obey(
+            names,
+            ledger,
+            (proposal.id, unix_seconds),
+            order,
+            proposal.lengths_max,
+            anchor,
+        );
     }
     if ledger.needs_orders() && !ledger.speaks_for_itself(&proposal) {
         return Err(Refusal::Unsigned.into());
@@ -50,6 +57,7 @@ fn obey<'a>(
     ledger: Ledger,
     (id, unix_seconds): (ChangeId, u64),
     signed: SignedOrder,
+    lengths_max: Option<u64>,
     anchor: &PublicKey,
 ) -> Result<Draft<'a>, Failure> {
     let (author, order) = signed.open(anchor).or(Err(Refusal::BadSignature))?;
@@ -59,7 +67,7 @@ fn obey<'a>(
     ledger.check_fresh(order.from)?;
     let is_purge = matches!(order.change, Change::Purge(_) | Change::Free(_));
     let checker = Checker { anchor, ledger: &ledger, peer: &author, arrival: None, unix_seconds };
-    let mut proposal = checker.change(id, order.change)?;
+    let mut proposal = Proposal { lengths_max, ..checker.change(id, order.change)? };
     if let Action::Dated(_, Step::EndHolds(positions)) = &mut proposal.action {
         let group = author.member().and_then(|origin| origin.group.as_ref());
         *positions = vetting::holds_of(&ledger, names, group, positions)?;

@@ -23,6 +23,10 @@ pub(crate) struct Proposal {
     /// The publisher's key that it rests on, which must not be revoked by then.
     pub(crate) key: Option<KeyId>,
     pub(crate) action: Action,
+    /// For a commit, the most that the lengths of the publisher's names may then count for. It is the
+    /// quota, or more if the receipts say that names share bytes.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    pub(crate) lengths_max: Option<u64>,
 }
 
 /// Logs hold these by their position, so new variants go at the end.

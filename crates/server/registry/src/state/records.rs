@@ -109,7 +109,12 @@ impl Names<'_> {
             Some(statement) => statement.secrecy,
             None => self.derive_secrecy(&binding, position)?,
         };
+        let mut later_keys = self.signers(name)?;
+        later_keys.retain(|key| *key != binding.key);
+        later_keys.dedup();
+        later_keys.reverse();
         Ok(Some(PublishRecord {
+            later_keys,
             id,
             key: binding.key,
             unix_seconds,

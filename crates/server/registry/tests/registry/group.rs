@@ -407,6 +407,7 @@ pub fn files(key: &TestKey, prefix: &str, count: usize) -> Vec<Binding> {
 pub fn receipt(origin: &str, challenge: Challenge, bindings: &[Binding]) -> Signed<Receipt> {
     let bindings = Receipt::hash_bindings(bindings);
     secret(origin).sign(&Receipt {
+        weight: None,
         origin: label(origin),
         incarnation: 0,
         upload: UPLOAD,

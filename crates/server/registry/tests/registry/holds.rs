@@ -92,7 +92,7 @@ async fn a_former_key_cannot_take_a_name_back() {
     former.sign_again(UPLOAD, vec![old.clone()], receipts().await).await.unwrap();
     assert_eq!(known(&group, &old.name).await, Some((rotated.clone(), Life::Live)));
     former.retire(&names).await.unwrap();
-    former.commit(UPLOAD, vec![old.clone()], receipts().await).await.unwrap();
+    group.revive(&group.key, std::slice::from_ref(&old)).await;
     assert_eq!(known(&group, &old.name).await, Some((rotated, Life::Live)));
 }
 
@@ -212,7 +212,7 @@ async fn a_later_key_cannot_swap_the_trees_of_a_valid_name() {
     let other_bytes = file(&thief, "/studio/a", b"other");
     let swapped = [Binding { key: other_bytes.key, trees: other_bytes.trees, ..ours.clone() }];
     for _live_and_then_held in 0..2 {
-        group.commit(&thief, &swapped).await.unwrap();
+        group.revive(&thief, &swapped).await;
         assert_eq!(known(&group, &ours.name).await, Some((ours.clone(), Life::Live)));
         group.publisher(&thief).retire(std::slice::from_ref(&ours.name)).await.unwrap();
     }

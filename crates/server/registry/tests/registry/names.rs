@@ -155,10 +155,10 @@ async fn retiring_frees_quota_but_never_the_name() {
     client.retire(&[first.name.clone(), first.name.clone()]).await.unwrap();
     assert_eq!(state(&group, "/studio/a").await, NameState::Retired(first.clone()));
     let outcome = group.commit(&group.key, &[file(&group.key, "/studio/a", b"x")]).await;
-    assert_eq!(refusal(outcome), Refusal::Conflict(first.name));
+    assert_eq!(refusal(outcome), Refusal::Conflict(first.name.clone()));
     group.commit(&group.key, &second).await.unwrap();
     client.retire(&[name("/studio/b")]).await.unwrap();
-    group.publish("/studio/a").await;
+    group.revive(&group.key, &[first]).await;
 }
 
 #[tokio::test]

@@ -122,7 +122,7 @@ async fn a_record_keeps_its_first_key_through_a_new_signature_and_a_purge() {
     let release = name(RELEASE);
     assert_eq!(operator.record(&release).await.unwrap(), None);
     group.commit_stated(&group.key, &[""]).await.unwrap();
-    let record = operator.record(&release).await.unwrap().unwrap();
+    let mut record = operator.record(&release).await.unwrap().unwrap();
     assert_eq!((record.key, &record.statement), (group.key.row.id, &Some(statement())));
     assert!(record.unix_seconds.is_some());
 
@@ -130,6 +130,7 @@ async fn a_record_keeps_its_first_key_through_a_new_signature_and_a_purge() {
     group.commit_stated(&later, &[""]).await.unwrap();
     assert_eq!(operator.known(&release).await.unwrap().unwrap().binding.key, later.row.id);
     operator.purge(std::slice::from_ref(&release)).await.unwrap();
+    record.later_keys.push(later.row.id);
     assert_eq!(operator.record(&release).await.unwrap(), Some(record));
     assert_eq!(refusal(group.commit_stated(&later, &[""]).await), Refusal::Purged(release));
 }

@@ -146,3 +146,37 @@ async fn an_entry_gets_old_by_running_time_alone() {
     eventually(async || is_older(Duration::from_secs(1)).await.then_some(())).await;
     assert!(!is_older(DAY).await);
 }
+
+#[tokio::test]
+async fn no_delta_is_bound_from_a_held_release_of_which_a_file_is_purged() {
+    let group = Group::start(1).await;
+    let operator = group.operator();
+    let token = group.publish("/studio/1/token").await.name;
+    let base = release(&group, "/studio/1").await.name;
+    let neighbour = group.publish("/studio/1/notes").await.name;
+    operator.retire(&[base.clone(), token.clone()]).await.unwrap();
+    let bind_delta = async |next: &str| {
+        let delta = delta_name(&release(&group, next).await.name, Some(&base)).unwrap();
+        group.commit(&group.key, &[file(&group.key, delta.as_str(), b"delta")]).await
+    };
+    operator.purge(&[neighbour]).await.unwrap();
+    bind_delta("/studio/2").await.unwrap();
+    operator.purge(&[token]).await.unwrap();
+    assert_eq!(refusal(bind_delta("/studio/3").await), Refusal::UnknownName(base));
+}
+
+#[tokio::test]
+async fn a_commit_with_no_statement_brings_back_only_the_files_of_a_new_release() {
+    let group = Group::start(1).await;
+    let loose = group.publish("/studio/replay").await;
+    let old = [group.publish("/studio/1/game").await, release(&group, "/studio/1").await];
+    let expired = group.publish("/studio/2/game").await;
+    let names = [&loose, &old[1], &old[0], &expired].map(|binding| binding.name.clone());
+    group.operator().retire(&names).await.unwrap();
+    for again in [&[loose.clone()][..], &old[..1], &old] {
+        assert!(matches!(refusal(group.commit(&group.key, again).await), Refusal::Retired(_)));
+    }
+    let manifest = Binding { kind: Kind::Release, ..file(&group.key, "/studio/2", b"manifest") };
+    group.commit(&group.key, &[expired, manifest]).await.unwrap();
+    group.revive(&group.key, &[loose]).await;
+}

@@ -212,8 +212,16 @@ impl Theft {
                     || was_exposed(inventory, &exposed, item)
                     || inherited.iter().any(|expiry| expiry.may_have_retired(item))
             });
-            let age = ages.of(item);
-            let owner = self.owner(evidence, item, age, &record);
+            let mut age = ages.of(item);
+            let mut owner = self.owner(evidence, item, age, &record);
+            if let Owner::Suspect(key) = owner
+                && !tables.is_revoked(item.binding.key)
+            {
+                // It is served only because the thief signed it, so it is like a name that the thief published.
+                damage.suspects.insert(key);
+                owner = Owner::Unproven;
+                age = Age::Newer;
+            }
             damage.sort(item, age, owner, should_be_live);
             if owner == Owner::Unproven && age == Age::Newer {
                 let is_offline = tables.is_revoked(item.binding.key);
@@ -335,8 +343,10 @@ impl Theft {
         let is_valid = |key| !evidence.tables.is_revoked(key);
         let is_stolen = |key| self.keys.contains(&key);
         let key = item.binding.key;
+        let later_keys = item.publish.later_keys.iter().copied();
+        let was_signed_by_thief = is_stolen(key) || later_keys.clone().any(is_stolen);
         // The thief may have bound it to other trees. Origins check those against the digest.
-        let former = evidence.former.get(item.name()).filter(|_| is_stolen(key));
+        let former = evidence.former.get(item.name()).filter(|_| was_signed_by_thief);
         let former_key = former.map(|former| former.key);
         let bindings = [&item.binding].into_iter().chain(former);
         let recorded = Vec::from_iter(bindings.filter_map(|one| Some((one.key, record(one)?))));
@@ -346,6 +356,11 @@ impl Theft {
                 grounds == Grounds::Own
                     || (grounds == Grounds::Unstated && signer == item.publish.key)
             })
+        } else if was_signed_by_thief && !is_stolen(key) {
+            // Its record and its present key may both come from trust in the stolen one.
+            let earlier_keys = later_keys.take_while(|key| !is_stolen(*key));
+            earlier_keys.chain([item.publish.key]).any(is_valid)
+                || recorded.iter().any(|&(_, grounds)| grounds == Grounds::Own)
         } else {
             let mut signers = [item.publish.key, key].into_iter().chain(former_key);
             !recorded.is_empty() || signers.any(is_valid)
@@ -355,7 +370,7 @@ impl Theft {
             Owner::Claimed(Grounds::Own)
         } else if is_proven {
             Owner::Proven
-        } else if !is_stolen(item.publish.key) && !is_stolen(key) {
+        } else if !is_stolen(item.publish.key) && !was_signed_by_thief {
             Owner::Unrelated
         } else if self.keep.iter().any(|path| item.name().is_within(path)) {
             Owner::Claimed(Grounds::Own)

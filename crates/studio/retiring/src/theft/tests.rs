@@ -192,3 +192,33 @@ fn a_start_that_is_later_than_all_that_the_keys_did_is_refused() {
         assert_eq!(checked.is_ok(), is_in_time, "{since:?}");
     }
 }
+
+#[test]
+fn trust_in_a_stolen_key_does_not_clear_a_name_from_an_earlier_theft() {
+    // Key 2 was stolen earlier. The thief of key 0 signs its name again, and then the valid key 1 does.
+    for (signers, record, is_owners) in [
+        (&[0, 1][..], Some(Grounds::Trust), false),
+        (&[0, 1], Some(Grounds::Unstated), false),
+        (&[0, 1], None, false),
+        (&[0, 1], Some(Grounds::Own), true),
+        (&[1], None, true),
+    ] {
+        for trusts_older in [false, true] {
+            let mut world = World::new();
+            world.key = 2;
+            world.file("evil").revoke(2);
+            let former = world.evidence.inventory.get(&full("evil")).unwrap().binding.clone();
+            world.evidence.former.insert(full("evil"), former);
+            let theft = Theft { trusts_older, ..steal(&mut world) };
+            for signer in signers {
+                world.sign_again("evil", *signer);
+            }
+            let damage = theft.assess(&world.evidence, |_| record).unwrap();
+            assert_eq!(damage.unknown.is_empty(), is_owners, "{signers:?} {record:?}");
+            assert_eq!(damage.suspects.is_empty(), is_owners);
+            let discarding = Theft { discard: vec!["/studio".into()], ..theft };
+            let damage = discarding.assess(&world.evidence, |_| record).unwrap();
+            assert_eq!(damage.discard.is_empty(), is_owners);
+        }
+    }
+}

@@ -9,6 +9,7 @@ use ridgeline_proof::{Binding, KeyId, Kind, Name};
 use ridgeline_registry_client::{Event, Life, Refusal, Usage};
 use ridgeline_release::is_short_cut;
 
+use super::purged_bases::Bases;
 use super::{Draft, Failure, Stage};
 use crate::limits::PLAIN_FOLDERS_KEPT;
 use crate::state::records::Release;
@@ -45,6 +46,7 @@ impl Draft<'_> {
         let targets: HashMap<_, _> =
             channels.rows().map(|row| (&row.release, &row.channel)).collect();
         let (mut seen, mut folders) = (HashSet::new(), Folders::new());
+        let mut bases = Bases::new();
         for name in names.into_iter().filter(|name| seen.insert(name.clone())) {
             let Some((binding, life)) = self.names.find(&name)? else {
                 return Err(Refusal::UnknownName(name).into());
@@ -60,9 +62,7 @@ impl Draft<'_> {
                 (Withdrawal::Hold, _) | (_, Life::Gone) => {}
                 _ => {
                     self.purge(&binding, life)?;
-                    if binding.kind == Kind::Release {
-                        self.note_purge(&name);
-                    }
+                    self.note_purge(&binding, &mut bases)?;
                 }
             }
             if how == Withdrawal::Free {

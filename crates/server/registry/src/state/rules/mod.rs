@@ -71,6 +71,7 @@ pub(super) struct Draft<'a> {
     names: &'a Names<'a>,
     by: Act,
     stage: Stage,
+    lengths_max: Option<u64>,
     pub(super) ledger: Ledger,
     pub(super) entries: Vec<Entry>,
     pub(super) facts: Vec<Fact>,
@@ -98,11 +99,12 @@ impl<'a> Draft<'a> {
     fn draw_up(
         names: &'a Names<'a>,
         ledger: Ledger,
-        Proposal { id, key, action }: Proposal,
+        Proposal { id, key, action, lengths_max }: Proposal,
         stage: Stage,
     ) -> Result<Self, Failure> {
         let by = Act { key, unix_seconds: 0 };
-        let mut draft = Self { names, by, stage, ledger, entries: Vec::new(), facts: Vec::new() };
+        let mut draft =
+            Self { names, by, stage, lengths_max, ledger, entries: Vec::new(), facts: Vec::new() };
         if !draft.ledger.has_done(id) {
             key.map_or(Ok(()), |key| draft.ledger.check_unrevoked(key))?;
             draft.act(action)?;

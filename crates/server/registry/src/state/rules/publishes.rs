@@ -26,12 +26,14 @@ impl Draft<'_> {
                 known.push(name.clone());
             }
         }
+        let revival = self.check_revival(&stored.bindings, &known, &terms);
         let upload = stored.upload;
+        let has_claim = self.ledger.claims.contains_key(&upload);
         let publisher = stored.publisher.clone();
         let lengths_before = self.ledger.balance(&publisher).live.bytes;
         self.commit(stored, false)?;
         // After the commit's own refusals, since no revival would help with other content.
-        self.check_revival(&known, &terms)?;
+        revival?;
         let mut listed = Vec::new();
         if let Some(statement) = &terms.statement {
             for name in known.iter().filter(|name| **name != statement.name) {
@@ -40,9 +42,11 @@ impl Draft<'_> {
         }
         let balance = self.ledger.balance(&publisher);
         // An identical publish that came first has taken the room for both.
-        if let Some(lengths_max) = terms.lengths_max.filter(|_| balance.live.bytes > lengths_before)
+        if let Some(lengths_max) = self.lengths_max.filter(|_| balance.live.bytes > lengths_before)
         {
-            let balance = self.with_claims(&publisher, balance, None);
+            // Later claims have left room for an earlier one.
+            let balance =
+                if has_claim { balance } else { self.with_claims(&publisher, balance, None) };
             balance.check_lengths(&self.quota(&publisher)?, lengths_max)?;
         }
         self.record(upload, terms, listed)
@@ -71,19 +75,27 @@ impl Draft<'_> {
         self.record(upload, Terms { statement: Some(statement), ..Terms::default() }, listed)
     }
 
-    /// A plain retire counts only for the name that is published. The files of a new release may have
-    /// expired while it was uploaded, and it needs them.
-    fn check_revival(&self, known: &[Name], terms: &Terms) -> Result<(), Failure> {
+    /// A job that is run again must undo no retire. `known` are the names that were bound before.
+    fn check_revival(
+        &self,
+        bindings: &[Binding],
+        known: &[Name],
+        terms: &Terms,
+    ) -> Result<(), Failure> {
         if terms.may_revive_purged {
             return Ok(());
         }
         check_unpurged(self.names, known)?;
-        if let Some(Statement { name, .. }) = &terms.statement
-            && self.names.find(name)?.is_some_and(|(_, life)| life != Life::Live)
-        {
-            return Err(Refusal::Retired(name.clone()).into());
+        let mut retired = Vec::new();
+        for name in known.iter().chain(terms.statement.as_ref().map(|statement| &statement.name)) {
+            if self.names.find(name)?.is_some_and(|(_, life)| life != Life::Live) {
+                retired.push(name.clone());
+            }
         }
-        Ok(())
+        match terms.first_revived(bindings, &retired) {
+            Some(name) => Err(Refusal::Retired(name.clone()).into()),
+            None => Ok(()),
+        }
     }
 
     /// Bounds the facts under a name, which a retire reads while no other change can be applied. A

@@ -134,8 +134,15 @@ pub(crate) fn vet_withdrawal(
         return Ok(());
     }
     let (by, ledger) = (Act { key: None, unix_seconds: 0 }, ledger.clone());
-    let mut draft =
-        Draft { names, by, stage: Stage::Vetted, ledger, entries: Vec::new(), facts: Vec::new() };
+    let mut draft = Draft {
+        names,
+        by,
+        stage: Stage::Vetted,
+        lengths_max: None,
+        ledger,
+        entries: Vec::new(),
+        facts: Vec::new(),
+    };
     match draft.withdraw(wanted.to_vec(), Withdrawal::Hold) {
         // Every other refusal is the log's to make.
         Err(Failure::Refused(other)) if !matches!(other, Refusal::PartOfRelease { .. }) => Ok(()),
