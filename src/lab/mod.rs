@@ -11,7 +11,7 @@ mod sim;
 use std::fmt::Display;
 
 use ridgeline_bench::scale::{deployed, local};
-use ridgeline_bench::{link, main_job, overload, peers, registry, relays, rows};
+use ridgeline_bench::{link, main_job, overload, peers, registry, relays, replays, rows};
 use serde::Serialize;
 
 use crate::context::Context;
@@ -44,6 +44,8 @@ pub enum Command {
     Registry(registry::Args),
     /// Measure relays with failing parents, millions of trees, or a launch
     Relay(relays::Args),
+    /// Measure game servers that publish replays and live video
+    Replays(replays::Args),
 }
 
 impl Command {
@@ -61,6 +63,7 @@ impl Command {
             Self::Check(args) => check::run(args, context),
             Self::Sim(args) => sim::run(args, context),
             Self::Registry(args) => report(registry::run(&args, &context.steps()?)),
+            Self::Replays(args) => report(replays::run(&args, &context.steps()?)),
             Self::Relay(args) => report(relays::run(&args, &context.steps()?)),
         }
     }

@@ -9,5 +9,6 @@ pub mod overload;
 pub mod peers;
 pub mod registry;
 pub mod relays;
+pub mod replays;
 pub mod rows;
 pub mod scale;

@@ -1,7 +1,7 @@
 //! One player behind an emulated link: Ridgeline on the data port and over HTTP, beside curl.
 
 mod small;
-mod tunnel;
+pub(crate) mod tunnel;
 mod wire;
 pub mod world;
 

@@ -42,6 +42,8 @@ pub struct Place {
     pub region: usize,
     /// Whether it is a player or a publisher, and not a node.
     pub is_user: bool,
+    /// A node's number among all nodes, from 0: replicas first, and then origins, cores and edges.
+    pub node: usize,
 }
 
 /// Carries packets until it is dropped.
@@ -66,8 +68,11 @@ impl World {
         let device = Arc::new(DeviceBuilder::new().name("world").mtu(1500).build_sync()?);
         device.set_nonblocking(true)?;
         shell(ROUTES)?;
-        let place =
-            |[.., region, host]: [u8; 4]| Place { region: region.into(), is_user: host == USERS };
+        let place = |[.., region, host]: [u8; 4]| Place {
+            region: region.into(),
+            is_user: host == USERS,
+            node: host.saturating_sub(1).into(),
+        };
         let shape = move |from, to| {
             let (round_trip, loss_percent) = path(place(from), place(to));
             Shape {
@@ -90,11 +95,16 @@ impl World {
     /// Puts players and publishers in this region, for the connections that they open from now on.
     /// The route gives every connection CUBIC, as most hosts do, whatever this host's default is.
     pub fn call_from(&self, region: usize) -> Result<()> {
-        let users = Ipv4Addr::new(198, 18, region as u8, USERS);
+        let users = Self::users_of(region);
         shell(&format!(
             "ip address replace {users}/32 dev lo
              ip route replace 198.18.0.0/16 dev world src {users} table 100 congctl cubic"
         ))
+    }
+
+    /// The address that a region's players and publishers call from.
+    pub fn users_of(region: usize) -> Ipv4Addr {
+        Ipv4Addr::new(198, 18, region as u8, USERS)
     }
 
     /// Issues the nodes of `plan` in its folder, each role dealt out over the regions. Their admin

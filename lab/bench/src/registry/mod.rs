@@ -65,7 +65,12 @@ struct Figure {
 }
 
 impl Report {
-    fn add(&mut self, what: impl Into<String>, unit: &'static str, values: impl Into<Vec<f64>>) {
+    pub(crate) fn add(
+        &mut self,
+        what: impl Into<String>,
+        unit: &'static str,
+        values: impl Into<Vec<f64>>,
+    ) {
         self.figures.push(Figure { what: what.into(), unit, values: values.into() });
     }
 }

@@ -10,8 +10,8 @@ use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
 
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
-use super::secrecy::{may_bind_secret, names_of};
 use super::room::Demand;
+use super::secrecy::{may_bind_secret, names_of};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};

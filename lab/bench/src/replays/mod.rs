@@ -1,0 +1,100 @@
+//! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back.
+
+mod far;
+mod live;
+mod neighbour;
+mod servers;
+mod tables;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use ridgeline_client::Client;
+use ridgeline_config::Config;
+use ridgeline_overlay::local::{Cluster, Plan};
+use ridgeline_proof::Name;
+use ridgeline_traffic::library::PUBLISHER;
+use ridgeline_traffic::options::Steps;
+use ridgeline_traffic::stage::scratch;
+
+use crate::registry::Report;
+
+/// What to measure.
+#[derive(clap::Args)]
+pub struct Args {
+    /// The program that the nodes and the commands run. By default, this one
+    #[arg(long, value_name = "PATH", global = true)]
+    program: Option<PathBuf>,
+    #[command(subcommand)]
+    case: Case,
+}
+
+#[derive(clap::Subcommand)]
+enum Case {
+    /// Servers that each connect once, and publish one replay
+    Servers(servers::Args),
+    /// The time from the end of a live piece until a viewer has its first byte. Needs root
+    Live(live::Args),
+    /// What one publish fetches from the registry of a large overlay. Needs root
+    Tables(tables::Args),
+    /// A small publish, alone and beside another publisher's bulk
+    Neighbour,
+}
+
+/// Runs it on three replicas, three origins, a core and an edge, in the system's temporary folder.
+pub fn run(args: &Args, steps: Steps) -> Result<Report> {
+    let scratch = scratch()?;
+    let program = args.program.as_ref().map_or_else(std::env::current_exe, std::path::absolute)?;
+    let mut plan = Plan::new(program, scratch.path().join("cluster"));
+    plan.cores = 1;
+    plan.edges = 1;
+    let mut report = Report::default();
+    steps("measuring")?;
+    match &args.case {
+        Case::Servers(args) => servers::run(args, &start(plan)?, &mut report)?,
+        Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
+        Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
+        Case::Neighbour => neighbour::run(&start(plan)?, &mut report)?,
+    }
+    Ok(report)
+}
+
+fn start(plan: Plan) -> Result<Cluster> {
+    let cluster = Cluster::start(plan)?;
+    cluster.add_publisher(PUBLISHER)?;
+    Ok(cluster)
+}
+
+fn name(replay: u64) -> Name {
+    format!("/{PUBLISHER}/replays/{replay}.ts").parse().expect("a plain name")
+}
+
+fn content(replay: u64, bytes: usize) -> Vec<u8> {
+    let mut content = vec![0; bytes];
+    fastrand::Rng::with_seed(replay).fill(&mut content);
+    content
+}
+
+/// Downloads these replays through an edge, and compares every byte.
+async fn read_back(
+    config: &Config,
+    replays: impl Iterator<Item = u64>,
+    bytes: usize,
+) -> Result<()> {
+    let client = &Client::new(ridgeline_client::Config::of(config)?)?;
+    let downloads = replays.map(|replay| async move {
+        let read = client.get(&name(replay)).await?.to_vec().await?;
+        ensure!(read == content(replay, bytes), "{} came back with other bytes", name(replay));
+        Ok(())
+    });
+    stream::iter(downloads).buffer_unordered(16).try_collect().await
+}
+
+/// The median, the 99th percentile and the longest, in milliseconds.
+fn spread(mut times: Vec<Duration>) -> Vec<f64> {
+    times.sort_unstable();
+    let at = |percent: usize| times.get((times.len() * percent).div_ceil(100).checked_sub(1)?);
+    [50, 99, 100].into_iter().filter_map(at).map(|time| time.as_secs_f64() * 1e3).collect()
+}
