@@ -6,7 +6,7 @@ use ridgeline_client::Status;
 
 /// The codes, for `--help`.
 pub const HELP: &str = "Exit codes: 0 done, 1 other error, 2 bad usage, 3 not found, \
-    4 key revoked, 5 timed out or unavailable.";
+    4 key revoked, 5 timed out or unavailable, 6 not entitled.";
 
 /// How a command failed: the failures of [`Status`], under the names that `--json` gives them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -22,12 +22,20 @@ pub enum Exit {
     Revoked = Status::Revoked as isize,
     /// Timed out, or nobody could answer. Trying again may work.
     Unavailable = Status::Unavailable as isize,
+    /// The name needs a ticket. In the C library, 6 was taken.
+    NotEntitled = 6,
 }
 
 impl From<Status> for Exit {
     fn from(status: Status) -> Self {
-        let all = [Self::Usage, Self::NotFound, Self::Revoked, Self::Unavailable];
-        all.into_iter().find(|exit| *exit as i32 == status as i32).unwrap_or(Self::Other)
+        match status {
+            Status::BadArgument => Self::Usage,
+            Status::NotFound => Self::NotFound,
+            Status::Revoked => Self::Revoked,
+            Status::Unavailable => Self::Unavailable,
+            Status::NotEntitled => Self::NotEntitled,
+            _ => Self::Other,
+        }
     }
 }
 

@@ -71,7 +71,8 @@ impl DeltaArgs {
         let publisher = Publisher::connect_for(config, release, DELTA_PATIENCE).await;
         // Both releases are live, so a delta between them shows nothing that a purge took away.
         let publisher = publisher.map_err(publish::failed)?.with_revival();
-        let releases = Releases::new(config, DELTA_PATIENCE, self.secrets()?)?;
+        let key = config.find_key(publisher.key())?;
+        let releases = Releases::new(config, key, DELTA_PATIENCE, self.secrets()?)?;
         let present = present.filter(|it| self.delta && *it != release);
         for base in present.into_iter().chain(&self.delta_from) {
             if is_served(&publisher, delta_name(release, Some(base))?).await? {
@@ -94,7 +95,8 @@ impl DeltaArgs {
         [previous, release]: [&Name; 2],
     ) -> (Option<u64>, String) {
         let estimate = async {
-            let releases = Releases::new(config, ESTIMATE_PATIENCE, self.secrets()?)?;
+            let key = config.publisher_keys(&release.publisher()).into_iter().flatten().next();
+            let releases = Releases::new(config, key, ESTIMATE_PATIENCE, self.secrets()?)?;
             Ok::<_, anyhow::Error>(releases.estimate(previous, release).await)
         };
         let why = match tokio::time::timeout(ESTIMATE_TIME_MAX, estimate).await {

@@ -49,9 +49,12 @@ pub struct PlayerArgs {
     /// Give up after this long without progress [default: 20]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     timeout: Option<Duration>,
-    /// A ticket from the game's login service, which gives priority under a flood
+    /// A ticket from the game's login service, which opens paid folders and gives priority under a flood
     #[arg(long, env = "RIDGELINE_TICKET", hide_env_values = true)]
     ticket: Option<String>,
+    /// Take the ticket from this file instead, and read that again when edges refuse it
+    #[arg(long, value_name = "FILE")]
+    ticket_file: Option<PathBuf>,
     /// Open secret releases with the secret in this file
     #[arg(long, value_name = "FILE")]
     secret: Option<PathBuf>,
@@ -78,6 +81,7 @@ impl PlayerArgs {
             }
         }
         config.ticket = self.ticket.clone().unwrap_or_default().into();
+        config.ticket_file = self.ticket_file.clone();
         Client::new(config).map_err(failed)
     }
 }

@@ -15,6 +15,7 @@ mod ls;
 #[cfg(unix)]
 mod node;
 mod overlay;
+mod paywall;
 mod publish;
 mod publish_checks;
 mod publish_release;
@@ -70,7 +71,7 @@ pub enum Command {
     Key(key::Args),
     /// Make the secrets that keep builds from all but entitled players
     Secret(secret::Args),
-    /// Make and check the tickets that give players priority under a flood
+    /// Make and check the tickets that open paid folders, and give priority under a flood
     Ticket(ticket::Args),
     /// Run a local cluster in the foreground
     #[cfg(unix)]

@@ -323,7 +323,10 @@ impl Bases<'_> {
         let Job { config, patience, .. } = self.job;
         let releases = match &self.releases {
             Some(releases) => releases,
-            None => self.releases.insert(Releases::new(config, *patience, self.secrets.clone())?),
+            None => {
+                let key = config.find_key(self.job.publisher.key())?;
+                self.releases.insert(Releases::new(config, key, *patience, self.secrets.clone())?)
+            }
         };
         Ok(releases.open(name).await)
     }

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use ridgeline_client::Client;
-use ridgeline_config::Config;
+use ridgeline_config::{Config, PublisherKey};
 use ridgeline_install::{Error, Estimate, Release};
 use ridgeline_proof::Name;
 use ridgeline_release::{ManifestError, Secret};
+use ridgeline_ticket::mint_for_publisher;
 
 use super::get;
 
@@ -18,10 +19,20 @@ pub struct Releases {
 }
 
 impl Releases {
-    /// Fails if the settings list no edge. `patience` bounds the time without progress.
-    pub fn new(config: &Config, patience: Duration, secrets: Vec<Secret>) -> Result<Self> {
+    /// Fails if the settings list no edge. `patience` bounds the time without progress. With a
+    /// publisher's `key`, it also reads the paid names which that key may sign.
+    pub fn new(
+        config: &Config,
+        key: Option<PublisherKey>,
+        patience: Duration,
+        secrets: Vec<Secret>,
+    ) -> Result<Self> {
         let mut config = ridgeline_client::Config::of(config)?;
         config.timeout = patience;
+        if let Some(key) = key {
+            let publisher = key.grant.peek_unverified()?.publisher;
+            config.ticket = mint_for_publisher(&key.secret, &publisher).into();
+        }
         Ok(Self { client: Client::new(config).map_err(get::failed)?, secrets })
     }
 

@@ -5,12 +5,14 @@ use std::time::SystemTime;
 use anyhow::{Context as _, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use indicatif::DecimalBytes;
+use ridgeline_proof::limits::CHANNEL_WINDOW;
 use ridgeline_proof::{KeyRow, Label, Member, Publisher, Tables};
 use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
 use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
+use super::paywall::{PaywallArgs, check_nodes_upgraded};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, table};
@@ -31,8 +33,13 @@ pub struct Args {
 enum Action {
     /// Make a publisher and its first key. Its quota is 10 TB and 10 million names unless given
     Add(Account),
-    /// Change a publisher's quota, or its group while it has no live names
-    Set(Account),
+    /// Change a publisher's quota, its paid folders, or its group while it has no live names
+    Set {
+        #[command(flatten)]
+        account: Account,
+        #[command(flatten)]
+        paywall: PaywallArgs,
+    },
     /// List publishers, with their quotas and how much of them is used
     List,
     /// Abort and delete a publisher's unfinished uploads, which frees their share of its quota
@@ -64,7 +71,7 @@ struct Account {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Add(account) => add(account, context),
-        Action::Set(account) => set(account, context),
+        Action::Set { account, paywall } => set(account, paywall, context),
         Action::List => context.block_on(list(context)),
         Action::AbortUploads { name, spared } => {
             context.block_on(abort_uploads(name, spared, context))
@@ -86,6 +93,7 @@ fn add(args: Account, context: &Context) -> Result<Report> {
         group: choose_group(context, tables.as_ref(), group)?,
         quota_bytes: quota_bytes.unwrap_or(QUOTA_BYTES_DEFAULT),
         quota_names: quota_names.unwrap_or(QUOTA_NAMES_DEFAULT),
+        paywall: tables.as_ref().and_then(|tables| tables.publishers.get(&name)?.paywall.clone()),
         serial: tables
             .and_then(|tables| tables.publishers.get(&name).map(next_serial))
             .unwrap_or(1),
@@ -99,7 +107,7 @@ fn add(args: Account, context: &Context) -> Result<Report> {
     )
 }
 
-fn set(args: Account, context: &Context) -> Result<Report> {
+fn set(args: Account, paywall: PaywallArgs, context: &Context) -> Result<Report> {
     let Account { name, group, quota_bytes, quota_names } = args;
     let tables = read_tables(context)?;
     let unknown = || failed(Refusal::UnknownPublisher(name.clone()));
@@ -107,12 +115,19 @@ fn set(args: Account, context: &Context) -> Result<Report> {
         .as_ref()
         .map(|tables| tables.publishers.get(&name).ok_or_else(unknown))
         .transpose()?;
+    let old_paywall = old.and_then(|old| old.paywall.as_deref());
+    let paywall = paywall.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
+    let changes_paywall = paywall.as_ref() != old_paywall;
+    if let Some(tables) = tables.as_ref().filter(|_| changes_paywall && old_paywall.is_none()) {
+        check_nodes_upgraded(tables)?;
+    }
     let date = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let offline = "with no registry to read, give both --quota-bytes and --quota-names";
     let account = Publisher {
         group: choose_group(context, tables.as_ref(), group.or(old.map(|old| old.group.clone())))?,
         quota_bytes: quota_bytes.or(old.map(|old| old.quota_bytes)).context(offline)?,
         quota_names: quota_names.or(old.map(|old| old.quota_names)).context(offline)?,
+        paywall: paywall.map(Into::into),
         // Offline the last serial is unknown. The date is higher, unless it has gone back.
         serial: old
             .map_or(date.max(submit::last_serial(context.config()?, &name)? + 1), next_serial),
@@ -122,9 +137,16 @@ fn set(args: Account, context: &Context) -> Result<Report> {
     let delivery = submit::send(context, vec![Change::SetPublisher(signed)])?;
     let Publisher { name, group, quota_bytes, quota_names, .. } = &account;
     let bytes = DecimalBytes(*quota_bytes);
+    if changes_paywall && delivery.parcel.is_none() {
+        // Edges hear of it as they do of a channel's move.
+        std::thread::sleep(CHANNEL_WINDOW);
+    }
+    let paid = String::from_iter(
+        paid_folders(&account).iter().map(|folder| format!("{folder} needs a ticket.\n")),
+    );
     Ok(Report::new(
         format!(
-            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{delivery}"
+            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{paid}{delivery}"
         ),
         json!({"publisher": account, "parcel": delivery.parcel}),
     ))
@@ -163,6 +185,7 @@ async fn list(context: &Context) -> Result<Report> {
             share(held_bytes, held_max),
             share(history_bytes, history_max),
             format!("{channels} of {CHANNELS_PER_PUBLISHER_MAX}"),
+            paid_folders(account).join(" "),
         ]);
         publishers.push(json!({
             "name": name, "group": group, "names": live.names, "bytes": bytes,
@@ -171,10 +194,20 @@ async fn list(context: &Context) -> Result<Report> {
             "held_names": held.names, "held_bytes": held_bytes, "quota_held_bytes": held_max,
             "history_bytes": history_bytes, "quota_history_bytes": history_max,
             "channels": channels, "quota_channels": CHANNELS_PER_PUBLISHER_MAX,
+            "require_ticket": paid_folders(account),
         }));
     }
-    let headings =
-        ["PUBLISHER", "GROUP", "NAMES", "BYTES", "UNFINISHED", "HELD", "HISTORY", "CHANNELS"];
+    let headings = [
+        "PUBLISHER",
+        "GROUP",
+        "NAMES",
+        "BYTES",
+        "UNFINISHED",
+        "HELD",
+        "HISTORY",
+        "CHANNELS",
+        "PAID",
+    ];
     Ok(Report::new(table(headings, rows), json!({"publishers": publishers})))
 }
 
@@ -209,6 +242,10 @@ fn read_tables(context: &Context) -> Result<Option<Tables>> {
     }
     let client = registry::as_operator(config)?;
     context.block_on(async { client.tables().await.map(Some).map_err(failed) })
+}
+
+fn paid_folders(account: &Publisher) -> &[String] {
+    account.paywall.as_ref().map_or(&[], |paywall| &paywall.folders)
 }
 
 fn next_serial(old: &Publisher) -> u64 {

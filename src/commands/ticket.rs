@@ -5,14 +5,15 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use ed25519_dalek::SigningKey;
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
-use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes};
+use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, EncodePublicKey, KeypairBytes};
+use ed25519_dalek::{SigningKey, VerifyingKey};
 use ridgeline_durable::folder_of;
 use ridgeline_proof::{PublicKey, SecretKey, random_bytes};
 use ridgeline_ticket as ticket;
 use serde_json::json;
 
+use super::paywall::parse_folder;
 use super::secret::write_new;
 use crate::output::Report;
 
@@ -28,6 +29,9 @@ enum Action {
     Key {
         /// An Ed25519 private key, as PKCS #8 in PEM
         file: PathBuf,
+        /// Also write the public half here, for `publisher set --ticket-keys`
+        #[arg(long, value_name = "FILE")]
+        public: Option<PathBuf>,
     },
     /// Print a ticket for one player
     Mint {
@@ -39,6 +43,9 @@ enum Action {
         /// How long it holds
         #[arg(long, value_name = "N", default_value_t = 60)]
         minutes: u32,
+        /// A paid folder that it opens. May be repeated
+        #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
+        names: Vec<String>,
     },
     /// Say whether an edge would accept a ticket, and if not, why
     Check {
@@ -55,7 +62,7 @@ enum Action {
 
 pub fn run(args: Args) -> Result<Report> {
     match args.action {
-        Action::Key { file } => {
+        Action::Key { file, public } => {
             if !file.exists() {
                 // Without the public half, which some libraries cannot read past.
                 let key = KeypairBytes { secret_key: random_bytes(), public_key: None };
@@ -69,20 +76,40 @@ pub fn run(args: Args) -> Result<Report> {
                 }
             }
             let key = read_key(&file)?.public();
+            if let Some(path) = public {
+                let pem = VerifyingKey::from_bytes(&key.0)?.to_public_key_pem(LineEnding::LF)?;
+                if !fs::read_to_string(&path).is_ok_and(|there| there == pem) {
+                    write_new(&path, &pem)
+                        .with_context(|| format!("cannot write {}", path.display()))?;
+                }
+            }
             Ok(Report::new(
                 format!("[serve]\nticket_keys = [\"{key}\"]"),
                 json!({"public_key": key}),
             ))
         }
-        Action::Mint { player, key, minutes } => {
+        Action::Mint { player, key, minutes, names } => {
             let expires = ticket::unix_time() + 60 * u64::from(minutes);
-            let ticket = ticket::mint(&read_key(&key)?, &player, expires)?;
+            let key = read_key(&key)?;
+            let ticket = if names.is_empty() {
+                ticket::mint(&key, &player, expires)?
+            } else {
+                ticket::mint_for_names(&key, &player, &names, expires)?
+            };
             Ok(Report::new(&ticket, json!({"ticket": ticket, "expires": expires})))
         }
         Action::Check { ticket, public_key, key_file } => {
             let keys = ticket::Keys::load(&public_key, &key_file)?;
-            let player = ticket::check(ticket.as_bytes(), &keys, ticket::unix_time())?;
-            Ok(Report::new(format!("a valid ticket for {player:?}"), json!({"player": player})))
+            let shown = ticket::Shown::parse(ticket.as_bytes())?;
+            let player = shown.check(&keys, ticket::unix_time())?;
+            let mut text = format!("a valid ticket for {player:?}");
+            if !shown.folders().is_empty() {
+                text += &format!(", which opens {:?}", shown.folders());
+            }
+            if shown.needs_proof() {
+                text += " only together with its key";
+            }
+            Ok(Report::new(text, json!({"player": player, "names": shown.folders()})))
         }
     }
 }

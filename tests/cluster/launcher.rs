@@ -137,3 +137,25 @@ fn a_c_program_preloads_a_secret_game_and_opens_it_with_the_secret() {
     assert_eq!(with(&secret, "get /studio/1 copy").0, 0);
     assert!(fs::read(overlay.path("copy")).unwrap() == data);
 }
+
+#[test]
+fn a_c_program_gets_a_paid_file_through_a_cache_once_it_has_a_ticket() {
+    let launcher = Launcher::build();
+    let overlay = &launcher.overlay;
+    let bytes = crate::paid::sell(overlay, 500_000);
+    let cache = crate::common::cache::Cache::start(overlay);
+    let settings = fs::read_to_string(overlay.config_path()).unwrap();
+    fs::write(overlay.config_path(), format!("caches = ['{}']\n{settings}", cache.address))
+        .unwrap();
+    let words = ["get", crate::paid::PAID, "copy"];
+    launcher.run(&words, 8);
+    let ticket = crate::paid::mint(overlay, "--names /studio/dlc");
+    crate::common::eventually("it comes through the cache", || {
+        assert!(
+            launcher.command(&words).env("NEW_TICKET", &ticket).output().unwrap().status.success()
+        );
+        assert!(fs::read(overlay.path("copy")).unwrap() == bytes);
+        fs::remove_file(overlay.path("copy")).unwrap();
+        cache.metric("serve_content_bytes") >= 500_000
+    });
+}

@@ -15,6 +15,7 @@ mod get;
 mod launcher;
 mod networks;
 mod operating;
+mod paid;
 #[cfg(feature = "lab")]
 mod partitions;
 #[cfg(feature = "lab")]

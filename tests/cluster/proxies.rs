@@ -14,13 +14,16 @@ use crate::common::{Overlay, noise};
 fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
     let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
     let first = lines.next().unwrap_or_default();
-    lines.find(String::is_empty);
+    let headers = lines.by_ref().take_while(|line| !line.is_empty());
+    let ours = String::from_iter(
+        headers.filter(|line| line.starts_with("ridgeline-")).map(|line| line + "\r\n"),
+    );
     let Some((edge, rest)) = first.strip_prefix("GET http://").and_then(|it| it.split_once('/'))
     else {
         return (&player).write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n");
     };
     let mut upstream = BufReader::new(TcpStream::connect(edge)?);
-    write!(upstream.get_mut(), "GET /{rest}\r\nhost: {edge}\r\nconnection: close\r\n\r\n")?;
+    write!(upstream.get_mut(), "GET /{rest}\r\nhost: {edge}\r\n{ours}connection: close\r\n\r\n")?;
     let mut head = String::new();
     while upstream.read_line(&mut head)? > 2 {}
     if silent {
@@ -34,7 +37,7 @@ fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
 }
 
 /// Gives its URL.
-fn start_proxy(silent: bool) -> String {
+pub fn start_proxy(silent: bool) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {

@@ -21,6 +21,7 @@ mod replacing;
 mod retiring;
 mod rig;
 mod scene;
+mod selling;
 mod sharing;
 mod shipping;
 mod summary;
@@ -66,6 +67,8 @@ pub enum Bug {
     FoundAgain,
     /// A replica says that its local bulletins are new, however long it has been cut off
     NeverAges,
+    /// Edges serve paid names without a ticket
+    FreeForAll,
 }
 
 /// What runs on local clusters have in common.

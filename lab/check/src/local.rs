@@ -25,6 +25,7 @@ use crate::judge::Promise;
 use crate::limits::{AFTER_BLACKOUT, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
 use crate::rig::{DISHONEST_EDGE, HASTY, Rig, Shape};
 use crate::scene::{Title, persist};
+use crate::selling::Shop;
 use crate::shipping::Shipping;
 use crate::theft::Theft;
 use crate::{Options, caching, replacing, retiring, sharing};
@@ -64,13 +65,14 @@ async fn play(
     episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
     let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
     let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
-    let (shipping, secret, sharer, rotator, replacer, heir) = tokio::try_join!(
+    let (shipping, secret, sharer, rotator, replacer, heir, shop) = tokio::try_join!(
         Shipping::prepare(&load, false, random.fork()),
         Shipping::prepare(&load, true, random.fork()),
         Publisher::add(&rig.scene, "sharer"),
         Publisher::add(&rig.scene, "rotator"),
         Publisher::add(&rig.scene, "replacer"),
-        Publisher::add(&rig.scene, "heir")
+        Publisher::add(&rig.scene, "heir"),
+        Shop::open(&rig.scene, random.clone())
     )?;
     if let Some(aim) = aim {
         script = aim.script(rig).await?.unwrap_or(script);
@@ -106,13 +108,14 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, (), ()) = tokio::join!(
+    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, sold, (), ()) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
         sharing::change_keys(&load, rotator, random.fork()),
         replacing::play(&load, replacer, random.fork()),
         caching::play(&load, random.clone().fork()),
+        shop.play(&load),
         retiring::play(load.clone(), sharer.clone(), random.fork()),
         sharing::outlive(&load, &heir, random.fork())
     );
@@ -121,7 +124,7 @@ async fn play(
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
-    cached?;
+    cached.and(sold)?;
     let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;
@@ -131,6 +134,7 @@ async fn play(
     tokio::join!(
         load.read_back(RECOVERY_PATIENCE),
         require_repair(rig),
+        shop.read_back(),
         shipping.read_back(),
         secret.read_back()
     );
@@ -138,7 +142,7 @@ async fn play(
     if aim.is_none_or(|aim| aim.origins() == HASTY) {
         require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
     }
-    let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &heir];
+    let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &heir, &shop.seller];
     require_purge(rig, publishers.into_iter().chain(&replacer).chain(&publisher)).await;
     caching::require_purge(&rig.scene).await
 }

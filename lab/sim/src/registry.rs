@@ -61,7 +61,14 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
     }
     for [first, _] in &editions {
         let (name, group) = (first.file.name.publisher(), label("main"));
-        let account = Publisher { name, group, quota_bytes: u64::MAX, quota_names: 9, serial: 1 };
+        let account = Publisher {
+            name,
+            group,
+            quota_bytes: u64::MAX,
+            quota_names: 9,
+            serial: 1,
+            paywall: None,
+        };
         tables.publishers = tables.publishers.with(account).expect("a few rows");
         tables.keys = tables.keys.with(first.key.row.clone()).expect("a few rows");
     }

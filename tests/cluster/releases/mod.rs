@@ -16,7 +16,7 @@ mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;
 mod replaced;
-mod secret_files;
+pub mod secret_files;
 mod secrets;
 mod spare_preloads;
 #[cfg(feature = "program-tests")]

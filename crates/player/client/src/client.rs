@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
-use ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
 use ridgeline_wire::{Ask, Span};
 
 use crate::caches::Caches;
@@ -14,6 +13,7 @@ use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
+use crate::ticket::{self, CurrentTicket};
 use crate::withdrawals::Withdrawals;
 use crate::{Config, Error, File, Reader};
 
@@ -85,11 +85,10 @@ impl Client {
             return Err(Error::NoEdges);
         }
         config.region.iter().try_for_each(|region| check_region(&config, region))?;
-        // No edge would read it, and a bad ticket counts as none.
-        if config.ticket.len() > CREDENTIAL_BYTES_MAX {
-            tracing::warn!("{}; going on without it", Error::TicketTooLong(config.ticket.len()));
-            config.ticket.clear();
-        }
+        let text = std::mem::take(&mut config.ticket);
+        let held =
+            config.ticket_file.as_deref().map_or_else(|| ticket::parse(&text), ticket::read)?;
+        config.current_ticket = Arc::new(CurrentTicket::new(held));
         let config = Arc::new(config);
         Ok(Self(Arc::new(Shared {
             edges: Arc::new(Edges::new(config.clone())?),

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_config::{ConfigError, Edge, Host, KnownEdges};
 use ridgeline_proof::{Hash, Label, PublicKey, SignedSeating};
 
 use crate::limits::TIMEOUT;
+use crate::ticket::CurrentTicket;
 use crate::{Error, Memory};
 
 /// How content travels from an edge. Either way it is verified alike.
@@ -69,8 +71,12 @@ pub struct Config {
     pub via: Option<Via>,
     /// How long a call may go without progress. While edges say "busy", it waits three times that.
     pub timeout: Duration,
-    /// A ticket from the game's login service, which gives priority under a flood. May be empty.
+    /// A ticket from the game's login service, which gives priority under a flood and opens the paid
+    /// folders that it names. May be empty.
     pub ticket: Vec<u8>,
+    /// A file that holds the ticket instead. It is read again whenever edges refuse that, so a ticket can
+    /// be renewed by replacing the file.
+    pub ticket_file: Option<PathBuf>,
     /// The local address to send from, if the routing table's choice will not do.
     pub source: Option<IpAddr>,
     /// Has no effect.
@@ -78,6 +84,8 @@ pub struct Config {
     /// Has no effect.
     pub gro: bool,
     loaded: Option<KnownEdges>,
+    /// A client moves the ticket here.
+    pub(crate) current_ticket: Arc<CurrentTicket>,
 }
 
 impl Config {
@@ -100,10 +108,12 @@ impl Config {
             via: None,
             timeout: TIMEOUT,
             ticket: Vec::new(),
+            ticket_file: None,
             source: None,
             datagram_bytes_max: u16::MAX,
             gro: true,
             loaded: None,
+            current_ticket: Arc::default(),
         }
     }
 

@@ -54,6 +54,17 @@ pub enum Error {
     /// [`crate::Config::proxy`] is not a proxy's URL.
     #[error("the proxy setting is not a URL such as http://proxy.example:3128")]
     BadProxy,
+    /// The name is in a paid folder, and the client has no ticket that opens it.
+    #[error("{name} needs a ticket, and {cause}")]
+    NotEntitled {
+        /// The file.
+        name: Name,
+        /// What seems to be wrong with the ticket.
+        cause: &'static str,
+    },
+    /// The ticket cannot be read, or it would not be safe to send.
+    #[error("{0}")]
+    BadTicket(String),
     /// The download could not be stored.
     #[error("cannot write {path}: {cause}")]
     Disk {

@@ -75,6 +75,8 @@ pub(crate) enum Question<'a> {
     Hashed(NameId),
     Channel(&'a Name),
     Key(KeyId),
+    /// The account of a key's publisher.
+    Account(KeyId),
     /// The whole table of members, given an earlier one.
     Members(&'a Table<Member>),
 }
@@ -94,6 +96,7 @@ impl Question<'_> {
             Self::Hashed(name) => Ask::Entry { name, catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
+            Self::Account(key) => Ask::Account { key, table: tables.publishers.root },
             Self::Members(_) => Ask::Members { table: tables.members.root, page },
         };
         if let Self::Members(known) = self {

@@ -40,6 +40,7 @@ mod reader;
 mod resume;
 mod save;
 mod status;
+mod ticket;
 mod turn;
 mod window;
 mod withdrawals;

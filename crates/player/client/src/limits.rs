@@ -324,6 +324,12 @@ pub const WRITE_AFTER: Duration = Duration::from_millis(100);
 /// How long a download waits for another to let go of the same destination. Past it, an error.
 pub const LOCK_WAIT_MAX: Duration = Duration::from_secs(1);
 
+/// How long a cache may use a ticket that it is lent.
+pub const LOAN_TIME: Duration = Duration::from_secs(300);
+
+/// How long a relay may take over the two asks that prove a ticket.
+pub const PROOF_WAIT_MAX: Duration = Duration::from_secs(5);
+
 /// What readers ask a cache for ahead. It covers the cache's own trip to an edge.
 pub const CACHE_READ_AHEAD: usize = 16 << 20;
 

@@ -4,7 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgeline_proof::catalogue::{Entry, EntryProof};
-use ridgeline_proof::{BoundFile, Confirmed, GrantedKey, Invalid, KeyId, NameId, Time, codec};
+use ridgeline_proof::{
+    BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, Publisher, RowProof, Time,
+    codec,
+};
+use ridgeline_ticket::Held;
 
 use crate::choice::{Claim, Stripe, Want};
 use crate::effort::Effort;
@@ -50,6 +54,31 @@ pub enum Search {
     Quick,
     /// A denial needs a new bulletin and a second edge.
     Thorough,
+}
+
+/// The account of a key's publisher under such a bulletin, and the root of the table that it is in.
+pub async fn account(client: &Client, key: &GrantedKey) -> Result<(Publisher, Hash), Error> {
+    let effort = &mut Effort::new(&client.0);
+    let found = effort.inquire(Question::Account(key.id()), recently(), |bytes, bulletin| {
+        let head = &bulletin.bulletin().tables.publishers;
+        let proof: RowProof<Publisher> = codec::decode(bytes)?;
+        Ok((proof.check(key.publisher(), head)?, head.root))
+    });
+    found.await
+}
+
+/// Has `client` fetch with a ticket that a player has lent.
+pub fn use_ticket(client: &Client, ticket: Held) {
+    client.0.replace_ticket(ticket);
+}
+
+/// The same open file, to be read by another client of the same overlay.
+pub fn move_to(client: &Client, file: &File) -> File {
+    let mut file = file.clone();
+    file.key = client.0.keys.get(file.bound.key);
+    file.shared = client.0.clone();
+    file.successor = Arc::default();
+    file
 }
 
 /// Like [`Client::open_optional`], for one who has only the name's hash.

@@ -1,6 +1,7 @@
 //! Ranges of a file as a stream of verified bytes, with runs asked for well ahead.
 
 mod cached;
+mod paid;
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
@@ -18,6 +19,7 @@ use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
 
 use self::cached::FromCache;
+use self::paid::{Attempts, NOT_ENTITLED};
 use crate::choice::{ReadAhead, Stripe, Want};
 use crate::edges::Lesson;
 use crate::effort::Effort;
@@ -53,6 +55,7 @@ pub struct Reader {
     window: Window,
     /// The cache that all of the window is asked of, if it is not asked of edges.
     cache: Option<FromCache>,
+    attempts: Attempts,
     /// When the window is next reviewed.
     review: Option<Pin<Box<Sleep>>>,
     /// How many segments the window holds, and how many it should.
@@ -82,6 +85,7 @@ impl Reader {
             wanted,
             window,
             cache: None,
+            attempts: Attempts::default(),
             review: None,
             ahead: 0,
             ahead_wanted: 1,
@@ -314,7 +318,7 @@ impl Reader {
     /// Asks again for the first run of the window, and for all that is likely to fail alike.
     async fn recover(&mut self, effort: &mut Effort<'_>, mut fault: Fault) -> Result<(), Error> {
         if self.cache.is_some() {
-            self.leave_cache(fault);
+            self.recover_from_cache(fault).await;
             return Ok(());
         }
         let first = &mut self.window.pending[0];
@@ -322,6 +326,9 @@ impl Reader {
         // If this call is cancelled, the next must not take the rest of the answer for its start.
         first.asked.fail(fault);
         first.arrived.clear();
+        if fault == NOT_ENTITLED {
+            return self.show_ticket(effort, &blamed).await;
+        }
         // An honest edge sends this too, if it and we disagree on who signed the name last.
         if fault == Fault::Lied(Invalid::OtherKey) {
             fault = Fault::Refused(Refusal::Revoked);

@@ -24,6 +24,8 @@ pub enum Status {
     Cancelled = 6,
     /// Freeing space on the disk may mend it. The command exits 1.
     DiskFull = 7,
+    /// The name needs a ticket that covers it. The command exits 6.
+    NotEntitled = 8,
 }
 
 impl Status {
@@ -43,7 +45,8 @@ impl Error {
             Self::NotFound(_) => Status::NotFound,
             Self::Revoked(_) => Status::Revoked,
             Self::Unavailable { .. } => Status::Unavailable,
-            Self::Range { .. } => Status::BadArgument,
+            Self::NotEntitled { .. } => Status::NotEntitled,
+            Self::Range { .. } | Self::BadTicket(_) => Status::BadArgument,
             Self::Disk { cause, .. } => Status::of_disk(cause),
             _ => Status::Error,
         }

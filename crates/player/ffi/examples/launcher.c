@@ -72,6 +72,9 @@ static ridgeline_status print_size(ridgeline_client *client, char **words) {
 static ridgeline_status configure(ridgeline_client *client) {
     const char *rate = getenv("RATE_LIMIT"), *region = getenv("REGION");
     if (region && ridgeline_set_region(client, region) != RIDGELINE_OK) return RIDGELINE_BAD_ARGUMENT;
+    /* A real launcher does this from another thread, whenever its login service has a new ticket. */
+    const char *ticket = getenv("NEW_TICKET");
+    if (ticket && ridgeline_set_ticket(client, ticket) != RIDGELINE_OK) return RIDGELINE_BAD_ARGUMENT;
     ridgeline_set_rate_limit(client, rate ? strtoull(rate, NULL, 10) : 0);
     ridgeline_set_replacing(client, getenv("REPLACE") != NULL);
     return ridgeline_set_secret(client, getenv("SECRET"));

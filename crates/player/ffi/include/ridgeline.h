@@ -30,7 +30,8 @@ enum {
     RIDGELINE_REVOKED = 4,
     RIDGELINE_UNAVAILABLE = 5, /* no progress within the time-out; trying again may work */
     RIDGELINE_CANCELLED = 6,
-    RIDGELINE_DISK_FULL = 7 /* free some space, and make the same call */
+    RIDGELINE_DISK_FULL = 7, /* free some space, and make the same call */
+    RIDGELINE_NOT_ENTITLED = 8 /* set a ticket that covers the name, and make the same call */
 };
 
 /* What a call is doing. Only updates and repairs have more steps than downloading. */
@@ -79,6 +80,10 @@ void ridgeline_close(ridgeline_client *client);
 /* Gives the secret with which later calls open secret releases and the files in them. It is the
  * content of a file made by `ridgeline secret new`, or its 64 hex digits. NULL forgets it. */
 ridgeline_status ridgeline_set_secret(const ridgeline_client *client, const char *secret);
+
+/* Replaces the ticket, also for calls that other threads are running. Call it before the old one
+ * expires. NULL means none. */
+ridgeline_status ridgeline_set_ticket(const ridgeline_client *client, const char *ticket);
 
 /* Says which region's edges to try first, until another is measured to be clearly nearer. No program
  * needs to. A region that has no edge is a bad argument. */

@@ -98,6 +98,19 @@ pub unsafe extern "C" fn ridgeline_set_secret(
     })
 }
 
+/// Replaces the ticket, also for calls that are running.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_set_ticket(
+    client: Option<&Session>,
+    ticket: *const c_char,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string, or NULL.
+        let ticket = if ticket.is_null() { "" } else { unsafe { text(ticket)? } };
+        Ok(client.ok_or_else(null)?.client.set_ticket(ticket.as_bytes())?)
+    })
+}
+
 /// Says which region's edges to try first.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_set_region(

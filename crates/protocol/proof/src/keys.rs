@@ -34,7 +34,8 @@ impl PublicKey {
         KeyId(KEY_ID.hash(&self.0).short())
     }
 
-    pub(crate) fn verify_detached<T: Record>(
+    /// Checks what [`SecretKey::sign_detached`] made.
+    pub fn verify_detached<T: Record>(
         &self,
         record: &T,
         signature: &Signature,
@@ -83,7 +84,7 @@ impl SecretKey {
     }
 
     /// For a record that the verifier can put together itself.
-    pub(crate) fn sign_detached<T: Record>(&self, record: &T) -> Signature {
+    pub fn sign_detached<T: Record>(&self, record: &T) -> Signature {
         self.sign_hash(&message::<T>(&codec::encode(record)))
     }
 

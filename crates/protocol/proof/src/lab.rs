@@ -13,6 +13,7 @@
 //! | `never-ages`, `age-from-reply` | `sim --registry` | P4, P6 |
 //! | `one-seat-is-a-quorum` | `sim` | Seats |
 //! | `stale-not-found` | any run | P6 |
+//! | `free-for-all` | any run | Tickets |
 //! | `trust-preload-by-name` | `--aim one-key` | Releases |
 //!
 //! | Other switch | Effect |

@@ -10,6 +10,7 @@
 //! A key can be revoked after step 4, so whoever sends a segment on must also hold a
 //! [`Confirmed`] bulletin whose lease has not lapsed and whose key table still allows the key.
 
+mod account;
 mod addresses;
 mod binding;
 mod budget;
@@ -34,6 +35,7 @@ mod tables;
 pub mod testing;
 mod time;
 
+pub use account::{Paywall, Publisher};
 pub use addresses::Addresses;
 pub use binding::{
     Binding, BoundFile, FileId, Kind, Place, SignedRoot, Stretch, payload_bytes, segment_count,
@@ -45,9 +47,7 @@ pub use hash::{Hash, random_bytes};
 pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
 pub use name::{Label, Name, NameError, NameId};
 pub use receipt::{Challenge, Receipt, UploadId, Weight};
-pub use records::{
-    ChannelRow, Grant, GrantedKey, KeyRow, Member, Publisher, Revocation, Role, Standing,
-};
+pub use records::{ChannelRow, Grant, GrantedKey, KeyRow, Member, Revocation, Role, Standing};
 pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof};
 pub use seating::{
     Branch, Certificate, Era, EraPermit, EraRequest, Seat, Seating, Seats, SignedSeating,

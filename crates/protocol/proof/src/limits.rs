@@ -67,6 +67,12 @@ pub const SEATS_MAX: usize = 32;
 /// Publishers in the overlay. The registry refuses a new one past it.
 pub const PUBLISHERS_MAX: usize = 4096;
 
+/// The longest encoding of one publisher's paywall. The registry refuses a longer one.
+pub const PAYWALL_BYTES_MAX: usize = 12 << 10;
+
+/// The same for all publishers together, so that the tables still fit one frame.
+pub const PAYWALLS_BYTES_MAX: usize = 2 << 20;
+
 /// How long a bulletin is trusted, counted from the drawing of the nonce in it.
 pub const LEASE: Duration = Duration::from_secs(8);
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::hash::Domain;
-use crate::limits::{CHANNELS_MAX, KEYS_MAX, MEMBERS_MAX, PUBLISHERS_MAX};
+use crate::limits::{CHANNELS_MAX, KEYS_MAX, MEMBERS_MAX};
 use crate::{
     Addresses, BoundFile, Invalid, KeyId, Label, Name, NameId, PublicKey, Record, Row, Signed,
 };
@@ -194,35 +194,6 @@ impl Row for ChannelRow {
 
     fn is_deletion(&self) -> bool {
         self.channel == self.release
-    }
-}
-
-/// A publisher's account, signed by the operator.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Publisher {
-    /// The first part of its names.
-    pub name: Label,
-    /// The origin group that stores its trees.
-    pub group: Label,
-    /// The most bytes that its live names may add up to.
-    pub quota_bytes: u64,
-    /// The most live names.
-    pub quota_names: u64,
-    /// Grows with each change, so that an old record cannot be replayed.
-    pub serial: u64,
-}
-
-impl Record for Publisher {
-    const DOMAIN: &'static str = "ridgeline/1 publisher";
-}
-
-impl Row for Publisher {
-    type Key = Label;
-    const DOMAIN: &'static str = "ridgeline/1 publisher row";
-    const ROWS_MAX: usize = PUBLISHERS_MAX;
-
-    fn key(&self) -> Label {
-        self.name.clone()
     }
 }
 

@@ -188,6 +188,11 @@ pub enum Refusal {
          another name, or first run `retire {part}`"
     )]
     ForeignPart { part: Name, key: KeyId },
+    #[error(
+        "{0} needs a ticket, and this change of the account leaves it out; give it with \
+         --require-ticket, or with --no-ticket"
+    )]
+    PaidFolderLeftOut(String),
 }
 
 impl Refusal {

@@ -76,6 +76,25 @@ impl Keys {
         Ok(keys)
     }
 
+    /// The keys in a publisher's account. Text that has none gives none.
+    pub fn of_account(text: &str) -> Self {
+        Self(parse(text, Path::new("the account")).unwrap_or_default())
+    }
+
+    /// The text of a file of keys, for a publisher's account. A set loses the keys that check no ticket,
+    /// and the certificates, which are most of its length.
+    pub fn text_for_account(path: &Path) -> Result<String, KeyError> {
+        let text = read_text(path)?;
+        parse(&text, path)?;
+        let Ok(json) = serde_json::from_str(&text) else { return Ok(text) };
+        let mut keys = listed_keys(json);
+        keys.retain(|jwk| from_jwk(jwk.clone()).is_ok());
+        for fields in keys.iter_mut().filter_map(Value::as_object_mut) {
+            fields.remove("x5c");
+        }
+        Ok(json!({ "keys": keys }).to_string())
+    }
+
     /// The keys that may have signed a ticket which names the key `id`. A false ticket costs one check for
     /// each, so a ticket that names no key is tried against only one of those that have names.
     pub(crate) fn candidates(
@@ -91,8 +110,16 @@ impl Keys {
 }
 
 fn read(path: &Path) -> Result<Vec<Key>, KeyError> {
+    parse(&read_text(path)?, path)
+}
+
+fn read_text(path: &Path) -> Result<String, KeyError> {
     let text = fs::read_to_string(path).map_err(|e| KeyError::Unreadable(path.into(), e))?;
-    let text = text.trim_start_matches('\u{feff}');
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
+}
+
+/// `path` is for messages.
+fn parse(text: &str, path: &Path) -> Result<Vec<Key>, KeyError> {
     if text.contains("PRIVATE KEY-----") {
         return Err(KeyError::NotPublic(path.into()));
     }

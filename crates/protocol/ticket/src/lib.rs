@@ -1,10 +1,15 @@
 //! Player tickets: JSON Web Tokens, so that any login service can mint them with the library and
 //! the keys that it already has.
 //!
-//! A ticket buys priority and nothing else. Edges see it, and so does the network, so it must name
-//! [`AUDIENCE`]: a token that was made for something more valuable is refused.
+//! A ticket buys priority, and opens the paid folders that it names. Edges see it, and so does the
+//! network, so it must name [`AUDIENCE`]: a token that was made for something more valuable is refused.
+//!
+//! A launcher's ticket for paid folders comes with a key, which stays with the launcher. [`Held`] is the
+//! launcher's side of that, and [`Shown`] the relay's.
 
+mod held;
 mod keys;
+mod shown;
 
 use std::time::SystemTime;
 
@@ -17,7 +22,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use crate::held::{Held, mint_for_names, mint_for_publisher};
 pub use crate::keys::{KeyError, Keys};
+pub use crate::shown::Shown;
 
 /// The longest ticket.
 pub const TICKET_BYTES_MAX: usize = ridgeline_wire::frame::CREDENTIAL_BYTES_MAX;
@@ -28,7 +35,7 @@ const CLOCK_SKEW_SECONDS: f64 = 60.0;
 /// What the `aud` claim of every ticket names.
 pub const AUDIENCE: &str = "ridgeline";
 
-/// Why a ticket gives no priority.
+/// Why a ticket does not count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TicketError {
     /// It is not a token with the three claims.
@@ -55,6 +62,12 @@ pub enum TicketError {
     /// None of the keys signed it.
     #[error("the ticket is not signed by a listed key, with an algorithm that the key allows")]
     BadSignature,
+    /// Whoever saw it on its way could use it.
+    #[error(
+        "a launcher's ticket that has `names` must have a key: the public half in its cnf claim, and \
+         the private half after a ~, as `ticket mint --names` makes it"
+    )]
+    NoHolder,
 }
 
 #[derive(Serialize)]

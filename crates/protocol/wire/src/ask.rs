@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, Hash, Invalid, KeyId, NameId};
+use ridgeline_proof::{BoundFile, Hash, Invalid, KeyId, NameId, Signature};
 
 /// The longest record.
 pub const RECORD_BYTES_MAX: usize = SEGMENT_BYTES;
@@ -186,6 +186,37 @@ pub enum Ask {
         /// The binding's place in the catalogue.
         position: u64,
     },
+    /// A public key that the relay has drawn for this session, as the 32 bytes to put in [`Ask::Prove`].
+    /// From level 2.
+    Challenge,
+    /// Shows that the asker has the key of the ticket in its hello. The answer is an empty record. Only
+    /// for a relay that has given a challenge.
+    Prove(TicketProof),
+    /// A `RowProof<Publisher>`, from which a cache learns which names need a ticket. From level 2.
+    Account {
+        /// Any key of the publisher.
+        key: KeyId,
+        /// The root of the table of publishers in the asker's bulletin.
+        table: Hash,
+    },
+}
+
+/// A ticket holder's answer to a challenge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TicketProof {
+    /// For a cache: what the challenge's key may fetch in the holder's name. `None` for an edge.
+    pub loan: Option<Loan>,
+    /// The holder's signature over the challenge and the loan.
+    pub signature: Signature,
+}
+
+/// The part of a ticket that its holder lends to a cache.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct Loan {
+    /// The place of one folder in the ticket's `names`.
+    pub folder: u16,
+    /// When it ends, in seconds since 1970. Never 0.
+    pub until: u64,
 }
 
 impl Ask {
@@ -195,12 +226,15 @@ impl Ask {
     const DOWNLOADED: u8 = 8;
     const CERTIFIED: u8 = 9;
     const CERTIFIED_GAP: u8 = 10;
+    const CHALLENGE: u8 = 11;
+    const PROVE: u8 = 12;
+    const ACCOUNT: u8 = 13;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 11;
+    pub(crate) const KINDS: u8 = 14;
 
     /// The longest encoding.
-    pub const ENCODED_BYTES_MAX: usize = 65;
+    pub const ENCODED_BYTES_MAX: usize = 80;
 
     /// The file, the segments and the binding that the asker expects, if it is an ask for a run.
     pub fn as_run(&self) -> Option<(NameId, Span, Option<BindingTag>)> {
@@ -254,6 +288,15 @@ impl Ask {
                 let first = span.first.to_be_bytes();
                 put(Self::RUN_OF, &[&[53], &name.0, &first, &[span.count], &binding.0]);
             }
+            Self::Challenge => put(Self::CHALLENGE, &[&[0]]),
+            Self::Prove(TicketProof { loan, signature }) => {
+                let Loan { folder, until } = loan.unwrap_or(Loan { folder: 0, until: 0 });
+                put(
+                    Self::PROVE,
+                    &[&[74], &folder.to_be_bytes(), &until.to_be_bytes(), &signature.0],
+                );
+            }
+            Self::Account { key, table } => put(Self::ACCOUNT, &[&[48], &key.0, &table.0]),
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
             Self::Certified { nonce, may_be_local } => {
                 put(Self::CERTIFIED, &[&[33], &nonce.0, &[u8::from(*may_be_local)]]);
@@ -287,6 +330,19 @@ impl Ask {
                 span: Span::decode(from)?,
                 binding: BindingTag(take(from)?),
             },
+            [Self::CHALLENGE] if take(from)? == [0] => Self::Challenge,
+            [Self::PROVE] if take(from)? == [74] => {
+                let folder = u16::from_be_bytes(take(from)?);
+                let loan = match u64::from_be_bytes(take(from)?) {
+                    0 if folder == 0 => None,
+                    0 => return Err(Invalid::Malformed),
+                    until => Some(Loan { folder, until }),
+                };
+                Self::Prove(TicketProof { loan, signature: Signature(take(from)?) })
+            }
+            [Self::ACCOUNT] if take(from)? == [48] => {
+                Self::Account { key: KeyId(take(from)?), table: Hash(take(from)?) }
+            }
             [Self::DOWNLOADED] if take(from)? == [32] => {
                 Self::Downloaded { release: NameId(take(from)?) }
             }
@@ -341,6 +397,9 @@ pub enum Refusal {
     /// The relay has no lease, or no parent delivered: ask another relay.
     #[error("the relay is out of touch with the registry, or with the origins")]
     Unavailable = 6,
+    /// The name needs a ticket, and this session has not shown and proved one that covers it.
+    #[error("it needs a ticket")]
+    NotEntitled = 7,
 }
 
 /// An encoded record, or why there is none.

@@ -13,8 +13,8 @@ mod path;
 pub mod served;
 
 pub use ask::{
-    Ask, BINDING_PAGE_BYTES, BindingTag, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
-    STRIPE_RUNS, Span,
+    Ask, BINDING_PAGE_BYTES, BindingTag, Loan, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
+    STRIPE_RUNS, Span, TicketProof,
 };
 pub use asker::{Answer, Priority, Waiter};
-pub use path::{ASK_PATH, Splitter, level_in_query, level_query};
+pub use path::{ASK_PATH, PROOF_HEADER, Splitter, TICKET_HEADER, level_in_query, level_query};

@@ -12,6 +12,12 @@ use crate::frame::{HEADER_BYTES, Header, Kind, Request};
 /// What such a path starts with. The rest is the request's encoding, in hexadecimal.
 pub const ASK_PATH: &str = "/.ridgeline/ask/";
 
+/// The header in which each such request carries its asker's ticket, since it has no hello.
+pub const TICKET_HEADER: &str = "ridgeline-ticket";
+
+/// The header in which it repeats the path of the request that proved that ticket.
+pub const PROOF_HEADER: &str = "ridgeline-proof";
+
 /// The query by which such a request states its asker's level, since it has no connection of its own
 /// to state it on. A relay of level 1 ignores it.
 pub fn level_query(level: u8) -> String {

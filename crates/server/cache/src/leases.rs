@@ -5,9 +5,9 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use ridgeline_client::Client;
 use ridgeline_client::mirror::{self, KeyLease};
-use ridgeline_proof::{Confirmed, GrantedKey, KeyId, Time};
+use ridgeline_client::{Client, Error};
+use ridgeline_proof::{Confirmed, GrantedKey, Hash, KeyId, Label, Paywall, Publisher, Time};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::sleep;
@@ -22,13 +22,20 @@ pub(crate) struct Leases {
     /// The keys of all that is or was cached. Only keys of proven bindings enter, so the registry's bound
     /// holds here too. `None` until a key's standing is proved.
     keys: RwLock<HashMap<KeyId, Option<KeyLease>>>,
+    /// The accounts of their publishers, each with the root of the table that it was read in.
+    accounts: RwLock<HashMap<Label, (Publisher, Hash)>>,
 }
 
 impl Leases {
     /// Keeps a bulletin from now on. It needs a runtime.
     pub fn start(client: Client, purges: UnboundedSender<Purge>) -> Arc<Self> {
-        let leases =
-            Arc::new(Self { client, purges, bulletin: RwLock::default(), keys: RwLock::default() });
+        let leases = Arc::new(Self {
+            client,
+            purges,
+            bulletin: RwLock::default(),
+            keys: RwLock::default(),
+            accounts: RwLock::default(),
+        });
         tokio::spawn(leases.clone().keep_bulletin());
         leases
     }
@@ -64,7 +71,7 @@ impl Leases {
 
     /// Asks edges only if the key's lease is due.
     pub async fn renew(&self, key: KeyId) {
-        match mirror::lease(&self.client, key).await {
+        match self.prove(key).await {
             Ok(lease) => {
                 let mut keys = self.keys.write();
                 let known = keys.entry(key).or_default();
@@ -74,6 +81,25 @@ impl Leases {
             }
             Err(error) => tracing::debug!("cannot renew the lease of key {key}: {error}"),
         }
+    }
+
+    /// Which names of a publisher that has a leased key need a ticket.
+    pub fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
+        self.accounts.read().get(publisher)?.0.paywall.clone()
+    }
+
+    /// A key is leased only together with its publisher's account, so no paid name is taken for a free one.
+    async fn prove(&self, key: KeyId) -> Result<KeyLease, Error> {
+        let lease = mirror::lease(&self.client, key).await?;
+        if let KeyLease::Valid { granted, .. } = &lease {
+            let table = mirror::bulletin(&self.client).await?.bulletin().tables.publishers.root;
+            let known = self.accounts.read().get(granted.publisher()).map(|(_, table)| *table);
+            if known != Some(table) {
+                let account = mirror::account(&self.client, granted).await?;
+                self.accounts.write().insert(granted.publisher().clone(), account);
+            }
+        }
+        Ok(lease)
     }
 
     async fn keep_key(self: Arc<Self>, key: KeyId) {

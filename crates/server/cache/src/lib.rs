@@ -9,6 +9,7 @@
 mod audience;
 mod leases;
 mod limits;
+mod loans;
 mod metrics;
 mod names;
 mod purging;
@@ -38,6 +39,7 @@ use tokio::sync::{Semaphore, mpsc};
 use crate::audience::Audience;
 use crate::leases::Leases;
 use crate::limits::{WAITING_MAX, WORKERS_MAX};
+use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::source::Source;
@@ -74,7 +76,7 @@ impl Cache {
         config.caches.clear();
         config.find_caches = false;
         let anchor = config.anchor;
-        let client = Client::new(config)?;
+        let client = Client::new(config.clone())?;
         let id: Label = "cache".parse()?;
         let folder = DataDir::claim(&settings.dir, &anchor, &id, Duration::ZERO)?;
 
@@ -86,6 +88,7 @@ impl Cache {
             runtime: Handle::current(),
             names: Arc::new(Names::new(client, leases.clone(), purges, metrics.clone())),
             leases,
+            loans: Arc::new(Loans::new(config)),
             waiting: Arc::new(Semaphore::new(WAITING_MAX)),
             metrics,
         };

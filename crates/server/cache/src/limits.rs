@@ -47,6 +47,12 @@ pub const TURN_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The addresses whose rations are remembered.
 pub const ASKERS_MAX: usize = 65_536;
 
+/// The paid folders that can be fetched at one time. Launchers get any others from edges.
+pub const LOANS_MAX: usize = 256;
+
+/// A loan is replaced by a later one when it has this long left.
+pub const LOAN_RENEWAL_SECONDS: u64 = 60;
+
 /// Threads that serve launchers, on a host with that many cores.
 pub const WORKERS_MAX: usize = 4;
 

@@ -64,6 +64,7 @@ pub(crate) fn refusal_for(error: Error) -> Refusal {
     match error {
         Error::NotFound(_) => Refusal::NotFound,
         Error::Revoked(_) => Refusal::Revoked,
+        Error::NotEntitled { .. } => Refusal::NotEntitled,
         _ => Refusal::Unavailable,
     }
 }

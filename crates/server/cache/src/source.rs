@@ -8,10 +8,11 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ridgeline_client::mirror;
+use ridgeline_client::{File, mirror};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
+use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
 use ridgeline_relay::{Directory, Fate, Fetched, Listed, Lookup, Relay, Upstream};
+use ridgeline_ticket::Held;
 use ridgeline_wire::{Ask, Priority, Refusal};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -19,6 +20,7 @@ use tokio::time::sleep;
 
 use crate::leases::Leases;
 use crate::limits::{CONFIRM_AFTER, FIRST_SWEEP_AFTER, NAME_LEASE, SWEEP_EVERY, SWEEP_PAUSE};
+use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::names::{Known, Names, refusal_for};
 
@@ -27,6 +29,7 @@ use crate::names::{Known, Names, refusal_for};
 pub(crate) struct Source {
     pub runtime: Handle,
     pub leases: Arc<Leases>,
+    pub loans: Arc<Loans>,
     pub names: Arc<Names>,
     /// Bounds the asks that wait for a binding.
     pub waiting: Arc<Semaphore>,
@@ -84,9 +87,28 @@ impl Source {
             Some((known, _)) => known,
             None => self.names.confirm(file.name_id()).await?,
         };
-        let offset = |index: u32| (u64::from(index) * SEGMENT_BYTES as u64).min(file.length);
+        if !self.paywall(&file.name.publisher()).is_some_and(|rules| rules.covers(&file.name)) {
+            return self.pass_on(&known.file, indexes, to).await;
+        }
+        let (folder, client) = self.loans.client_for(&file.name).ok_or(Refusal::Unavailable)?;
+        match self.pass_on(&mirror::move_to(&client, &known.file), indexes, to).await {
+            Err(Refusal::NotEntitled) => {
+                self.loans.forget(&folder);
+                Err(Refusal::Unavailable)
+            }
+            outcome => outcome,
+        }
+    }
+
+    async fn pass_on(
+        &self,
+        file: &File,
+        indexes: Range<u32>,
+        to: &mpsc::Sender<Result<Fetched, Refusal>>,
+    ) -> Result<(), Refusal> {
+        let offset = |index: u32| (u64::from(index) * SEGMENT_BYTES as u64).min(file.len());
         let mut reader =
-            known.file.read(offset(indexes.start)..offset(indexes.end)).map_err(refusal_for)?;
+            file.read(offset(indexes.start)..offset(indexes.end)).map_err(refusal_for)?;
         while let Some(chunk) = reader.next().await.map_err(refusal_for)? {
             self.metrics.fetched_bytes.inc_by(chunk.bytes.len() as u64);
             let proof = mirror::proof(&reader).ok_or(Refusal::Unavailable)?;
@@ -131,6 +153,18 @@ impl Directory for Source {
 
     fn tables(&self) -> Option<Tables> {
         None
+    }
+
+    fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
+        self.leases.paywall(publisher)
+    }
+
+    fn borrows_tickets(&self) -> bool {
+        true
+    }
+
+    fn borrow(&self, ticket: &Held) {
+        self.loans.offer(ticket);
     }
 
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed> {

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ridgeline_proof::{Role, Time};
+use ridgeline_proof::Time;
 use ridgeline_wire::Priority;
 
 use crate::limits::{
@@ -59,23 +59,24 @@ impl Asker {
         }
     }
 
-    /// Checks the credential of a hello, and says whether the asker may stay. At an edge it is a
-    /// ticket, and a bad one counts as none. Cores and origins serve only their children.
-    pub fn show(&self, now: Time, credential: &[u8]) -> bool {
+    /// Checks the credential of a hello at a core or an origin, which serve only their children.
+    pub fn is_child(&self, now: Time, credential: &[u8]) -> bool {
         let shared = &self.local.shared;
-        let id = |name: &str| shared.hasher.hash_one(name);
-        if shared.relay.member().role != Role::Edge {
-            let Some(child) = shared.relay.child(credential) else { return false };
-            self.review(now, Payer::Child(id(child.as_str())));
-        } else if !credential.is_empty() {
-            let keys = shared.ticket_keys.load();
-            let player = ridgeline_ticket::check(credential, &keys, ridgeline_ticket::unix_time());
-            shared.metrics.count_ticket(player.is_ok());
-            if let Ok(player) = player {
-                self.review(now, Payer::Ticket(id(&player)));
-            }
-        }
+        let Some(child) = shared.relay.child(credential) else { return false };
+        self.review(now, Payer::Child(shared.hasher.hash_one(child.as_str())));
         true
+    }
+
+    /// From now on it is charged to the player that its ticket names.
+    pub fn count_as_player(&self, now: Time, player: &str) {
+        self.review(now, Payer::Ticket(self.local.shared.hasher.hash_one(player)));
+    }
+
+    /// From now on it is charged to its address again.
+    pub fn count_as_stranger(&self, now: Time, peer: IpAddr) {
+        if matches!(self.payer(), Payer::Ticket(_)) {
+            self.review(now, Payer::at(peer));
+        }
     }
 
     pub fn payer(&self) -> Payer {

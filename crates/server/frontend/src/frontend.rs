@@ -109,6 +109,8 @@ pub(crate) struct Shared {
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
     pub filter: Filter,
     pub ticket_keys: ArcSwap<Keys>,
+    /// Makes the challenges for tickets that come by ordinary HTTP requests.
+    pub challenge_seed: [u8; 32],
     pub ledger: Mutex<Ledger>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
@@ -198,6 +200,7 @@ impl Frontend {
             admits,
             filter,
             ticket_keys: ArcSwap::from_pointee(serve.read_ticket_keys()?),
+            challenge_seed: ridgeline_proof::random_bytes(),
             ledger: Mutex::default(),
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,

@@ -18,6 +18,7 @@ mod congestion;
 mod connection;
 mod datagrams;
 mod door;
+mod entitlement;
 mod eviction;
 mod frontend;
 mod http;

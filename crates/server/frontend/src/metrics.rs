@@ -99,6 +99,8 @@ metrics! {
         access_log_dropped: Counter,
         /// Tickets shown, by result.
         tickets: Labelled,
+        /// Proofs that an asker has its ticket's key, good or bad.
+        ticket_proofs: Counter,
     }
 }
 

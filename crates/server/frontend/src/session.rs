@@ -5,6 +5,7 @@
 //! [`Session::poll_credit`] waits for the payer's turn, [`Session::may_have`] is checked before each
 //! piece of content, and [`Session::note_content`] and [`Session::charge`] account for it.
 
+use std::cell::RefCell;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -13,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{BoundFile, Time, lab};
+use ridgeline_proof::{BoundFile, Role, Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
 use ridgeline_wire::frame::IN_LINE_FOR;
@@ -21,6 +22,7 @@ use ridgeline_wire::{Ask, Refusal, Span};
 
 use crate::access_log::Access;
 use crate::asker::Asker;
+use crate::entitlement::Entitlement;
 use crate::frontend::Shared;
 use crate::limits::{PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
 use crate::scheduler::Cost;
@@ -39,6 +41,7 @@ pub(crate) struct Session {
     pub local: Rc<Local>,
     pub peer: IpAddr,
     pub asker: Asker,
+    pub entitlement: RefCell<Entitlement>,
     pub reader: Rc<Reader>,
 }
 
@@ -47,6 +50,7 @@ impl Session {
         Self {
             peer,
             asker: Asker::new(local.clone(), now, peer),
+            entitlement: RefCell::default(),
             reader: Reader::new(local.reader.clone()),
             local,
         }
@@ -65,7 +69,9 @@ impl Session {
         if !self.directory().is_ready(now) {
             return Err(Refusal::Unavailable);
         }
-        if !self.asker.show(now, credential) {
+        if self.shared().relay.member().role == Role::Edge {
+            self.show_ticket(now, credential);
+        } else if !self.asker.is_child(now, credential) {
             tracing::debug!("{} is refused: it shows no child's credential", self.peer);
             return Err(Refusal::NotFound);
         }
@@ -74,7 +80,11 @@ impl Session {
 
     /// Answers any ask but one for a run.
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
-        self.directory().record(now, ask, self.asker.priority())
+        match ask {
+            Ask::Challenge => self.challenge().into(),
+            Ask::Prove(proof) => self.prove(now, &proof).into(),
+            _ => self.directory().record(now, ask, self.asker.priority()),
+        }
     }
 
     /// Whether a download that starts with `span` can begin. One that would wait for longer than its
@@ -107,7 +117,8 @@ impl Session {
     /// Whether content of `file` may be read for this asker, or handed to its transport, at this moment.
     /// It is called for every burst of datagrams, so it must be quick.
     pub fn may_have(&self, now: Time, file: &BoundFile) -> Result<(), Refusal> {
-        self.directory().may_use(now, file.key)
+        self.directory().may_use(now, file.key)?;
+        self.check_entitled(now, file)
     }
 
     /// Records content that is handed to the transport.

@@ -72,6 +72,6 @@ mod tests {
         assert!(near.len() < 120, "{}", near.len());
         assert_eq!(nudged(100, |ms| ms)[..3], [100, 200, 300]);
         // A needless retransmission counts until the parent has reported it.
-        assert_eq!(nudged(0, |ms| ms % 2), []);
+        assert_eq!(nudged(0, |ms| ms % 2), [0; 0]);
     }
 }

@@ -131,6 +131,7 @@ mod tests {
             quota_bytes: 100,
             quota_names: 9,
             serial: 1,
+            paywall: None,
         };
         let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
         let bound =

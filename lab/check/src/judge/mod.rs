@@ -45,6 +45,8 @@ pub enum Promise {
     Recovery,
     /// No command fails while nodes are upgraded one at a time.
     Upgrades,
+    /// No honest edge serves a paid name without a ticket that covers it.
+    Tickets,
     /// A healed cluster works.
     Progress,
 }

@@ -180,7 +180,10 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::RunOf { .. }
         | Ask::Gap { .. }
         | Ask::CertifiedGap { .. }
-        | Ask::Downloaded { .. } => ask,
+        | Ask::Downloaded { .. }
+        | Ask::Challenge
+        | Ask::Prove(_)
+        | Ask::Account { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }

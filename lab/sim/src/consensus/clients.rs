@@ -82,8 +82,14 @@ impl Clients {
     /// Opens the account, and then writes until the record is closing.
     pub async fn write(self, writer: u32) {
         let (name, group) = (label("studio"), label("main"));
-        let account =
-            Publisher { name, group, quota_bytes: u64::MAX, quota_names: u64::MAX, serial: 1 };
+        let account = Publisher {
+            name,
+            group,
+            quota_bytes: u64::MAX,
+            quota_names: u64::MAX,
+            serial: 1,
+            paywall: None,
+        };
         while self.operator.set_publisher(operator().sign(&account)).await.is_err()
             || self.operator.grant(self.key.row.grant.clone()).await.is_err()
         {}

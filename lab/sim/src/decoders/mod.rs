@@ -10,6 +10,7 @@ mod datagrams;
 mod edges;
 mod files;
 mod packets;
+mod paid;
 mod proofs;
 mod records;
 mod releases;
@@ -38,7 +39,7 @@ pub struct Decoder {
 pub fn all() -> impl Iterator<Item = Decoder> {
     let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
     let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL, records::ALL];
-    of_peers.into_iter().chain([datagrams::ALL]).chain(of_disks).flatten().copied()
+    of_peers.into_iter().chain([datagrams::ALL, paid::ALL]).chain(of_disks).flatten().copied()
 }
 
 /// Decodes a message, and checks that its encoding is then stable.

@@ -9,7 +9,7 @@ use ridgeline_proof::{Hash, Invalid, KeyId, NameId, Time};
 use ridgeline_relay::fetch::Fetcher;
 use ridgeline_relay::{Cache, Metrics};
 use ridgeline_wire::frame::{self, HEADER_BYTES, Header, Request};
-use ridgeline_wire::{Ask, BindingTag, Refusal, Span, Splitter};
+use ridgeline_wire::{Ask, BindingTag, Loan, Refusal, Span, Splitter, TicketProof};
 
 use super::Decoder;
 use crate::registry::CAST;
@@ -59,7 +59,17 @@ fn requests() -> Vec<Vec<u8>> {
     Request::Ask(1, ask).encode(&mut certified);
     let mut gap = Vec::new();
     Request::Ask(1, Ask::CertifiedGap { position: 9 }).encode(&mut gap);
-    vec![bytes, later, level_2, certified, gap]
+    let mut paid = Vec::new();
+    let proof = TicketProof {
+        loan: Some(Loan { folder: 1, until: 9 }),
+        signature: ridgeline_proof::Signature([7; 64]),
+    };
+    for ask in
+        [Ask::Challenge, Ask::Prove(proof), Ask::Account { key: KeyId([1; 16]), table: Hash::ZERO }]
+    {
+        Request::Ask(1, ask).encode(&mut paid);
+    }
+    vec![bytes, later, level_2, certified, gap, paid]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.

@@ -29,8 +29,14 @@ impl Studio {
     /// Leaves few of its names live.
     pub async fn work(mut self) -> Result<(), Error> {
         let (name, group) = (label("studio"), label("main"));
-        let account =
-            Publisher { name, group, quota_bytes: 1 << 40, quota_names: 1 << 20, serial: 1 };
+        let account = Publisher {
+            name,
+            group,
+            quota_bytes: 1 << 40,
+            quota_names: 1 << 20,
+            serial: 1,
+            paywall: None,
+        };
         self.operator.set_publisher(operator().sign(&account)).await?;
         let (mut key, mut nightlies) = (self.new_key().await?, Vec::new());
         for number in 0..NIGHTLIES {

@@ -65,8 +65,14 @@ impl Studio {
 
     pub async fn open_account(&self) -> Result<(), Error> {
         let (name, group) = (label("studio"), label("main"));
-        let account =
-            Publisher { name, group, quota_bytes: 1 << 40, quota_names: 1 << 20, serial: 1 };
+        let account = Publisher {
+            name,
+            group,
+            quota_bytes: 1 << 40,
+            quota_names: 1 << 20,
+            serial: 1,
+            paywall: None,
+        };
         self.operator.set_publisher(operator().sign(&account)).await?;
         self.grant(&self.key).await
     }

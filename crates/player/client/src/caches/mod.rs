@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
-use ridgeline_wire::Ask;
+use ridgeline_wire::{Ask, Refusal};
 use tokio::time::timeout;
 
 pub(crate) use self::trust::Wait;
@@ -110,6 +110,12 @@ impl Caches {
         None
     }
 
+    pub fn forget_links(&self) {
+        for cache in self.known.lock().iter_mut() {
+            cache.link = None;
+        }
+    }
+
     /// Rests the cache, and fails all that is open with it.
     pub fn give_up(&self, link: &EdgeLink, fault: Fault) {
         if link.close() {
@@ -159,7 +165,10 @@ impl Caches {
             Ok(())
         };
         match timeout(CACHE_PATIENCE, answer).await.unwrap_or(Err(Fault::Slow)) {
-            Ok(()) => self.known.lock()[link.edge].trust.note_passed(),
+            // A reader lends it the ticket.
+            Ok(()) | Err(Fault::Refused(Refusal::NotEntitled)) => {
+                self.known.lock()[link.edge].trust.note_passed()
+            }
             Err(fault) => self.give_up(&link, fault),
         }
     }

@@ -104,6 +104,14 @@ impl Edges {
         (state.roster.tallies(), state.connections)
     }
 
+    /// Has the next asks made on new links.
+    pub fn forget_links(&self) {
+        let state = &mut *self.state.lock();
+        for held in std::mem::take(&mut state.links) {
+            state.choice.forget_link(held.link.edge);
+        }
+    }
+
     pub fn read_ahead(&self, now: Time) -> ReadAhead {
         self.current(now).choice.read_ahead()
     }
@@ -317,6 +325,7 @@ impl State {
             news: self.news.clone(),
         };
         let link = Arc::new(EdgeLink::open(&self.config, plan));
+        crate::ticket::prove_soon(&link);
         self.links.push(Held { link: link.clone(), expected });
         self.connections += 1;
         link

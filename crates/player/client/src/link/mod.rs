@@ -19,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
+use ridgeline_ticket::Held;
 use ridgeline_wire::Ask;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
@@ -52,6 +53,8 @@ pub(crate) struct Plan {
 pub(crate) struct EdgeLink {
     /// The edge's place in the roster.
     pub edge: usize,
+    /// What its hello shows.
+    pub ticket: Arc<Held>,
     dialled: Time,
     exchange: Arc<Mutex<Exchange>>,
     /// The way that got through, or why none did.
@@ -74,7 +77,9 @@ impl EdgeLink {
     /// Begins to connect. Asks can be made at once, and travel with the hello.
     pub fn open(config: &Config, plan: Plan) -> Self {
         let Plan { edge, pause, ways, dialler, throttle, tally, news } = plan;
-        let exchange = Arc::new(Mutex::new(Exchange::new(&config.ticket, config.timeout, tally)));
+        let ticket = config.current_ticket.get();
+        let exchange =
+            Arc::new(Mutex::new(Exchange::new(ticket.credential(), config.timeout, tally)));
         let opened = Arc::new(OnceLock::new());
         let (ending, outcome) = (Ending(exchange.clone(), news), opened.clone());
         let task = tokio::spawn(async move {
@@ -94,7 +99,7 @@ impl EdgeLink {
             }
         });
         let (dialled, task) = (Time::now() + pause, task.abort_handle());
-        Self { edge, dialled, exchange, opened, task, blamed: AtomicBool::new(false) }
+        Self { edge, ticket, dialled, exchange, opened, task, blamed: AtomicBool::new(false) }
     }
 
     pub fn ask(self: &Arc<Self>, ask: Ask) -> Asked {

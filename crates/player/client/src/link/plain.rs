@@ -14,14 +14,14 @@ use http_body_util::{BodyExt, Empty, LengthLimitError};
 use hyper::StatusCode;
 use hyper::body::Incoming;
 use hyper::client::conn::http1::SendRequest;
-use hyper::header::HOST;
+use hyper::header::{HOST, HeaderMap, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::frame::{
     ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
 };
-use ridgeline_wire::{Ask, Refusal, Span, Splitter, level_query};
+use ridgeline_wire::{Ask, PROOF_HEADER, Refusal, Span, Splitter, TICKET_HEADER, level_query};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
@@ -41,6 +41,7 @@ struct Plain {
     /// How long the first greeting took, with any scanner's delay.
     round_trip: Duration,
     piece_size: Mutex<PieceSize>,
+    ticket_headers: Mutex<HeaderMap>,
 }
 
 /// Where one request stands among those that answer an ask for a run.
@@ -65,6 +66,7 @@ pub(super) async fn open(
         idle: Mutex::default(),
         round_trip: Duration::ZERO,
         piece_size: Mutex::default(),
+        ticket_headers: Mutex::default(),
     };
     let mut sender = plain.connect().await?;
     let began = Instant::now();
@@ -105,6 +107,7 @@ impl Piece {
 impl Plain {
     async fn serve(self: Arc<Self>, mut link: DuplexStream) -> io::Result<()> {
         let (mut input, mut has_hello) = (BytesMut::new(), false);
+        let mut ticket = None;
         let (frames, mut unwritten) = mpsc::channel::<Bytes>(1);
         // The asks that wait for a connection, and those that have one.
         let (mut waiting, mut open) = (VecDeque::new(), Vec::<(u32, Ask, AbortHandle)>::new());
@@ -136,10 +139,14 @@ impl Plain {
             if was_idle && greetings.is_empty() {
                 heard = Instant::now();
             }
-            has_hello = has_hello || decode_hello(&mut input).map_err(io::Error::other)?.is_some();
+            if !has_hello && let Some(shown) = decode_hello(&mut input).map_err(io::Error::other)? {
+                has_hello = true;
+                ticket = HeaderValue::from_maybe_shared(shown).ok();
+            }
             while has_hello
                 && let Some(request) = Request::decode(&mut input).map_err(io::Error::other)?
             {
+                self.note_proof(ticket.as_ref(), request);
                 match request {
                     Request::Ask(id, ask) => waiting.push_back((id, ask)),
                     Request::Cancel(id) => {
@@ -161,6 +168,18 @@ impl Plain {
                 }
                 must_wait
             });
+        }
+    }
+
+    /// Requests have no session, so each repeats a ticket that is being proved, and its proof.
+    fn note_proof(&self, ticket: Option<&HeaderValue>, request: Request) {
+        let (name, value) = match request {
+            Request::Ask(_, Ask::Challenge) => (TICKET_HEADER, ticket.cloned()),
+            Request::Ask(_, Ask::Prove(_)) => (PROOF_HEADER, request.to_path().parse().ok()),
+            _ => return,
+        };
+        if let Some(value) = value {
+            self.ticket_headers.lock().insert(name, value);
         }
     }
 
@@ -262,7 +281,10 @@ impl Plain {
         let origin = self.proxy.as_ref().map(|_| format!("http://{}", self.target));
         let target = origin.unwrap_or_default() + &request.to_path() + &level_query(LEVEL);
         let get = hyper::Request::get(target);
-        let get = get.header(HOST, &self.target);
+        let mut get = get.header(HOST, &self.target);
+        for (name, value) in self.ticket_headers.lock().iter() {
+            get = get.header(name, value);
+        }
         let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
         let mut send = async |get: hyper::http::request::Builder| {
             sender.ready().await.map_err(aborted)?;

@@ -6,12 +6,15 @@ use std::sync::Arc;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_wire::{Ask, Span};
+use tokio::time::timeout;
 
 use super::Reader;
+use super::paid::NOT_ENTITLED;
 use crate::caches::Wait;
 use crate::error::Fault;
-use crate::limits::{CACHE_READ_AHEAD, READ_AHEAD_MIN, REVIEW_EVERY};
+use crate::limits::{CACHE_PATIENCE, CACHE_READ_AHEAD, READ_AHEAD_MIN, REVIEW_EVERY};
 use crate::link::EdgeLink;
+use crate::ticket;
 use crate::window::Pending;
 
 #[derive(Debug)]
@@ -60,11 +63,28 @@ impl Reader {
         }
     }
 
-    /// Takes back all that the cache was asked for.
-    pub(super) fn leave_cache(&mut self, fault: Fault) {
+    /// Lends the cache the ticket if that is what it lacks, and otherwise leaves it.
+    pub(super) async fn recover_from_cache(&mut self, mut fault: Fault) {
+        let Some(link) = self.cache.as_ref().map(|cache| cache.link.clone()) else { return };
+        self.take_back_window();
+        if fault == NOT_ENTITLED && self.may_prove_on(&link) {
+            let lent = timeout(CACHE_PATIENCE / 3, ticket::lend(&link, &self.file.bound.name));
+            match lent.await.unwrap_or(Err(Fault::Slow)) {
+                Ok(()) => return,
+                Err(other) => fault = other,
+            }
+        }
+        self.leave_cache(fault);
+    }
+
+    fn leave_cache(&mut self, fault: Fault) {
         if let Some(cache) = self.cache.take() {
             self.file.shared.caches.give_up(&cache.link, fault);
         }
+        self.take_back_window();
+    }
+
+    fn take_back_window(&mut self) {
         while let Some(pending) = self.window.pending.pop_back() {
             self.unasked.push_front(pending.segments.clone());
         }

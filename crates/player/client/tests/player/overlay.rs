@@ -158,7 +158,9 @@ impl Overlay {
             Ask::Members { table, page } if *table == members.head().root => {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
-            Ask::Downloaded { .. } => Vec::new(),
+            Ask::Downloaded { .. } | Ask::Challenge | Ask::Prove(_) | Ask::Account { .. } => {
+                Vec::new()
+            }
             Ask::Gap { .. } | Ask::CertifiedGap { .. } | Ask::RunOf { .. } => {
                 return Err(Refusal::NotFound);
             }

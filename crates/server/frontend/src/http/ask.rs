@@ -50,8 +50,7 @@ async fn answer(connection: &Rc<Connection>, id: u32, ask: Ask) -> Result<Body, 
     if let Some((name, span, binding)) = ask.as_run() {
         return run(connection, id, name, Wanted { span, binding }).await;
     }
-    let record =
-        connection.directory().record(Time::now(), ask, connection.asker.priority()).await?;
+    let record = connection.record(Time::now(), ask).await?;
     connection.asker.spend(record.len());
     Ok(frame(Header { id, kind: Kind::Record, length: record.len(), last: true }, &record).into())
 }

@@ -8,6 +8,7 @@ mod file;
 mod range;
 mod resolve;
 mod routes;
+mod ticket;
 mod waiters;
 
 use std::cell::Cell;

@@ -14,7 +14,7 @@ use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
 use ridgeline_wire::{ASK_PATH, Refusal, level_in_query};
 
 use super::body::Body;
-use super::{ask, file, resolve};
+use super::{ask, file, resolve, ticket};
 use crate::access_log::{Access, PATH_BYTES_MAX};
 use crate::connection::Connection;
 
@@ -30,6 +30,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.note_request();
+    ticket::show(connection, &request);
     let outcome = match (request.method(), request.uri().path()) {
         _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
@@ -87,6 +88,7 @@ async fn named_file(
     connection.meter.set_level(0);
     for _ in 0..2 {
         let found = resolve::file(connection, &name).await?;
+        connection.check_entitled(Time::now(), &found.file).map_err(status_of)?;
         match file::respond(connection, request, &name, found).await {
             // Only `resolve` may say these.
             Err(StatusCode::NOT_FOUND | StatusCode::GONE) => {
@@ -119,7 +121,7 @@ fn upgrade(request: &Request<Incoming>) -> Response {
 fn preflight() -> Response {
     let mut response = bare(StatusCode::NO_CONTENT);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_METHODS, METHODS);
-    set(&mut response, header::ACCESS_CONTROL_ALLOW_HEADERS, "*");
+    set(&mut response, header::ACCESS_CONTROL_ALLOW_HEADERS, "*, authorization");
     set(&mut response, header::ACCESS_CONTROL_MAX_AGE, "86400");
     response
 }
@@ -134,6 +136,7 @@ pub(crate) fn status_of(refusal: Refusal) -> StatusCode {
     match refusal {
         Refusal::NotFound => StatusCode::NOT_FOUND,
         Refusal::Revoked => StatusCode::GONE,
+        Refusal::NotEntitled => StatusCode::FORBIDDEN,
         Refusal::PastEnd | Refusal::Stale | Refusal::Busy | Refusal::Unavailable => {
             StatusCode::SERVICE_UNAVAILABLE
         }
@@ -144,6 +147,7 @@ pub(crate) fn status_of(refusal: Refusal) -> StatusCode {
 pub(crate) fn failure(status: StatusCode) -> Response {
     let why = match status {
         StatusCode::BAD_REQUEST => "a request needs exactly one Host header, with a valid host\n",
+        StatusCode::FORBIDDEN => "this name needs a valid ticket that covers it\n",
         StatusCode::NOT_FOUND => "nothing is published under this name\n",
         StatusCode::GONE => "the key that signed this name is revoked\n",
         StatusCode::RANGE_NOT_SATISFIABLE => "the range is malformed or past the end\n",

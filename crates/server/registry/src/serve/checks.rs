@@ -130,7 +130,10 @@ impl Checker<'_> {
             Change::SetMember(member) if self.ledger.level() >= 2 => {
                 self.open(&member).map(|_| Action::SetSignedMember(member))
             }
-            Change::SetPublisher(account) => self.open(&account).map(Action::SetPublisher),
+            Change::SetPublisher(account) => match self.open(&account)? {
+                account if account.paywall.is_some() => Err(Refusal::NotUpgraded),
+                account => Ok(Action::SetPublisher(account)),
+            },
             Change::SetMember(member) => self.open(&member).map(Action::SetMember),
             Change::OfferSeating(seating) => {
                 seating.check(self.anchor).or(Err(Refusal::BadSignature))?;

@@ -219,6 +219,9 @@ impl Desk {
             return Err(Refusal::NotUpgraded.into());
         }
         Ok(encode(match query {
+            Query::Tables if asker.level < 3 && has_paywall(&ledger.tables) => {
+                Answer::Tables(without_paywalls(&ledger.tables))
+            }
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
@@ -307,6 +310,19 @@ fn open_request(
         }
         request => Ok((request, None)),
     }
+}
+
+fn has_paywall(tables: &Tables) -> bool {
+    tables.publishers.rows().any(|account| account.paywall.is_some())
+}
+
+/// A command of 0.3.1 could not read them.
+fn without_paywalls(tables: &Tables) -> ridgeline_proof::TablesChanges {
+    let mut rows = tables.all_rows();
+    for (_, account) in &mut rows.publishers {
+        account.paywall = None;
+    }
+    rows
 }
 
 /// The nearest refusal that a command of 0.3.1 can read.

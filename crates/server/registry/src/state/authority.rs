@@ -136,6 +136,7 @@ mod tests {
             quota_bytes: 9,
             quota_names: 9,
             serial,
+            paywall: None,
         }
     }
 

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
+use ridgeline_proof::limits::{PAYWALL_BYTES_MAX, PAYWALLS_BYTES_MAX};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{
     Bulletin, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Role, Row, Signed,
@@ -214,8 +215,25 @@ impl Ledger {
             Some(old) if old.group != account.group && (live + held).names > 0 => {
                 Err(Refusal::GroupInUse(name))
             }
-            _ => put(&mut self.tables.publishers, account),
+            old => {
+                if let Some(folder) = old.and_then(|old| account.forgotten_folder(old)) {
+                    return Err(Refusal::PaidFolderLeftOut(folder.clone()));
+                }
+                self.check_room_for_paywall(&account)?;
+                put(&mut self.tables.publishers, account)
+            }
         }
+    }
+
+    fn check_room_for_paywall(&self, account: &Publisher) -> Result<(), Refusal> {
+        let length = |row: &Publisher| Some(codec::encode(row.paywall.as_ref()?).len());
+        let Some(own) = length(account) else { return Ok(()) };
+        let others = self.tables.publishers.rows().filter(|row| row.name != account.name);
+        let all = own + others.filter_map(length).sum::<usize>();
+        if own > PAYWALL_BYTES_MAX || all > PAYWALLS_BYTES_MAX {
+            return Err(Refusal::TableFull);
+        }
+        Ok(())
     }
 
     pub(super) fn grant(&mut self, row: KeyRow, publisher: &Label) -> Result<(), Refusal> {

@@ -389,7 +389,14 @@ pub fn key_identity(key: &TestKey) -> Identity {
 
 pub fn account(name: &str, serial: u64, quota: u64) -> Signed<Publisher> {
     let (name, group) = (label(name), label("main"));
-    operator().sign(&Publisher { name, group, quota_bytes: quota, quota_names: quota, serial })
+    operator().sign(&Publisher {
+        name,
+        group,
+        quota_bytes: quota,
+        quota_names: quota,
+        serial,
+        paywall: None,
+    })
 }
 
 pub fn file(key: &TestKey, name: &str, bytes: &[u8]) -> Binding {

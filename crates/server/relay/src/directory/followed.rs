@@ -11,7 +11,8 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope, Signers};
 use ridgeline_proof::{
-    BoundFile, GrantedKey, Hash, KeyId, Name, NameId, Role, Row, Table, Tables, Time, codec, lab,
+    BoundFile, GrantedKey, Hash, KeyId, Label, Name, NameId, Paywall, Role, Row, Table, Tables,
+    Time, codec, lab,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
@@ -239,6 +240,10 @@ impl Directory for Followed {
         Some(self.follower.view()?.tables.clone())
     }
 
+    fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
+        self.follower.view()?.tables.publishers.get(publisher)?.paywall.clone()
+    }
+
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed> {
         self.consult(now, move |this, now, reach| this.listed(now, &name, reach))
     }
@@ -311,6 +316,15 @@ impl Directory for Followed {
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()
             }
+            Ask::Account { key, table } => {
+                let grant = || self.tables()?.keys.get(&key)?.grant.peek_unverified().ok();
+                let grant = grant().ok_or(Refusal::NotFound);
+                grant
+                    .and_then(|grant| {
+                        self.row(|tables| &tables.publishers, table, &grant.publisher)
+                    })
+                    .into()
+            }
             Ask::Members { table, page } => {
                 let view =
                     self.follower.recent_view(|view| view.tables.members.head().root == table);
@@ -333,6 +347,7 @@ impl Directory for Followed {
                 }
                 Ok(Bytes::new())
             }),
+            Ask::Challenge | Ask::Prove(_) => Err(Refusal::NotEntitled).into(),
             Ask::Run { .. } | Ask::RunOf { .. } => unreachable!("a run is not a record"),
         }
     }

@@ -14,7 +14,8 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
+use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
+use ridgeline_ticket::Held;
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
 use tokio::sync::oneshot;
@@ -68,6 +69,19 @@ pub trait Directory: Send + Sync + 'static {
 
     /// The newest tables known, however old.
     fn tables(&self) -> Option<Tables>;
+
+    /// Which of a publisher's names need a ticket, if any do.
+    fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
+        self.tables()?.publishers.get(publisher)?.paywall.clone()
+    }
+
+    /// Whether this relay needs a player's ticket in order to fetch paid names, as a cache does.
+    fn borrows_tickets(&self) -> bool {
+        false
+    }
+
+    /// Takes such a ticket, which has been checked.
+    fn borrow(&self, _: &Held) {}
 
     /// A name's binding, if it may be served. A refusal may be out of date.
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed>;

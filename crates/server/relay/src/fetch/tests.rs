@@ -146,7 +146,14 @@ fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
         (row.addresses.udp, row.group) = (Some(address), Some(group.clone()));
         tables.members = tables.members.with(row).unwrap();
     }
-    let game = Publisher { name: label("game"), group, quota_bytes: 0, quota_names: 0, serial: 0 };
+    let game = Publisher {
+        name: label("game"),
+        group,
+        quota_bytes: 0,
+        quota_names: 0,
+        serial: 0,
+        paywall: None,
+    };
     tables.publishers = tables.publishers.with(game).unwrap();
     let fetcher = Fetcher::new(member("core", Role::Core, address), Metrics::default());
     let mut core = Edge { fetcher, ..Edge::new() };

@@ -217,7 +217,14 @@ mod tests {
 
         let mut ledger = Ledger::default();
         let (studio, group) = (label("studio"), label("main"));
-        let account = Publisher { name: studio, group, quota_bytes: 1, quota_names: 1, serial: 1 };
+        let account = Publisher {
+            name: studio,
+            group,
+            quota_bytes: 1,
+            quota_names: 1,
+            serial: 1,
+            paywall: None,
+        };
         ledger.set_publisher(account).unwrap();
         let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };
         let names = Names::new(&logs, &index).unwrap();

@@ -1,0 +1,155 @@
+//! A publisher's account, which the operator signs.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::limits::PUBLISHERS_MAX;
+use crate::{Label, Name, Record, Row};
+
+/// A publisher's account.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Publisher {
+    /// The first part of its names.
+    pub name: Label,
+    /// The origin group that stores its trees.
+    pub group: Label,
+    /// The most bytes that its live names may add up to.
+    pub quota_bytes: u64,
+    /// The most live names.
+    pub quota_names: u64,
+    /// Grows with each change, so that an old record cannot be replayed.
+    pub serial: u64,
+    /// Which of its names need a ticket. A node that knows nothing of this cannot decode an account that
+    /// has it, and so serves nothing sooner than serve those names to all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub paywall: Option<Arc<Paywall>>,
+}
+
+/// The folders that need a ticket, and whose tickets count.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Paywall {
+    /// The public keys of the publisher's login service, as PEM or as a JSON Web Key Set.
+    pub keys: String,
+    /// Each is a name, or `/publisher` for all names.
+    pub folders: Vec<String>,
+    /// The folders that this record makes free again. The registry lets none go unless it is listed here.
+    pub opened: Vec<String>,
+}
+
+impl Paywall {
+    /// Whether `name` needs a ticket.
+    pub fn covers(&self, name: &Name) -> bool {
+        self.folders.iter().any(|folder| name.is_within(folder))
+    }
+}
+
+impl Publisher {
+    /// A folder that needs a ticket under `old`, and that this record leaves out without saying so.
+    pub fn forgotten_folder<'a>(&self, old: &'a Self) -> Option<&'a String> {
+        let new = self.paywall.clone().unwrap_or_default();
+        let mut paid = old.paywall.as_ref()?.folders.iter();
+        paid.find(|folder| !new.folders.contains(folder) && !new.opened.contains(folder))
+    }
+}
+
+impl Record for Publisher {
+    const DOMAIN: &'static str = "ridgeline/1 publisher";
+}
+
+impl Row for Publisher {
+    type Key = Label;
+    const DOMAIN: &'static str = "ridgeline/1 publisher row";
+    const ROWS_MAX: usize = PUBLISHERS_MAX;
+
+    fn key(&self) -> Label {
+        self.name.clone()
+    }
+}
+
+/// Rows follow each other in lists, so the paywall cannot be an optional last field. It comes first, after
+/// an empty text, which no publisher's name is. An account without one is encoded as it always was.
+impl Serialize for Publisher {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return Self::serialize(self, to);
+        }
+        let fields = (&self.name, &self.group, self.quota_bytes, self.quota_names, self.serial);
+        match &self.paywall {
+            Some(paywall) => ("", paywall, fields).serialize(to),
+            None => fields.serialize(to),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Publisher {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        if from.is_human_readable() {
+            return Self::deserialize(from);
+        }
+        from.deserialize_tuple(3, BinaryAccount)
+    }
+}
+
+struct BinaryAccount;
+
+impl<'de> Visitor<'de> for BinaryAccount {
+    type Value = Publisher;
+
+    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("a publisher's account")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Publisher, A::Error> {
+        let short = || A::Error::custom("the account is cut short");
+        let first: String = fields.next_element()?.ok_or_else(short)?;
+        let (paywall, name) = if first.is_empty() {
+            let (paywall, name) = fields.next_element()?.ok_or_else(short)?;
+            (Some(paywall), name)
+        } else {
+            (None, first.parse().map_err(A::Error::custom)?)
+        };
+        let (group, quota_bytes, quota_names, serial) = fields.next_element()?.ok_or_else(short)?;
+        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    /// An account as version 0.3.1 reads it.
+    type Older = (Label, Label, u64, u64, u64);
+
+    fn with(folders: &[&str], opened: &[&str]) -> Publisher {
+        let texts = |list: &[&str]| list.iter().map(|text| text.to_string()).collect();
+        let paywall = Paywall { keys: "{}".into(), folders: texts(folders), opened: texts(opened) };
+        Publisher { paywall: Some(paywall.into()), ..free() }
+    }
+
+    fn free() -> Publisher {
+        codec::decode(&codec::encode(&("studio", "main", 1u64, 2u64, 3u64))).unwrap()
+    }
+
+    #[test]
+    fn only_an_account_with_a_paywall_has_a_new_encoding() {
+        let paid = with(&["/studio/dlc"], &[]);
+        assert!(codec::decode::<Older>(&codec::encode(&free())).is_ok());
+        assert!(codec::decode::<Older>(&codec::encode(&paid)).is_err());
+        let rows = vec![paid.clone(), free(), paid];
+        assert_eq!(codec::decode(&codec::encode(&rows)), Ok(rows));
+    }
+
+    #[test]
+    fn a_folder_is_opened_only_by_name() {
+        let old = with(&["/studio/a", "/studio/b"], &[]);
+        assert_eq!(free().forgotten_folder(&old).unwrap(), "/studio/a");
+        assert_eq!(with(&["/studio/a"], &[]).forgotten_folder(&old).unwrap(), "/studio/b");
+        assert_eq!(with(&["/studio/a"], &["/studio/b"]).forgotten_folder(&old), None);
+        assert_eq!(old.forgotten_folder(&free()), None);
+    }
+}

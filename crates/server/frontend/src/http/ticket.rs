@@ -1,0 +1,37 @@
+//! Where a request carries its ticket.
+
+use std::borrow::Cow;
+
+use hyper::Request;
+use hyper::header::AUTHORIZATION;
+use percent_encoding::percent_decode_str;
+use ridgeline_proof::Time;
+use ridgeline_wire::{Ask, PROOF_HEADER, TICKET_HEADER, TicketProof, frame};
+
+use crate::connection::Connection;
+
+/// Makes the request's ticket, or its lack of one, that of the connection until the next request.
+pub(super) fn show<B>(connection: &Connection, request: &Request<B>) {
+    connection.show_request(Time::now(), &ticket(request).unwrap_or_default(), proof(request));
+}
+
+fn ticket<B>(request: &Request<B>) -> Option<Cow<'_, [u8]>> {
+    if let Some(ticket) = request.headers().get(TICKET_HEADER) {
+        return Some(ticket.as_bytes().into());
+    }
+    if let Some(value) = request.headers().get(AUTHORIZATION)
+        && let Some((scheme, ticket)) = value.as_bytes().split_at_checked("bearer ".len())
+        && scheme.eq_ignore_ascii_case(b"bearer ")
+    {
+        return Some(ticket.into());
+    }
+    let ticket = request.uri().query()?.split('&').find_map(|pair| pair.strip_prefix("ticket="))?;
+    Some(percent_decode_str(ticket).into())
+}
+
+fn proof<B>(request: &Request<B>) -> Option<TicketProof> {
+    match frame::Request::from_path(request.headers().get(PROOF_HEADER)?.to_str().ok()?)? {
+        frame::Request::Ask(_, Ask::Prove(proof)) => Some(proof),
+        _ => None,
+    }
+}

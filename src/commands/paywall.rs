@@ -1,0 +1,102 @@
+//! The options of `publisher set` that say which folders need a ticket.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, anyhow, ensure};
+use ridgeline_proof::limits::PAYWALL_BYTES_MAX;
+use ridgeline_proof::{Label, Member, Name, Paywall, Role, Tables, codec};
+use ridgeline_ticket::Keys;
+use ridgeline_watch::{in_parallel, probe};
+
+use crate::exit::Exit;
+use crate::output::excerpt;
+
+#[derive(clap::Args)]
+pub struct PaywallArgs {
+    /// The public keys of its login service, as PEM or a JSON Web Key Set. They replace any earlier ones
+    #[arg(long, value_name = "FILE")]
+    ticket_keys: Option<PathBuf>,
+    /// Serve the names in this folder only with a ticket that covers them. May be repeated
+    #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
+    require_ticket: Vec<String>,
+    /// Take back an earlier --require-ticket. May be repeated
+    #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
+    no_ticket: Vec<String>,
+}
+
+/// A name or `/publisher`, perhaps with a last slash.
+pub fn parse_folder(text: &str) -> Result<String, String> {
+    let folder = text.strip_suffix('/').unwrap_or(text);
+    if folder.contains('*') {
+        return Err("a folder covers all that is under it, so give it with no *".to_owned());
+    }
+    format!("{folder}/x").parse::<Name>().map_err(|error| error.to_string())?;
+    Ok(folder.to_owned())
+}
+
+impl PaywallArgs {
+    /// The rules that follow from the `old` ones, which are not known where the root key is offline.
+    pub fn apply(self, publisher: &Label, old: Option<Paywall>) -> Result<Option<Paywall>> {
+        let usage = |text: String| Err(Exit::Usage.because(anyhow!(text)));
+        for folder in self.require_ticket.iter().chain(&self.no_ticket) {
+            if folder.split('/').nth(1) != Some(publisher.as_str()) {
+                return usage(format!("{folder} is not a folder of /{publisher}"));
+            }
+        }
+        for folder in &self.no_ticket {
+            if self.require_ticket.contains(folder) {
+                return usage(format!("{folder} cannot both need a ticket and need none"));
+            }
+            if old.as_ref().is_some_and(|old| !old.folders.contains(folder)) {
+                return usage(format!("{folder} has no --require-ticket to take back"));
+            }
+        }
+        let mut paywall = old.unwrap_or_default();
+        if let Some(file) = &self.ticket_keys {
+            paywall.keys = Keys::text_for_account(file)?;
+        }
+        paywall.folders.extend(self.require_ticket);
+        paywall.folders.retain(|folder| !self.no_ticket.contains(folder));
+        paywall.folders.sort();
+        paywall.folders.dedup();
+        paywall.opened = self.no_ticket;
+        if paywall.keys.is_empty() && !paywall.folders.is_empty() {
+            return usage(
+                "--require-ticket needs --ticket-keys, or no ticket could open it".into(),
+            );
+        }
+        let length = codec::encode(&paywall).len();
+        ensure!(
+            length <= PAYWALL_BYTES_MAX,
+            "the keys and the folders take {length} bytes, and an account has room for {PAYWALL_BYTES_MAX}"
+        );
+        Ok(Some(paywall).filter(|paywall| *paywall != Paywall::default()))
+    }
+}
+
+/// A node of 0.3.1 cannot read an account that has a paywall, and would stop serving.
+pub fn check_nodes_upgraded(tables: &Tables) -> Result<()> {
+    let roles = [Role::Origin, Role::Core, Role::Edge];
+    let nodes = Vec::from_iter(roles.into_iter().flat_map(|role| tables.serving_as(role)));
+    let knows_tickets = |node: &&Member| {
+        Some(probe::metrics(node.addresses.admin).ok()?.get("serve_ticket_proofs").is_some())
+    };
+    let answers = in_parallel(&nodes, knows_tickets);
+    let those = |wanted: Option<bool>| {
+        let alike = nodes.iter().zip(&answers).filter(|(_, answer)| **answer == wanted);
+        Vec::from_iter(alike.map(|(node, _)| &node.id))
+    };
+    let older = those(Some(false));
+    ensure!(
+        older.is_empty(),
+        excerpt("upgrade these nodes first, or they would stop serving", &older)
+    );
+    let silent = those(None);
+    if !silent.is_empty() {
+        tracing::warn!(
+            "{}",
+            excerpt("these nodes did not answer, and stop serving if they run 0.3.1", &silent)
+        );
+    }
+    Ok(())
+}

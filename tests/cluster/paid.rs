@@ -1,0 +1,357 @@
+//! Folders that need a ticket.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use ridgeline_client::{Client, Config, Error, Via};
+use ridgeline_proof::{PublicKey, SecretKey};
+use ridgeline_ticket::{Held, mint_for_names, mint_for_publisher, unix_time};
+use ridgeline_wire::frame::{Request, decode_hello};
+use ridgeline_wire::{Ask, Refusal};
+use serde_json::json;
+use tokio::runtime::Runtime;
+
+use crate::common::cache::{Cache, RawLink};
+use crate::common::{Overlay, eventually, noise};
+use crate::releases::secret_files::tap;
+
+pub const PAID: &str = "/studio/dlc/maps.pak";
+
+/// Publishes [`PAID`] in a folder that the tickets of `login.pem` open.
+pub fn sell(overlay: &Overlay, length: usize) -> Vec<u8> {
+    let bytes = noise(1, length);
+    overlay.publish(PAID, &bytes);
+    overlay.line("ticket key login.pem --public login.pub").succeeds();
+    overlay
+        .line("publisher set studio --ticket-keys login.pub --require-ticket /studio/dlc/")
+        .succeeds();
+    bytes
+}
+
+pub fn mint(overlay: &Overlay, options: &str) -> String {
+    let key = if options.contains("--key") { "" } else { " --key login.pem" };
+    let minted = overlay.line(&format!("ticket mint ann {options}{key}")).succeeds();
+    minted["ticket"].as_str().unwrap().to_owned()
+}
+
+fn start(length: usize) -> (Overlay, Vec<u8>, String) {
+    let overlay = Overlay::start_with(|plan| {
+        plan.registries = 1;
+        plan.origins = 1;
+        plan.cores = 1;
+    });
+    let bytes = sell(&overlay, length);
+    let ticket = mint(&overlay, "--names /studio/dlc");
+    (overlay, bytes, ticket)
+}
+
+fn launcher(overlay: &Overlay, ticket: &str) -> Config {
+    let mut config = Config::load(overlay.config_path()).unwrap();
+    config.ticket = ticket.into();
+    config
+}
+
+fn download(config: Config) -> Result<Vec<u8>, Error> {
+    let client = Client::new(config)?;
+    Runtime::new()
+        .unwrap()
+        .block_on(async { client.get(&PAID.parse().unwrap()).await?.to_vec().await })
+}
+
+fn by_http(overlay: &Overlay, path: &str, ticket: &str) -> u16 {
+    overlay.curl("edge-0", path, &["-H", &format!("Authorization: Bearer {ticket}")]).0
+}
+
+fn link_to_edge(overlay: &Overlay, credential: &[u8]) -> RawLink {
+    RawLink::open([127, 0, 0, 1], overlay.node("edge-0").unwrap().udp.unwrap(), credential)
+}
+
+#[test]
+fn a_paid_name_needs_a_ticket_that_covers_it_on_every_transport() {
+    let (overlay, bytes, ticket) = start(3_000_000);
+    // The same bytes are free under another name, and so are in every cache.
+    overlay.publish("/studio/dlc-demo", &bytes);
+    assert!(overlay.get("/studio/dlc-demo", &[]).unwrap() == bytes);
+    overlay.line("ticket key thief.pem").succeeds();
+    let wrong = [
+        "--minutes 5",
+        "--names /studio/dlc2 --names /studio/dlc/other",
+        "--names /studio/dlc --minutes 0",
+        "--names /studio/dlc --key thief.pem",
+    ];
+    let wrong = wrong.map(|options| mint(&overlay, options));
+    let proxy = crate::proxies::start_proxy(false);
+    let by_requests = |ticket: &str| {
+        let mut config = launcher(&overlay, ticket);
+        config.via = Some(Via::Http);
+        config.proxy = Some(proxy.clone());
+        download(config)
+    };
+    for bad in wrong.iter().map(String::as_str).chain(["", "junk"]) {
+        for via in ["direct", "http"] {
+            assert_eq!(overlay.get(PAID, &["--via", via, "--ticket", bad]), Err(6), "{via}");
+        }
+        assert!(matches!(by_requests(bad), Err(Error::NotEntitled { .. })));
+        assert_eq!(by_http(&overlay, PAID, bad), 403);
+    }
+    for via in ["direct", "http"] {
+        assert!(overlay.get(PAID, &["--via", via, "--ticket", &ticket]).unwrap() == bytes, "{via}");
+    }
+    assert!(by_requests(&ticket).unwrap() == bytes);
+    assert_eq!(overlay.curl("edge-0", PAID, &["--head"]).0, 403);
+    assert_eq!(overlay.curl("edge-0", PAID, &["-H", "If-None-Match: *"]).0, 403);
+}
+
+#[test]
+fn a_browser_shows_its_ticket_with_each_request_and_gets_priority() {
+    let (overlay, bytes, whole) = start(1000);
+    let key = EncodingKey::from_ed_pem(&fs::read(overlay.path("login.pem")).unwrap()).unwrap();
+    let claims =
+        json!({"sub": 7, "aud": "ridgeline", "exp": unix_time() + 600, "names": ["/studio"]});
+    let plain = jsonwebtoken::encode(&Header::new(Algorithm::EdDSA), &claims, &key).unwrap();
+    for ticket in [&plain, &whole] {
+        assert_eq!(by_http(&overlay, PAID, ticket), 200);
+        assert_eq!(
+            overlay.curl("edge-0", &format!("{PAID}?t=1&ticket={ticket}"), &[]),
+            (200, bytes.clone())
+        );
+    }
+    assert_eq!(
+        overlay.metrics("edge-0").unwrap().sum_where("serve_tickets", "result", "good"),
+        4.0
+    );
+    let refused = overlay.ridgeline(&["get", PAID, "-o", "x", "--ticket", &plain]).fails_with(2);
+    assert!(refused.contains("must have a key") && !refused.contains(&plain), "{refused}");
+
+    // As a proxy would send the requests of two viewers.
+    let mut stream = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    write!(stream, "HEAD {PAID}?ticket={plain} HTTP/1.1\r\nhost: e\r\n\r\n").unwrap();
+    write!(stream, "HEAD {PAID} HTTP/1.1\r\nhost: e\r\nconnection: close\r\n\r\n").unwrap();
+    let mut heads = String::new();
+    stream.read_to_string(&mut heads).unwrap();
+    let statuses = Vec::from_iter(heads.lines().filter_map(|line| line.strip_prefix("HTTP/1.1 ")));
+    assert_eq!(statuses, ["200 OK", "403 Forbidden"]);
+}
+
+#[test]
+fn nothing_that_a_launcher_sends_opens_the_folder_to_someone_who_sees_it() {
+    let (overlay, bytes, ticket) = start(100_000);
+    let heard = Arc::new(Mutex::new(BytesMut::new()));
+    let mut config = launcher(&overlay, &ticket);
+    config.edges.retain(|edge| edge.id.as_str() == "edge-0");
+    let listener = heard.clone();
+    config.edges[0].udp =
+        tap(config.edges[0].udp, move |sent| listener.lock().unwrap().extend(sent));
+    config.via = Some(Via::Direct);
+    assert!(download(config).unwrap() == bytes);
+
+    let mut heard = heard.lock().unwrap().clone();
+    let token = decode_hello(&mut heard).unwrap().unwrap();
+    assert_eq!(token, ticket.split_once('~').unwrap().0);
+    assert_eq!(by_http(&overlay, PAID, str::from_utf8(&token).unwrap()), 403);
+    let mut requests = std::iter::from_fn(|| Request::decode(&mut heard).unwrap());
+    let proof = requests.find_map(|request| match request {
+        Request::Ask(_, proof @ Ask::Prove(_)) => Some(proof),
+        _ => None,
+    });
+    let mut replay = link_to_edge(&overlay, &token);
+    assert_eq!(replay.first_segment(PAID), Err(Refusal::NotEntitled));
+    let challenge = PublicKey(replay.ask(Ask::Challenge).unwrap().try_into().unwrap());
+    assert_eq!(replay.ask(proof.unwrap()), Err(Refusal::NotEntitled));
+
+    // Nor does the loan that a cache would get by passing the edge's challenge on.
+    let held = Held::parse(ticket.as_bytes()).unwrap();
+    let loan = held.loan_for(&PAID.parse().unwrap(), unix_time() + 300);
+    assert_eq!(
+        replay.ask(Ask::Prove(held.prove(challenge, loan).unwrap())),
+        Err(Refusal::NotEntitled)
+    );
+    assert_eq!(replay.first_segment(PAID), Err(Refusal::NotEntitled));
+    replay.ask(Ask::Prove(held.prove(challenge, None).unwrap())).unwrap();
+    assert!(replay.first_segment(PAID).is_ok());
+}
+
+#[test]
+fn a_download_stops_when_its_ticket_expires_and_goes_on_with_a_new_one() {
+    use ed25519_dalek::pkcs8::DecodePrivateKey;
+    let (overlay, bytes, lasting) = start(50_000_000);
+    let login = fs::read_to_string(overlay.path("login.pem")).unwrap();
+    let login =
+        SecretKey::from_seed(ed25519_dalek::SigningKey::from_pkcs8_pem(&login).unwrap().to_bytes());
+    let expires = unix_time() + 8;
+    let brief = mint_for_names(&login, "ann", &["/studio/dlc".into()], expires).unwrap();
+    fs::write(overlay.path("ticket"), format!("{brief}\r\n")).unwrap();
+    let mut from_file = launcher(&overlay, "");
+    from_file.ticket_file = Some(overlay.path("ticket"));
+    let configs = [launcher(&overlay, &brief), launcher(&overlay, &brief), from_file];
+    let clients = configs.map(|config| Client::new(config).unwrap());
+    Runtime::new().unwrap().block_on(async {
+        let mut readers = Vec::new();
+        for client in &clients {
+            readers.push(client.get(&PAID.parse().unwrap()).await.unwrap());
+        }
+        let [mut late, in_time, by_file] = readers.try_into().unwrap();
+        clients[1].set_ticket(lasting.as_bytes()).unwrap();
+        fs::write(overlay.path("ticket"), &lasting).unwrap();
+        tokio::time::sleep(Duration::from_secs(expires.saturating_sub(unix_time()) + 2)).await;
+        assert!(in_time.to_vec().await.unwrap() == bytes);
+        assert!(by_file.to_vec().await.unwrap() == bytes);
+
+        let mut got = Vec::new();
+        let refusal = loop {
+            match late.next().await {
+                Ok(chunk) => got.extend(chunk.expect("it cannot finish").bytes),
+                Err(error) => break error.to_string(),
+            }
+        };
+        assert!(refusal.ends_with("this one has expired"), "{refusal}");
+        clients[0].set_ticket(lasting.as_bytes()).unwrap();
+        assert!([got, late.to_vec().await.unwrap()].concat() == bytes);
+    });
+}
+
+#[test]
+fn a_paid_game_gets_deltas_and_no_free_channel_opens_it() {
+    let (overlay, _, ticket) = start(1);
+    fs::create_dir(overlay.path("build")).unwrap();
+    for version in 1..3 {
+        let data = [noise(7, 3_000_000), noise(version, 50_000)].concat();
+        fs::write(overlay.path("build/data.pak"), &data).unwrap();
+        overlay
+            .line(&format!("publish build /studio/dlc/{version} --channel /studio/stable"))
+            .succeeds();
+        let refused = overlay.line("update /studio/stable game").fails_with(6);
+        assert!(refused.contains("needs a ticket, and none was given"), "{refused}");
+        assert_eq!(by_http(&overlay, "/studio/stable/data.pak", ""), 403);
+        assert_eq!(by_http(&overlay, "/studio/stable/data.pak", &ticket), 200);
+        overlay.line(&format!("update /studio/stable game --ticket {ticket}")).succeeds();
+        assert!(fs::read(overlay.path("game/data.pak")).unwrap() == data);
+    }
+    let [one, two] = ["/studio/dlc/1", "/studio/dlc/2"].map(|name| name.parse().unwrap());
+    let delta = ridgeline_release::delta_name(&two, Some(&one)).unwrap();
+    assert_eq!(by_http(&overlay, delta.as_str(), ""), 403);
+    assert_eq!(by_http(&overlay, delta.as_str(), &ticket), 200);
+}
+
+#[test]
+fn only_the_publishers_own_login_service_and_keys_open_its_folders() {
+    let (overlay, _, ticket) = start(1000);
+    overlay.line("publisher add rival").succeeds();
+    overlay.line("ticket key other.pem --public other.pub").succeeds();
+    overlay.line("publisher set rival --ticket-keys other.pub --require-ticket /rival").succeeds();
+    let rivals = mint(&overlay, "--names /rival --names /studio/dlc --key other.pem");
+    assert_eq!(by_http(&overlay, PAID, &rivals), 403);
+
+    let studio = "studio".parse().unwrap();
+    let by_new_key = |options: &str| {
+        let id = overlay.line(&format!("key add {options}")).succeeds()["key_id"].take();
+        let key = overlay.config().find_key(serde_json::from_value(id).unwrap()).unwrap().unwrap();
+        (key.id(), mint_for_publisher(&key.secret, &studio))
+    };
+    let others = [by_new_key("rival"), by_new_key("studio --folder /studio/replays")];
+    let (id, own) = by_new_key("studio");
+    eventually("its own key reads it", || by_http(&overlay, PAID, &own) == 200);
+    for (_, ticket) in others {
+        assert_eq!(by_http(&overlay, PAID, &ticket), 403);
+    }
+    overlay.line(&format!("key revoke {id}")).succeeds();
+    eventually("a revoked key does not", || by_http(&overlay, PAID, &own) == 403);
+
+    let mut open_link = link_to_edge(&overlay, ticket.as_bytes());
+    assert!(open_link.first_segment(PAID).is_ok());
+    overlay.line("publisher set studio --ticket-keys other.pub").succeeds();
+    eventually("the old login key ends", || {
+        open_link.first_segment(PAID) == Err(Refusal::NotEntitled)
+    });
+}
+
+#[test]
+fn a_cache_fetches_a_paid_name_once_with_a_loan_and_serves_it_only_with_a_ticket() {
+    let (overlay, bytes, ticket) = start(3_000_000);
+    let cache = Cache::start(&overlay);
+    let with = |ticket: &str| {
+        let mut config = cache.launcher(&overlay);
+        config.ticket = ticket.into();
+        download(config)
+    };
+    eventually("the cache has served two copies", || {
+        assert!(
+            with(&mint(&overlay, "--names /studio/other --names /studio/dlc")).unwrap() == bytes
+        );
+        cache.metric("serve_content_bytes") >= 6_000_000
+    });
+    assert_eq!(cache.metric("cache_fetched_bytes"), 3_000_000);
+
+    overlay.line("ticket key thief.pem").succeeds();
+    for bad in [String::new(), mint(&overlay, "--names /studio/dlc --key thief.pem")] {
+        assert!(matches!(with(&bad), Err(Error::NotEntitled { .. })));
+    }
+    let token = ticket.split_once('~').unwrap().0;
+    let mut unproved = RawLink::open([127, 0, 0, 1], cache.address, token.as_bytes());
+    assert_eq!(unproved.first_segment(PAID), Err(Refusal::NotEntitled));
+    cache.stop();
+    assert_eq!(Cache::start(&overlay).ask(PAID), Err(Refusal::NotEntitled));
+}
+
+#[test]
+fn a_folder_stays_paid_until_it_is_opened_by_name() {
+    let (mut overlay, bytes, _) = start(1000);
+    fs::write(overlay.path("junk"), "junk").unwrap();
+    overlay.line("publisher add other").succeeds();
+    let too_many =
+        String::from_iter((0..20).map(|number| format!(" --require-ticket /studio/{number:0900}")));
+    for (options, code, cause) in [
+        ("studio --ticket-keys login.pem", 1, "holds a private key"),
+        ("studio --ticket-keys junk", 1, "holds no RSA"),
+        ("studio --require-ticket /other/dlc", 2, "not a folder of /studio"),
+        ("studio --require-ticket dlc", 2, "a name looks like"),
+        ("studio --require-ticket /studio/dlc/*", 2, "with no *"),
+        ("studio --no-ticket /studio/dlc/maps.pak", 2, "no --require-ticket to take back"),
+        ("other --require-ticket /other", 2, "needs --ticket-keys"),
+        (&format!("studio{too_many}"), 1, "an account has room for"),
+    ] {
+        let refused = overlay.line(&format!("publisher set {options}")).fails_with(code);
+        assert!(refused.contains(cause), "{options}: {refused}");
+    }
+    overlay.line("publisher set studio --quota-names 5000").succeeds();
+
+    // Where the root key is offline, the command cannot know of the folder.
+    let mut offline = overlay.config().clone();
+    offline.outbox = Some(overlay.path("outbox"));
+    let path = overlay.config_path().with_file_name("offline.toml");
+    offline.save(&path, "").unwrap();
+    let set = format!(
+        "publisher set studio --quota-names 9 --quota-bytes 1GB --config {}",
+        path.display()
+    );
+    let parcel = overlay.line(&set).succeeds()["parcel"].take();
+    let refused = overlay
+        .ridgeline(&[
+            "overlay",
+            "submit",
+            "--as",
+            "cluster/nodes/core-0/node.toml",
+            parcel.as_str().unwrap(),
+        ])
+        .fails_with(1);
+    assert!(refused.contains("/studio/dlc needs a ticket"), "{refused}");
+
+    for id in ["registry-0", "core-0", "edge-0"] {
+        overlay.revive(id);
+    }
+    assert_eq!(overlay.get(PAID, &["--edge", "edge-0"]), Err(6));
+    assert!(
+        overlay
+            .line("publisher list")
+            .succeeds()
+            .to_string()
+            .contains(r#""require_ticket":["/studio/dlc"]"#)
+    );
+    overlay.line("publisher set studio --no-ticket /studio/dlc").succeeds();
+    eventually("it is free", || overlay.get(PAID, &[]).as_ref() == Ok(&bytes));
+}
