@@ -93,7 +93,14 @@ them, and they dropped that knowledge with their old catalogue. Each now keeps t
 | Option | Why not |
 |---|---|
 | Origins give the changes back by themselves, as they do revocations | A restore is also the way to undo a bad change, and a catalogue entry has no signature to judge it by |
-| Chosen: a command with a dry run, which the restore names | Withdrawn content is served again until the operator runs it |
+| A command with a dry run, which the restore names | Built first. Withdrawn content was served again until the operator ran it |
+| Origins refuse what they know as retired | Relays serve it from their caches, and a channel's rollback involves no origin |
+| Each relay keeps the withdrawals that it saw | One with an empty disk, or that was cut off, knows none |
+| Chosen: the command, and relays get no lease of the new era until it has run | All delivery waits for one more command, unless every origin says that it has lost nothing |
+
+The wait is a list of origins in the ledger, so it outlasts restarts and reaches replicas that join. A majority's word would not do, since one
+origin alone may have heard of the last retire. Replicas do not compact meanwhile, so a second restore finds all that the first one lost.
+The price besides the wait: a revocation that only a core remembers comes back only once delivery resumes.
 
 At first a second restore replaced that file. It forgot the first one's retires. Worse, restoring a later backup after the wrong one made the redo
 go back to the wrong one's channels. An origin now lays the changes of the era that ends over what it had kept before.

@@ -1,7 +1,9 @@
 //! `ridgeline registry redo`.
 
-use anyhow::{Result, anyhow, ensure};
-use ridgeline_publisher::lost_changes;
+use anyhow::{Result, anyhow};
+use ridgeline_proof::Label;
+use ridgeline_publisher::{Fault, discard_lost_changes, lost_changes};
+use ridgeline_registry_client::RegistryClient;
 use ridgeline_retiring::Redo;
 use serde_json::json;
 
@@ -11,49 +13,100 @@ use crate::exit::Exit;
 use crate::output::{Report, excerpt};
 use crate::registry::{self, failed};
 
-pub fn run(context: &Context, dry_run: bool) -> Result<Report> {
+#[derive(clap::Args)]
+pub struct Args {
+    /// Say what would be done, but change nothing
+    #[arg(long, conflicts_with_all = ["force", "discard"])]
+    dry_run: bool,
+    /// Resume delivery even if an origin does not answer, or a change cannot be made again
+    #[arg(long)]
+    force: bool,
+    /// Make nothing again, for good, and resume delivery of all that the backup has
+    #[arg(long)]
+    discard: bool,
+}
+
+pub fn run(args: &Args, context: &Context) -> Result<Report> {
     let operator = registry::as_operator(context.config()?)?;
-    context.block_on(async {
-        let tables = operator.tables().await.map_err(failed)?;
-        let mut known = Vec::new();
-        let mut silent = Vec::new();
-        for (origin, answer) in lost_changes(operator.identity(), &tables).await {
-            match answer {
-                Ok(lost) => known.extend(lost),
-                Err(fault) => silent.push(format!("{origin} {fault}")),
+    context.block_on(redo(args, &operator))
+}
+
+async fn redo(args: &Args, operator: &RegistryClient) -> Result<Report> {
+    let seating = operator.seats().await.map_err(failed)?.in_force;
+    let Some(era) = seating.and_then(|seating| seating.era) else {
+        return Err(Exit::NotFound.because(anyhow!("the registry was not restored or recovered")));
+    };
+    let tables = operator.tables().await.map_err(failed)?;
+    let mut silent = Vec::new();
+    let mut redo = Redo::default();
+    let mut text = if args.discard {
+        answers(discard_lost_changes(operator.identity(), &tables).await, &mut silent);
+        "The origins that answered have discarded the lost retires and moves.\n".to_owned()
+    } else {
+        let known = answers(lost_changes(operator.identity(), &tables).await, &mut silent);
+        match known.into_iter().flatten().max_by_key(|lost| (lost.reached, lost.has_all_channels)) {
+            Some(lost) => {
+                redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
+                describe(&redo, args.dry_run)
+            }
+            None => {
+                "No origin has told what came before the restore. Check `channel list` and `ls` \
+                     yourself.\n"
+                    .to_owned()
             }
         }
-        let silent = excerpt("These origins did not answer, and may have heard of more:", &silent);
-        let Some(lost) = known.into_iter().max_by_key(|lost| (lost.reached, lost.has_all_channels))
-        else {
-            let exit = if silent.is_empty() { Exit::NotFound } else { Exit::Unavailable };
-            let why = "no origin has kept what came before a restore or a recovery. If there was one, \
-                       check `channel list` and `ls` yourself";
-            return Err(exit.because(anyhow!("{why}\n{}", silent.trim_end())));
-        };
-        let redo = Redo::run(&operator, &lost, dry_run).await.map_err(retire::failed)?;
-        let channels = redo.channels.iter().map(|(channel, target)| match target {
-            Some(target) => format!("{channel} to {target}"),
-            None => format!("{channel} is deleted"),
-        });
-        let mut text = [
-            excerpt("Brought back:", &redo.restore),
-            excerpt("Channels moved:", &Vec::from_iter(channels)),
-            excerpt("Retired:", &redo.retire),
-            excerpt("Not made again; mend the cause and run this again:", &redo.obstacles),
-        ]
-        .concat();
-        if text.is_empty() {
-            text += "No lost retire or move of a channel is left to make again.\n";
-        } else if dry_run {
-            text.insert_str(0, "A dry run: none of this was done.\n");
+    };
+    text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
+
+    let is_waiting = !operator.awaited_origins().await.map_err(failed)?.is_empty();
+    let is_whole = silent.is_empty() && redo.obstacles.is_empty();
+    if !is_whole && !args.force {
+        if is_waiting {
+            text += "Delivery still waits. Mend that and run this again, or add --force.";
         }
-        text += &silent;
-        ensure!(redo.obstacles.is_empty(), "\n{}", text.trim_end());
-        let json = json!({
-            "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
-            "dry_run": dry_run,
-        });
-        Ok(Report::new(text, json))
-    })
+        let error = anyhow!("\n{}", text.trim_end());
+        return Err(if silent.is_empty() { error } else { Exit::Unavailable.because(error) });
+    }
+    if is_waiting && !args.dry_run {
+        operator.settle_era(era.number).await.map_err(failed)?;
+        text += "Delivery resumes.\n";
+    }
+    let json = json!({
+        "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
+        "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
+    });
+    Ok(Report::new(text, json))
+}
+
+/// Gives the answers, and notes who gave none and why.
+fn answers<T>(all: Vec<(Label, Result<T, Fault>)>, silent: &mut Vec<String>) -> Vec<T> {
+    let mut answers = Vec::new();
+    for (origin, answer) in all {
+        match answer {
+            Ok(answer) => answers.push(answer),
+            Err(fault) => silent.push(format!("{origin} {fault}")),
+        }
+    }
+    answers
+}
+
+fn describe(redo: &Redo, dry_run: bool) -> String {
+    let channels = redo.channels.iter().map(|(channel, target)| match target {
+        Some(target) => format!("{channel} to {target}"),
+        None => format!("{channel} is deleted"),
+    });
+    let text = [
+        excerpt("Brought back:", &redo.restore),
+        excerpt("Channels moved:", &Vec::from_iter(channels)),
+        excerpt("Retired:", &redo.retire),
+        excerpt("Not made again; mend the cause and run this again:", &redo.obstacles),
+    ]
+    .concat();
+    if text.is_empty() {
+        "No lost retire or move of a channel is left to make again.\n".to_owned()
+    } else if dry_run {
+        format!("A dry run: none of this was done.\n{text}")
+    } else {
+        text
+    }
 }

@@ -61,12 +61,8 @@ enum Action {
         era: EraArgs,
     },
     /// After a restore or a recovery: make again the retires and moves of channels that it lost, as
-    /// the origins heard of them. Needs the root key
-    Redo {
-        /// Say what would be done, but change nothing
-        #[arg(long)]
-        dry_run: bool,
-    },
+    /// the origins heard of them, and resume delivery. Needs the root key
+    Redo(super::redo::Args),
     /// Sign the era that a restore or a recovery has asked for, where the root key is
     BeginEra {
         /// The request that `registry restore` or `recover` wrote
@@ -140,7 +136,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Backup { file } => {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
         }
-        Action::Redo { dry_run } => super::redo::run(context, dry_run),
+        Action::Redo(args) => super::redo::run(&args, context),
         Action::BeginEra { request, output, above } => {
             begin_era(&request, &output, &above, context)
         }
@@ -260,7 +256,8 @@ fn report(summary: &Summary, done: bool) -> Report {
          keys, of which {} revoked.\n\
          Whatever was acknowledged after that entry is lost: publishes, retires, channel moves, new keys, \
          changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again. \
-         Once the origins are back, `registry redo` makes the lost retires and moves again.\n{paused}{next}",
+         Once the origins are back, run `registry redo`. It makes the lost retires and moves again, \
+         and delivery waits for it if there are any.\n{paused}{next}",
         revoked.len()
     );
     Report::new(text, json!({"done": done, "state": summary}))

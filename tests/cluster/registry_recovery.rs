@@ -34,6 +34,7 @@ fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
     let is_revoked = |it: &Overlay| it.line("key list").succeeds()["keys"][0]["revoked"] == true;
     assert!(!is_revoked(&overlay));
     overlay.restart("core-0").unwrap();
+    overlay.line("registry redo --force").succeeds();
     eventually("the key is revoked again", || is_revoked(&overlay));
 }
 

@@ -193,6 +193,7 @@ fn an_erased_file_that_a_restore_revives_does_not_keep_its_neighbours_from_a_new
     overlay.settle(&ORIGINS, 1);
     assert_eq!(overlay.purge_leak(), "");
     overlay.restore("backup");
+    overlay.line("registry redo --discard").succeeds();
     overlay.replace_disk("origin-0", None);
     eventually("it has the neighbours", || overlay.metric("origin-0", "origin_trees") == 1);
     overlay.line("key add studio").succeeds();
@@ -216,6 +217,7 @@ fn an_old_purge_in_a_backup_erases_no_file_that_a_later_backup_lists() {
         eventually("the neighbour is erased", || !overlay.stores(id, "/studio/left"));
     }
     overlay.restore("tuesday");
+    overlay.line("registry redo").succeeds();
     assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
 }
 
@@ -234,6 +236,7 @@ fn purging_its_last_neighbour_deletes_no_file_that_a_later_backup_lists() {
         assert_eq!(FILES.map(|file| overlay.stores(id, file)), [false, true, false], "{id}");
     }
     overlay.restore("tuesday");
+    overlay.line("registry redo").succeeds();
     assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
 }
 

@@ -1,6 +1,6 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ridgeline_overlay::local::Tweak;
 
@@ -96,6 +96,8 @@ fn origins_are_asked_with_the_key_of_the_names_own_folder() {
 #[test]
 fn one_lost_name_does_not_keep_the_others_from_being_signed_again() {
     let overlay = restored(&[], &[]);
+    await_answers(&overlay);
+    overlay.line("registry redo --discard").succeeds();
     overlay.add_key("");
     overlay.revoke_key();
     let left = overlay.line("key resign").fails_with(1);
@@ -143,7 +145,8 @@ fn a_purge_spares_a_later_publish(detours: usize, meanwhile: fn(&mut Overlay)) {
     for id in ORIGINS {
         assert_eq!(overlay.metrics(id).unwrap().sum("origin_trees"), 2.0, "{id}");
     }
-    restore(&mut overlay, "wednesday");
+    restore_with_origins(&mut overlay, "wednesday");
+    overlay.line("registry redo").succeeds();
     eventually("it is served", || overlay.get("/studio/again", &[]).is_ok_and(|it| it == b"again"));
 
     // A new purge still counts, also at an origin that is down meanwhile.
@@ -250,11 +253,11 @@ fn retires_and_rollbacks_that_a_restore_lost_are_made_again_and_expiries_wait() 
 fn restore_with_origins(overlay: &mut Overlay, backup: &str) {
     ORIGINS.iter().for_each(|id| await_index(overlay, id));
     restore(overlay, backup);
-    eventually("every origin answers", || {
-        let planned = overlay.command().args(["registry", "redo", "--dry-run"]).output().unwrap();
-        let said = String::from_utf8_lossy(&planned.stdout);
-        planned.status.success() && !said.contains("did not answer")
-    });
+    await_answers(overlay);
+}
+
+fn await_answers(overlay: &Overlay) {
+    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
 }
 
 /// Monday's backup has a bad release on the channel. Tuesday's has its rollback, and a new channel.
@@ -299,15 +302,63 @@ fn a_redo_does_not_go_back_to_a_backup_that_was_restored_by_mistake() {
     redo_after_restores(["monday", "tuesday"]);
 }
 
+/// Asks for long enough that the edge would have followed the restore.
+#[track_caller]
+fn assert_nothing_withdrawn_is_served(overlay: &Overlay) {
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(6) {
+        assert!(overlay.get("/studio/2/game", &["--timeout", "1"]).is_err());
+        let stable = overlay.get("/studio/stable/game", &["--timeout", "1"]);
+        assert_ne!(stable, Ok(std::fs::read(overlay.path("bad/game")).unwrap()));
+    }
+}
+
+fn with_the_retire_followed() -> Overlay {
+    let overlay = with_two_backups();
+    eventually("the edge has the retire", || overlay.get("/studio/2/game", &[]) == Err(3));
+    overlay
+}
+
 #[test]
-#[should_panic(expected = "known issue: a restore serves retired content")]
 fn a_restore_serves_nothing_that_was_retired_after_the_backup() {
-    let mut overlay = with_two_backups();
+    let mut overlay = with_the_retire_followed();
     restore_with_origins(&mut overlay, "monday");
-    eventually("the edge has followed", || overlay.get("/studio/back", &[]) == Err(3));
+    assert_nothing_withdrawn_is_served(&overlay);
+    overlay.wipe("edge-0");
+    overlay.restart("edge-0").unwrap();
+    assert_nothing_withdrawn_is_served(&overlay);
+    let status = overlay.command().arg("status").output().unwrap();
+    let said = String::from_utf8_lossy(&status.stdout);
+    assert!(said.contains("registry redo"), "{said}");
+
+    overlay.line("registry redo").succeeds();
     eventually("it serves again", || overlay.get("/studio/1/game", &[]).is_ok());
-    let served = overlay.get("/studio/2/game", &[]);
-    assert!(served.is_err(), "known issue: a restore serves retired content");
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(3));
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+}
+
+#[test]
+fn a_redo_that_an_origin_did_not_answer_fails_until_it_is_forced() {
+    let mut overlay = with_the_retire_followed();
+    restore_with_origins(&mut overlay, "monday");
+    overlay.kill("origin-0").unwrap();
+    let said = overlay.line("registry redo").fails_with(5);
+    assert!(said.contains("origin-0") && said.contains("Delivery still waits"), "{said}");
+    overlay.line("registry redo --force").succeeds();
+    overlay.publish("/studio/new", b"new");
+    eventually("it serves again", || overlay.get("/studio/new", &[]).is_ok());
+    assert_eq!(overlay.get("/studio/2/game", &[]), Err(3));
+}
+
+#[test]
+fn changes_that_were_discarded_are_not_made_again_after_another_restore() {
+    let mut overlay = with_the_retire_followed();
+    restore_with_origins(&mut overlay, "monday");
+    overlay.line("registry redo --discard").succeeds();
+    eventually("the backup is served", || overlay.get("/studio/2/game", &[]).is_ok());
+    restore_with_origins(&mut overlay, "monday");
+    assert_eq!(overlay.line("registry redo").succeeds()["retired"], serde_json::json!([]));
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/2");
 }
 
 #[test]

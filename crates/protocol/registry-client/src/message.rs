@@ -135,6 +135,9 @@ pub enum Change {
     ClaimWithin(UploadClaim, u64),
     /// Another change, with its author's signature.
     Ordered(SignedOrder),
+    /// An origin's word that the restore which began this era brings back nothing withdrawn, or the
+    /// operator's that delivery may resume whatever origins say.
+    SettleEra(u64),
 }
 
 /// When the names under a folder are retired.
@@ -334,6 +337,8 @@ pub enum Query {
     Moment,
     /// Asks for the [`Answer::PurgeOrder`] behind the catalogue entry at this position.
     PurgeOrder(u64),
+    /// Asks for [`Answer::AwaitedOrigins`].
+    AwaitedOrigins,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -472,6 +477,8 @@ pub enum Answer {
     Moment(Moment),
     /// The operator's order, if one made the entry.
     PurgeOrder(Option<SignedOrder>),
+    /// The origins whose [`Change::SettleEra`] delivery waits for.
+    AwaitedOrigins(Vec<Label>),
 }
 
 /// One page of the names that stand for some content, in byte order.

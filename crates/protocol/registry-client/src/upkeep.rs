@@ -53,6 +53,19 @@ impl RegistryClient {
         self.in_batches(positions.chunks(NAMES_MAX), Change::EndHolds).await
     }
 
+    /// The origins that delivery waits for, after a restore or a recovery.
+    pub async fn awaited_origins(&self) -> Result<Vec<Label>, Error> {
+        match self.query(Query::AwaitedOrigins).await? {
+            Answer::AwaitedOrigins(origins) => Ok(origins),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    /// Ends that wait in this era: an origin for itself, and the operator for all.
+    pub async fn settle_era(&self, era: u64) -> Result<(), Error> {
+        self.change(Change::SettleEra(era)).await
+    }
+
     /// Aborts uploads of one publisher. Origins only.
     pub async fn abort_all(&self, publisher: &Label, uploads: &[UploadId]) -> Result<(), Error> {
         self.in_batches(uploads.chunks(NAMES_MAX), |batch| {

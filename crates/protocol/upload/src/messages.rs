@@ -127,6 +127,9 @@ pub enum Request {
         /// Where the piece begins.
         offset: u64,
     },
+    /// Has the origin forget those lost changes, and gets empty [`Success::Bytes`]. Only the operator
+    /// may ask. Since level 3.
+    DiscardLostChanges,
 }
 
 /// Content that the operator has purged.

@@ -24,6 +24,7 @@ mod questions;
 mod quota;
 mod reads;
 mod repair;
+mod restores;
 mod scrubber;
 mod seal;
 mod session;
@@ -139,6 +140,7 @@ impl Origin {
             never = collector::run(replica) => never,
             never = peers::run(replica) => never,
             never = holds::run(replica) => never,
+            never = restores::run(replica) => never,
             never = scrubber::run(replica) => never,
             never = scrubber::check_suspects(replica) => never,
             never = upgrade::run(replica) => never,

@@ -82,6 +82,7 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 Err(refused) => Err(refused),
             },
             Request::LostChanges { offset } => questions::lost_changes(replica, offset).await,
+            Request::DiscardLostChanges => crate::restores::discard(replica).await,
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -172,6 +173,7 @@ impl Session<'_> {
             Request::Unfinished { .. }
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
+            | Request::DiscardLostChanges
             | Request::LostChanges { .. } => Err(Refused::NotAllowed),
         };
         Ok(ready(reply).boxed())

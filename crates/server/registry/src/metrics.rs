@@ -81,6 +81,8 @@ metrics! {
         catalogue_entries: Gauge,
         /// Publishers that have live names, and whose group has no origin left.
         stranded_publishers: Gauge,
+        /// 1 while delivery waits for `registry redo`, after a restore or a recovery.
+        awaits_redo: Gauge,
     }
 }
 
@@ -108,6 +110,7 @@ impl Metrics {
         self.sequence.set(ledger.sequence() as i64);
         let logged = report.last_log_index.next_index().saturating_sub(report.purged.next_index());
         self.log_entries.set(logged as i64);
+        self.awaits_redo.set(ledger.holds_back_delivery().into());
         self.catalogue_entries.set(ledger.catalogue.size as i64);
         let origins = ledger.tables.serving_as(Role::Origin);
         let groups = HashSet::<_>::from_iter(origins.flat_map(|it| &it.group));

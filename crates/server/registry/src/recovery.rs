@@ -210,6 +210,7 @@ fn begin_era(
         let _ = ledger.set_member(replica);
     }
     ledger.era = seating.era_number();
+    ledger.await_origins();
     ledger.raised.level = LEVEL;
     ledger.sections.seats = Seats { in_force: Some(seating), offered: None };
     seat(&mut ledger, &me.id, [me.clone()].into_iter());

@@ -44,7 +44,7 @@ pub use error::{Error, Fault};
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::{Grounds, Vouched};
-pub use lost::lost_changes;
+pub use lost::{discard_lost_changes, lost_changes};
 pub use origins::{Origins, files_in};
 pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};

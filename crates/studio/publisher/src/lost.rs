@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use crate::Fault;
 use crate::limits::PATIENCE;
-use crate::line::Lines;
+use crate::line::{Line, Lines};
 
 /// Each origin's answer, in every group. One that has not run through the restore, or has lost its
 /// disk, has nothing to say. It takes the `operator`'s identity.
@@ -18,31 +18,48 @@ pub async fn lost_changes(
     operator: &Identity,
     tables: &Tables,
 ) -> Vec<(Label, Result<Option<LostChanges>, Fault>)> {
-    let lines = Lines::default();
-    let ask = async |origin: &Member| (origin.id.clone(), ask_one(&lines, operator, origin).await);
-    join_all(tables.serving_as(Role::Origin).map(ask)).await
+    ask_each(operator, tables, async |line| {
+        let mut bytes = Vec::new();
+        loop {
+            match line.call(&Request::LostChanges { offset: bytes.len() as u64 }, PATIENCE).await? {
+                Success::Bytes(piece) if piece.is_empty() => break,
+                Success::Bytes(piece) => bytes.extend(piece),
+                _ => return Err(LinkError::Malformed.into()),
+            }
+        }
+        if bytes.is_empty() {
+            return Ok(None);
+        }
+        Ok(Some(state_file::decode(&bytes, LostChanges::FORMAT).map_err(LinkError::from)?))
+    })
+    .await
 }
 
-async fn ask_one(
-    lines: &Lines,
+/// Has each origin forget those changes, since the operator does not want them made again.
+pub async fn discard_lost_changes(
     operator: &Identity,
-    origin: &Member,
-) -> Result<Option<LostChanges>, Fault> {
-    let opened = timeout(PATIENCE, lines.open(operator, origin)).await;
-    let mut line = opened.or(Err(Fault::Stalled(PATIENCE)))??;
-    if line.level() < ERASING_LEVEL {
-        return Err(Fault::Outdated);
-    }
-    let mut bytes = Vec::new();
-    loop {
-        match line.call(&Request::LostChanges { offset: bytes.len() as u64 }, PATIENCE).await? {
-            Success::Bytes(piece) if piece.is_empty() => break,
-            Success::Bytes(piece) => bytes.extend(piece),
-            _ => return Err(LinkError::Malformed.into()),
+    tables: &Tables,
+) -> Vec<(Label, Result<(), Fault>)> {
+    ask_each(operator, tables, async |line| {
+        line.call(&Request::DiscardLostChanges, PATIENCE).await.map(drop)
+    })
+    .await
+}
+
+async fn ask_each<T>(
+    operator: &Identity,
+    tables: &Tables,
+    ask: impl AsyncFn(&mut Line) -> Result<T, Fault>,
+) -> Vec<(Label, Result<T, Fault>)> {
+    let lines = Lines::default();
+    let ask_one = async |origin: &Member| {
+        let opened = timeout(PATIENCE, lines.open(operator, origin)).await;
+        let mut line = opened.or(Err(Fault::Stalled(PATIENCE)))??;
+        if line.level() < ERASING_LEVEL {
+            return Err(Fault::Outdated);
         }
-    }
-    if bytes.is_empty() {
-        return Ok(None);
-    }
-    Ok(Some(state_file::decode(&bytes, LostChanges::FORMAT).map_err(LinkError::from)?))
+        ask(&mut line).await
+    };
+    let labelled = async |origin: &Member| (origin.id.clone(), ask_one(origin).await);
+    join_all(tables.serving_as(Role::Origin).map(labelled)).await
 }

@@ -159,6 +159,11 @@ impl Reading {
         self.role == Role::Registry && self.serves() && self.metrics.as_ref().is_some_and(sees)
     }
 
+    /// Whether it is a replica that holds delivery back after a restore.
+    pub fn awaits_redo(&self) -> bool {
+        self.metrics.as_ref().is_some_and(|metrics| metrics.sum("registry_awaits_redo") > 0.0)
+    }
+
     /// What an operator should know of, if anything.
     pub fn trouble(&self) -> Option<String> {
         let lacks = self.figures.as_ref().map(|figures| figures.host_lacks.join(", "));

@@ -168,6 +168,11 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Unknown, effect, "no node answers".into(), &all);
     }
 
+    if replicas.with(|node| node.reading.awaits_redo()).any() {
+        let cause = "the registry was restored, and waits for `ridgeline registry redo`";
+        return fault(Stopped, "Delivery is held back", cause.into(), &edges);
+    }
+
     // Fresh leases prove a leader, even one that the watcher cannot reach. A node whose metrics
     // are closed has only its health to show, which it soon loses with no leader.
     let is_led = |node: &Node| node.reading.is_current() || (is_unread(node) && serves(node));

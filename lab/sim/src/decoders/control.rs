@@ -364,6 +364,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::AbandonSpared(publisher),
         upload::Request::Weight(vec![root]),
         upload::Request::LostChanges { offset: 9 },
+        upload::Request::DiscardLostChanges,
     ];
     let fetches_of_level_3 = [Fetch::Gaps(vec![root]), Fetch::Hashes(root)];
     [

@@ -90,6 +90,7 @@ fn requests() -> Vec<Vec<u8>> {
     let changes = [
         Change::Publish(commit, Terms { statement: Some(statement()), ..Terms::default() }),
         Change::ListFiles { upload: UPLOAD, statement: statement(), names: vec![name("/a/2/b")] },
+        Change::SettleEra(7),
         Change::Begin(name("/a/2"), start()),
         Change::ClaimWithin(claim, 900),
         Change::Ordered(order()),
@@ -102,6 +103,7 @@ fn requests() -> Vec<Vec<u8>> {
         Query::Facts { topic: Topic::Starts, span: span.clone(), after: Some((name("/a/1"), 3)) },
         Query::Moment,
         Query::PurgeOrder(9),
+        Query::AwaitedOrigins,
         Query::EarlierRuns(name("/a/2")),
         Query::CheckUnpurged(vec![name("/a/2")]),
         Query::Placements { span, after: None },

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::Name;
+use crate::{Name, Tables};
 
 /// What one origin had heard beyond the state that the present era began from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +34,15 @@ impl LostChanges {
             self.has_all_channels = true;
         }
         self.channels.extend(earlier.channels);
+    }
+
+    /// Whether a registry with these tables may give players something that had been withdrawn.
+    pub fn withdraws_from(&self, tables: &Tables) -> bool {
+        let has_moved = tables.channels.rows().any(|row| match self.channels.get(&row.channel) {
+            Some(target) => target.as_ref() != Some(&row.release),
+            None => self.has_all_channels,
+        });
+        has_moved || self.names.values().any(|is_live| !is_live)
     }
 
     /// Takes the next of the lost entries.

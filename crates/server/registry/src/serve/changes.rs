@@ -209,6 +209,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::Grant(_)
         | Change::GrantAddOnly(_)
         | Change::Revoke(_)
+        | Change::SettleEra(_)
         | Change::Incarnate(_) => return None,
         // Like a move, it may need a search of a folder.
         Change::Commit(commit) | Change::Publish(commit, _)

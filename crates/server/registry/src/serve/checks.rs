@@ -67,7 +67,11 @@ impl Checker<'_> {
     pub(super) fn query(&self, query: &Query) -> Result<(), Refusal> {
         self.in_good_standing()?;
         match query {
-            Query::Tables | Query::Seats | Query::Challenge | Query::OlderThan(_) => Ok(()),
+            Query::Tables
+            | Query::AwaitedOrigins
+            | Query::Seats
+            | Query::Challenge
+            | Query::OlderThan(_) => Ok(()),
             Query::LookUp(names) | Query::Records(names) | Query::CheckUnpurged(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
@@ -189,6 +193,12 @@ impl Checker<'_> {
             Change::EndHolds(positions) => {
                 self.origin().and(batch(&positions))?;
                 Ok(Step::EndHolds(positions))
+            }
+            Change::SettleEra(era) if *self.peer == Peer::Operator => {
+                Ok(Step::SettleEra { era, origin: None })
+            }
+            Change::SettleEra(era) => {
+                Ok(Step::SettleEra { era, origin: Some(self.origin()?.id.clone()) })
             }
             Change::Incarnate(last) => Ok(Step::Incarnate(self.origin()?.id.clone(), last)),
             Change::Retire(names) => self.may_change_all(&names).map(|()| Step::Hold(names)),

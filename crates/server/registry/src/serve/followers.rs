@@ -75,7 +75,7 @@ impl Followers {
         tokio::select! {
             biased;
             ended = self.take_nonces(peer, purpose, reader, pending) => ended,
-            ended = self.answer_nonces(&asker, level, writer, in_order) => ended,
+            ended = self.answer_nonces(peer.role, &asker, level, writer, in_order) => ended,
         }
     }
 
@@ -142,13 +142,17 @@ impl Followers {
 
     async fn answer_nonces(
         &self,
+        role: Role,
         asker: &ridgeline_control::Allowance,
         level: u8,
         mut writer: LinkWriter,
         mut in_order: mpsc::Receiver<Pending>,
     ) -> Result<(), DropReason> {
         while let Some((attested, have)) = in_order.recv().await {
-            let Ok((attestation, ledger)) = attested.await else {
+            let attested = attested.await.ok();
+            let allowed = attested
+                .filter(|(_, ledger)| role == Role::Origin || !ledger.holds_back_delivery());
+            let Some((attestation, ledger)) = allowed else {
                 within(TRANSFER_TIMEOUT, writer.send::<RoundReply>(&Err(self.elsewhere()))).await?;
                 continue;
             };

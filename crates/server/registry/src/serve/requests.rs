@@ -229,6 +229,9 @@ impl Desk {
                 let state = self.node.state.clone();
                 Answer::PurgeOrder(self.read(move |_, _| Ok(state.purge_order(position)?)).await?)
             }
+            Query::AwaitedOrigins => {
+                Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
+            }
             Query::Seats => Answer::Seats(ledger.seats().clone()),
             Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {

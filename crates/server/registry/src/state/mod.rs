@@ -20,6 +20,7 @@ mod proposal;
 mod quotas;
 mod recent;
 mod records;
+mod restores;
 pub(crate) mod rules;
 mod runs;
 mod seats;

@@ -83,6 +83,7 @@ pub(crate) enum Step {
     ListFiles { upload: UploadId, statement: Statement, names: Vec<Name> },
     Begin(Name, ChannelStart),
     ClaimWithin(Label, UploadClaim, u64),
+    SettleEra { era: u64, origin: Option<Label> },
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

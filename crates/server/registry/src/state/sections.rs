@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{KeyId, Name, Seats};
+use ridgeline_proof::{KeyId, Label, Name, Seats};
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
@@ -25,6 +25,8 @@ pub(crate) struct Sections {
     pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
     pub(crate) seats: Seats,
     pub(super) signatures: Arc<Signatures>,
+    /// The origins that may know of retires and moves that a restore has lost.
+    pub(super) awaited_origins: Arc<BTreeSet<Label>>,
 }
 
 /// New variants go at the end.
@@ -35,6 +37,7 @@ enum Section {
     PausedExpiries(Arc<BTreeSet<Name>>),
     Seats(Seats),
     Signatures(Arc<Signatures>),
+    AwaitedOrigins(Arc<BTreeSet<Label>>),
 }
 
 impl Default for Sections {
@@ -44,6 +47,7 @@ impl Default for Sections {
             add_only_keys: Arc::default(),
             paused_expiries: Arc::default(),
             seats: Seats::default(),
+            awaited_origins: Arc::default(),
             signatures: Arc::default(),
         }
     }
@@ -57,6 +61,7 @@ impl From<Vec<Section>> for Sections {
                 Section::Facts(head) => sections.facts = head,
                 Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
+                Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
             }
@@ -81,6 +86,9 @@ impl From<Sections> for Vec<Section> {
         }
         if *sections.signatures != Signatures::default() {
             stored.push(Section::Signatures(sections.signatures));
+        }
+        if !sections.awaited_origins.is_empty() {
+            stored.push(Section::AwaitedOrigins(sections.awaited_origins));
         }
         stored
     }

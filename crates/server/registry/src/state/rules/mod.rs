@@ -164,6 +164,7 @@ impl<'a> Draft<'a> {
                 self.claim(publisher, claim, Some(lengths_max))
             }
             Step::Abort(publisher, uploads) => self.abort(publisher, uploads),
+            Step::SettleEra { era, origin } => Ok(self.ledger.settle_era(era, origin.as_ref())?),
             Step::Incarnate(origin, last) => Ok(self.ledger.incarnate(origin, last)?),
             Step::Hold(names) => self.withdraw(names, Withdrawal::Hold),
             Step::Purge(names) => self.withdraw(names, Withdrawal::Purge),
