@@ -51,9 +51,9 @@ pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::R
             }
         })?;
         visit(shared, began..catalogue.size(), |entry| match entry {
-            // It was lost with its publish, and has been published anew.
+            // It was lost with its publish, and has been published anew. Another backup may have its end.
             Entry::Bind(binding) if unbound.remove(&binding.name) => {
-                lost.names.remove(&binding.name);
+                lost.names.insert(binding.name, true);
             }
             entry => lost.note(entry),
         })?;
