@@ -153,6 +153,7 @@ async fn replicas_that_a_restore_lost_block_no_later_start_once_they_are_expelle
     (0..5).for_each(|at| group.wipe(at));
     restore(&identity(&group.replica_record(0)), &group.folder(0), &backup[..], group.permit())
         .unwrap();
+    group.redo_once_started(0);
     group.start_each(0..3);
     for at in 3..5 {
         group.set_standing(at, Standing::Expelled, 2).await;
@@ -253,6 +254,7 @@ async fn after_a_reboot_the_only_replica_waits_for_the_operators_word() {
 
     group.crash([0]);
     recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
+    group.redo_once_started(0);
     group.start_each([0]);
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
@@ -265,6 +267,7 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
     (0..3).filter(|&at| at != survivor).for_each(|at| group.wipe(at));
     recover(&identity(&group.replica_record(survivor)), &group.folder(survivor), group.permit())
         .unwrap();
+    group.redo_once_started(survivor);
     group.reboot([survivor]);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
@@ -425,6 +428,7 @@ async fn an_empty_replica_joins_a_recovered_one_once_the_lost_ones_are_expelled(
     group.crash(0..3);
     group.wipe(1);
     recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
+    group.redo_once_started(0);
     group.start_each(0..2);
     let says_how = |why: &String| why.contains("registry-2.") && why.contains("overlay expel");
     eventually(async || group.replica(1).health().err().filter(says_how)).await;

@@ -4,9 +4,29 @@ use ridgeline_control::{Purpose, dial};
 use ridgeline_durable::state_file;
 use ridgeline_proof::{EraPermit, EraRequest, Seating, SignedSeating};
 use ridgeline_registry::recovery::{inspect, recover, restore};
+use ridgeline_registry_client::RegistryClient;
 use ridgeline_registry_client::{NameState, Refusal};
 
 use crate::group::{Group, copy_folder, eventually, files, identity, is_revoked, refusal};
+
+impl Group {
+    /// Has the operator resume delivery as soon as this restored or recovered replica answers.
+    pub fn redo_once_started(&self, at: usize) {
+        let replica = Vec::from_iter(self.replica_record(at).addresses.publish);
+        let operator = RegistryClient::new(self.operator().identity().clone(), replica);
+        tokio::spawn(async move {
+            loop {
+                if let Ok(seats) = operator.seats().await
+                    && let Some(seating) = seats.in_force
+                    && operator.settle_era(seating.era_number()).await.is_ok()
+                {
+                    return;
+                }
+                tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            }
+        });
+    }
+}
 
 #[tokio::test]
 async fn a_backup_brings_back_its_moment_in_a_new_era() {
@@ -31,6 +51,7 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
         restore(&me, &folder, backup.as_slice(), group.permit()).unwrap().catalogue_entries,
         4000
     );
+    group.redo_once_started(0);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
     group.wait_until_healthy().await;
@@ -78,6 +99,7 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     let seen = inspect(&me, &folder).unwrap();
     assert_eq!((seen.catalogue_entries, seen.revoked), (1, vec![group.key.row.id]));
     let era = recover(&me, &folder, group.permit()).unwrap().era;
+    group.redo_once_started(survivor);
     group.start_each([survivor]);
     group.wait_until_healthy().await;
     group.assert_no_bulletins().await;
