@@ -88,6 +88,28 @@ fn a_player_who_arrives_among_bots_with_real_connections_gets_the_file() {
 }
 
 #[test]
+fn forged_datagrams_open_no_session_and_bots_with_true_tokens_keep_no_player_out() {
+    let (overlay, patch) = start();
+    let metrics = || overlay.metrics("edge-0").unwrap();
+    let work = || ["relay_signature_checks", "serve_content_bytes"].map(|name| metrics().sum(name));
+    eventually("the first download's session has ended", || metrics().sum("udp_sessions") == 0.0);
+    let before = work();
+    let _forged = flood(&overlay, "edge-0", &[Kind::FalseTokens, Kind::UdpHellos]);
+    eventually("false tokens are dropped", || {
+        metrics().sum_where("filter_drops", "reason", "datagram") > 3000.0
+    });
+    assert_eq!((work(), metrics().sum("udp_sessions")), (before, 0.0));
+
+    for kind in [Kind::TokenJunk, Kind::TokenUnread, Kind::TokenGreed] {
+        let _bots = flood(&overlay, "edge-0", &[kind]);
+        if kind == Kind::TokenJunk {
+            eventually("the bots are in debt", || metrics().sum("serve_debtors") > 100.0);
+        }
+        assert_eq!(overlay.get(PATCH, &EDGE).unwrap(), patch, "{kind:?}");
+    }
+}
+
+#[test]
 fn an_address_that_sends_junk_is_never_shut_out() {
     let (overlay, patch) = start();
     for _ in 0..100 {

@@ -17,6 +17,9 @@ pub const COPIES_MAX: usize = 8;
 /// An attack by bots has one for this many packets a second, up to [`CONNECTIONS_HELD_MAX`].
 pub const PACKETS_PER_BOT: u64 = 30;
 
+/// The most bots of one kind that ask by datagram. Each takes a descriptor.
+pub const TOKEN_BOTS_MAX: usize = 2048;
+
 /// Mimics that share an address, or a /24 where they are spread. Most other bots have one each.
 pub const MIMICS_PER_ADDRESS: usize = 10;
 

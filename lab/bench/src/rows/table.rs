@@ -15,6 +15,9 @@ const PATCH: &str = "--real-players --late 100 --files 1 --file-size 2GB --rando
 /// Six cores can send the whole flood, if each frame is sent eight times.
 const FORGERS: &str = "--attack-cores 6 --copies 8";
 
+/// The forged datagrams that cost an edge the most.
+const UDP_FLOOD: [&str; 2] = ["false-tokens", "udp-hellos"];
+
 const FOUR_CORES: &str = "--as-installed --workers 2 --receive-cores 2";
 const TWO_CORES: &str = "--as-installed --workers 1 --receive-cores 1";
 const WARM: &str = "--turnover --players 256 --files 16";
@@ -72,6 +75,7 @@ impl Scale {
         let fast_http = [(FLOOD_GBIT, gbit(19.0)), (KEPT, AtLeast(90.0))];
         vec![
             self.row(10_000, "", "--line-rate 1-5", &slow),
+            self.under(UDP_FLOOD, 10_000, "-udp-flood", "--line-rate 1-5", &slow),
             self.row(10_000, "-tenth-cold", "--line-rate 1-5 --cold-tenth", &partly_cold),
             self.row(800, "", "--line-rate 5-100", &fast),
             self.row(2500, "-uplink", &format!("--line-rate 5-100 {uplink}"), &full_uplink),
@@ -81,10 +85,22 @@ impl Scale {
     }
 
     fn row(&self, players: u32, suffix: &str, options: &str, figures: &[(Figure, Bound)]) -> Row {
+        self.under(["fake-roots", "missing-names"], players, suffix, options, figures)
+    }
+
+    /// A row whose flood is two parts of the `first` kind and one of the `second`.
+    fn under(
+        &self,
+        [first, second]: [&str; 2],
+        players: u32,
+        suffix: &str,
+        options: &str,
+        figures: &[(Figure, Bound)],
+    ) -> Row {
         let Self { group, divisor, cores } = self;
         let players = players / divisor;
         let flood = format!(
-            "{FORGERS} --attack fake-roots={} --attack missing-names={}",
+            "{FORGERS} --attack {first}={} --attack {second}={}",
             2_000_000 / divisor,
             1_000_000 / divisor
         );

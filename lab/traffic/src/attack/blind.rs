@@ -103,6 +103,8 @@ impl Blind {
                     Kind::FakeRoots => forge.fake_root(payload),
                     Kind::Replays => forge.replay(payload),
                     Kind::Hellos => forge.hello(payload),
+                    Kind::FalseTokens => forge.false_datagram(payload),
+                    Kind::UdpHellos => forge.hello_by_datagram(payload),
                     _ => forge.asks(payload, Forge::false_name),
                 }
             }

@@ -8,6 +8,7 @@ pub mod inject;
 mod packets;
 mod scout;
 mod sender;
+mod token_bots;
 
 use std::io;
 use std::iter::repeat_n;
@@ -30,6 +31,7 @@ use self::bots::Squad;
 use self::connections::Connections;
 use self::inject::Injector;
 use self::scout::Intel;
+use self::token_bots::TokenBots;
 use crate::limits::{ATTACK_RATE_MAX, ATTACK_SECONDS_MAX, CONNECTIONS_PER_CORE, PACKETS_PER_CORE};
 use crate::rig;
 
@@ -87,6 +89,16 @@ pub enum Kind {
     SlowReaders,
     /// HTTP requests for names that never repeat.
     MissingUrls,
+    /// Datagrams from addresses that never answer: asks under false tokens, and frames.
+    FalseTokens,
+    /// Hellos by datagram, from addresses that never answer.
+    UdpHellos,
+    /// Bots with true tokens that ask by datagram for false names, and replay each other's tokens.
+    TokenJunk,
+    /// Bots with true tokens that ask for a run in a new session each time, and confirm nothing.
+    TokenUnread,
+    /// Bots with true tokens that ask for runs far faster than they read, and return every challenge.
+    TokenGreed,
 }
 
 impl Kind {
@@ -97,18 +109,24 @@ impl Kind {
 
     /// Whether its senders need no answer, so that the target cannot slow them.
     fn is_blind(self) -> bool {
-        !self.is_tcp() && !self.has_bots()
+        !self.is_tcp() && !self.has_bots() && !self.has_tokens()
+    }
+
+    /// Whether its senders ask by datagram, from real addresses.
+    fn has_tokens(self) -> bool {
+        matches!(self, Self::TokenJunk | Self::TokenUnread | Self::TokenGreed)
     }
 
     /// Whether its senders hold real connections.
     fn has_bots(self) -> bool {
-        self == Self::Nonces || self.needs_content() && self != Self::Replays
+        self == Self::Nonces || self.needs_content() && self != Self::Replays && !self.has_tokens()
     }
 
     /// Whether it imitates real content.
     fn needs_content(self) -> bool {
-        use Kind::{FakeRoots, Hellos, MissingNames, Nonces};
-        !self.is_tcp() && !matches!(self, FakeRoots | MissingNames | Hellos | Nonces)
+        use Kind::{FakeRoots, FalseTokens, Hellos, MissingNames, Nonces, UdpHellos};
+        !self.is_tcp()
+            && !matches!(self, FakeRoots | MissingNames | Hellos | Nonces | FalseTokens | UdpHellos)
     }
 }
 
@@ -205,6 +223,7 @@ pub struct Aimed {
     /// With the way in of each of its threads.
     blind: Option<(Blind, Vec<Option<Injector>>)>,
     squads: Vec<Squad>,
+    token_bots: Vec<TokenBots>,
 }
 
 impl Aimed {
@@ -233,6 +252,12 @@ impl Aimed {
         }
         for squad in self.squads {
             flood.spawn(move |(plan, intel, progress)| squad.run(plan, intel, progress))?;
+        }
+        for bots in self.token_bots {
+            flood.spawn(move |(plan, intel, progress)| {
+                bots.run(plan, intel, progress);
+                Ok(())
+            })?;
         }
         Ok(flood)
     }
@@ -297,6 +322,7 @@ impl Flood {
             let (intel, mut blind) = (Intel::gather(plan)?, Vec::new());
             let data_port = || own(node.udp.context("it has no data port")?);
             let (mut connections, mut squads) = (Vec::new(), Vec::new());
+            let mut token_bots = Vec::new();
             for &stream in plan.streams.iter().filter(|stream| stream.rate > 0) {
                 if stream.kind.is_tcp() {
                     connections.push((
@@ -306,6 +332,8 @@ impl Flood {
                 } else if stream.kind.has_bots() {
                     let ends = (sources, data_port()?);
                     squads.extend(bots::recruit(stream, plan, &intel, (&cluster, node), ends)?);
+                } else if stream.kind.has_tokens() {
+                    token_bots.extend(token_bots::recruit(stream, plan, (sources, data_port()?))?);
                 } else {
                     blind.push(stream);
                 }
@@ -328,7 +356,7 @@ impl Flood {
                 let injectors = injectors.collect::<Result<_, _>>()?;
                 Some((blind, injectors))
             };
-            anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads })
+            anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads, token_bots })
         };
         aim().with_context(|| format!("cannot attack {id}"))
     }

@@ -4,8 +4,11 @@
 use std::ops::Range;
 
 use fastrand::Rng;
-use ridgeline_proof::limits::{PROOF_HEADER_BYTES, RUN_SEGMENTS};
+use ridgeline_proof::limits::{FILE_BYTES_MAX, PROOF_HEADER_BYTES, RUN_BYTES, RUN_SEGMENTS};
 use ridgeline_proof::{Hash, NameId};
+use ridgeline_wire::datagram::{
+    self, Frame, FramesAsk, Label, Pacing, RECORD_FRAMES_MAX, RUN_FRAMES_MAX, RecordAsk,
+};
 use ridgeline_wire::frame::{self, HEADER_BYTES, Header, Kind, Request};
 use ridgeline_wire::{Ask, Span};
 
@@ -66,6 +69,56 @@ impl<'a> Forge<'a> {
                 self.asks_up_to(size, packet, Self::false_name);
             }
         }
+    }
+
+    /// A hello by datagram. A large one is padded.
+    pub fn hello_by_datagram(&mut self, packet: &mut Vec<u8>) {
+        datagram::Header::hello(self.rng.u64(..)).encode(packet);
+        packet.resize(self.size().max(packet.len()), 0);
+    }
+
+    /// Mostly asks under a guessed token, and otherwise a frame.
+    pub fn false_datagram(&mut self, packet: &mut Vec<u8>) {
+        if self.rng.u8(..8) == 0 {
+            packet.extend(Frame::header(Label::new(self.rng.u64(..)), 2));
+            packet.extend_from_slice(&FILLER[..self.size().min(datagram::FRAME_PAYLOAD_BYTES)]);
+            return;
+        }
+        let hello = datagram::Header::hello(self.rng.u64(..));
+        let token = self.rng.u64(..);
+        datagram::Header { kind: datagram::Kind::Requests, token, ..hello }.encode(packet);
+        self.false_names_by_datagram(packet);
+    }
+
+    /// One false name or many, as they follow a datagram's header.
+    pub fn false_names_by_datagram(&mut self, packet: &mut Vec<u8>) {
+        let most = datagram::MESSAGE_BYTES_MAX - datagram::Request::ENCODED_BYTES_MAX;
+        let size = self.size().clamp(packet.len() + 1, most);
+        while packet.len() < size {
+            let ask = self.false_name();
+            self.ask_by_datagram(packet, ask);
+        }
+    }
+
+    /// One ask, as it follows a datagram's header. One for a run is for all of its frames.
+    pub fn ask_by_datagram(&mut self, packet: &mut Vec<u8>, ask: Ask) {
+        let number = self.next_id();
+        let Some((name, span, _)) = ask.as_run() else {
+            let label = Label::new(number.into());
+            let ask = RecordAsk { number, label, frames: 0..RECORD_FRAMES_MAX, ask: Some(ask) };
+            return datagram::Request::Record(ask).encode(packet);
+        };
+        let run = span.run().min((FILE_BYTES_MAX / RUN_BYTES as u64) as u32 - 1);
+        let ask = FramesAsk {
+            number,
+            label: Label::common(name, run),
+            frames: 0..RUN_FRAMES_MAX,
+            name,
+            run,
+            pacing: Pacing::default(),
+            is_repair: false,
+        };
+        datagram::Request::Frames(ask).encode(packet);
     }
 
     /// One ask or many, each made by `ask`.

@@ -55,6 +55,7 @@ impl Guise {
         use Guise::{Asker, Datagram, Parent, Stranger, Syn};
         match kind {
             Kind::Hellos => [Syn, Syn, Syn, Syn, Syn, Syn, Syn, Datagram],
+            Kind::FalseTokens | Kind::UdpHellos => [Datagram; 8],
             Kind::MissingNames => {
                 [Asker, Asker, Asker, Stranger, Stranger, Stranger, Syn, Datagram]
             }
