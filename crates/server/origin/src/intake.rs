@@ -1,5 +1,7 @@
-//! Bounds the memory that trees take while they arrive or are read back, so that a key whose
-//! uploads stall holds up only the keys that may sign the same names.
+//! Bounds the memory that trees take while they arrive, are checked or are read back.
+//!
+//! Trees that are still arriving may have half of each allowance, and further ones arrive in a
+//! [spool](crate::spool). So no upload waits for another's sender.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,7 +31,14 @@ enum Sharers {
 pub struct Intake {
     bytes: usize,
     bytes_per_publisher: usize,
-    allowances: Mutex<HashMap<Sharers, Arc<Semaphore>>>,
+    allowances: Mutex<HashMap<Sharers, Allowance>>,
+}
+
+#[derive(Clone)]
+struct Allowance {
+    memory: Arc<Semaphore>,
+    /// The part of it that may wait for senders.
+    arriving: Arc<Semaphore>,
 }
 
 /// Room for one tree, until it is dropped.
@@ -47,7 +56,22 @@ impl Intake {
 
     /// Waits for room, first come first served.
     pub async fn admit(&self, key: &GrantedKey, bytes: usize) -> Room {
-        let (publisher, bytes) = (key.publisher().clone(), bytes.max(INTAKE_BYTES_MIN) as u32);
+        let mut room = Room::new();
+        for Allowance { memory, .. } in self.allowances_of(key) {
+            room.push(memory.acquire_many_owned(charge(bytes)).await.expect("none is ever closed"));
+        }
+        room
+    }
+
+    /// Leave to take room for a tree before its bytes have come, if there is any to be had.
+    pub fn try_early(&self, key: &GrantedKey, bytes: usize) -> Option<Room> {
+        let take =
+            |allowance: Allowance| allowance.arriving.try_acquire_many_owned(charge(bytes)).ok();
+        self.allowances_of(key).into_iter().map(take).collect()
+    }
+
+    fn allowances_of(&self, key: &GrantedKey) -> Vec<Allowance> {
+        let publisher = key.publisher().clone();
         let own = match key.folder() {
             None => vec![(Sharers::Publisher(publisher), self.bytes_per_publisher)],
             Some(folder) => vec![
@@ -55,14 +79,20 @@ impl Intake {
                 (Sharers::Folders(publisher), 2 * self.bytes_per_publisher),
             ],
         };
-        let mut room = Room::new();
-        for (sharers, limit) in own.into_iter().chain([(Sharers::Everyone, self.bytes)]) {
-            let new = || Arc::new(Semaphore::new(limit));
-            let allowance = self.allowances.lock().entry(sharers).or_insert_with(new).clone();
-            room.push(allowance.acquire_many_owned(bytes).await.expect("none is ever closed"));
-        }
-        room
+        let mut allowances = self.allowances.lock();
+        let find = |(sharers, limit): (Sharers, usize)| {
+            let new = || Allowance {
+                memory: Arc::new(Semaphore::new(limit)),
+                arriving: Arc::new(Semaphore::new(limit / 2)),
+            };
+            allowances.entry(sharers).or_insert_with(new).clone()
+        };
+        own.into_iter().chain([(Sharers::Everyone, self.bytes)]).map(find).collect()
     }
+}
+
+fn charge(bytes: usize) -> u32 {
+    bytes.max(INTAKE_BYTES_MIN) as u32
 }
 
 #[cfg(test)]

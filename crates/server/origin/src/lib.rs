@@ -29,6 +29,7 @@ mod scrubber;
 mod seal;
 mod session;
 mod settings;
+mod spool;
 mod store;
 mod stripes;
 mod transfer;

@@ -65,7 +65,7 @@ pub const INTAKE_BYTES_MAX: usize = 8 * INTAKE_BYTES_PER_PUBLISHER_MAX;
 /// They take one part in this many of a smaller host's memory.
 pub const INTAKE_SHARE: u64 = 4;
 
-/// The same for one publisher, so that one that sends slowly holds up only itself. The keys for each
+/// The same for one publisher, so that one that sends much holds up only itself. The keys for each
 /// of its folders have as much again, and those of all its folders twice that.
 pub const INTAKE_BYTES_PER_PUBLISHER_MAX: usize = 4 * TREE_BYTES_MAX;
 
@@ -120,6 +120,10 @@ pub const REPAIR_LINKS: usize = 3;
 
 /// A peer is far from this round trip on. Each fetch from it then takes up to [`STRIPES_MAX`] connections.
 pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// A fetch from a nearer peer takes as many connections as it needs for this rate, judging by its first
+/// tree. Together the fetches then fill 10 Gbit/s.
+pub const FETCH_BYTES_PER_SECOND: f64 = 1.25e9 / REPAIR_LINKS as f64;
 
 /// Enough to copy a full tree within a minute from 400 ms away, at 2% loss under CUBIC.
 pub const STRIPES_MAX: usize = 8;

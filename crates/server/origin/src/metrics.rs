@@ -15,6 +15,8 @@ metrics! {
         origin_trees_to_upgrade: Gauge,
         /// Space left on the disk.
         origin_free_bytes: Gauge,
+        /// The length of the trees that are arriving in temporary files.
+        origin_spooled_bytes: Gauge,
         /// Catalogue entries not yet indexed, and at least 1 until that number is known.
         origin_entries_behind: Gauge,
         /// Live or held trees with no good copy here.

@@ -18,7 +18,7 @@ use ridgeline_control::{Link, LinkError, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member, Role, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, Ranges};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::limits::{
     FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPES_MAX,
@@ -239,7 +239,12 @@ impl Pass<'_> {
             let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
             absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
         }
-        let links_max = if link.round_trip() >= FAR_ROUND_TRIP { STRIPES_MAX } else { 1 };
+        let mut links_max = STRIPES_MAX;
+        let mut after_first = Vec::new();
+        if link.round_trip() < FAR_ROUND_TRIP {
+            links_max = 1;
+            after_first = wanted.split_off(wanted.len().min(1));
+        }
         let mut links = Stripes(vec![link.split()]);
         while !wanted.is_empty() {
             let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
@@ -248,8 +253,14 @@ impl Pass<'_> {
             let more = (links.0.len()..counts.max().unwrap_or(1)).map(|_| self.dial(peer));
             // It goes on with those that open.
             links.0.extend(join_all(more).await.into_iter().flatten().map(Link::split));
+            let bytes = wave.puts.iter().map(|put| u64::from(put.sent.ranges.bytes())).sum();
+            let began = Instant::now();
             links.ask(&wave.puts).await?;
             wanted.extend(self.take(&mut links, std::mem::take(&mut wave.puts), partial).await?);
+            if !after_first.is_empty() {
+                links_max = stripes::needed(bytes, began.elapsed());
+                wanted.append(&mut after_first);
+            }
         }
         Ok(())
     }

@@ -18,8 +18,8 @@ use tokio::time::{sleep, timeout};
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{may_use, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
-use crate::store::{Arrival, Flaw, Incoming, Pin, TreeRow};
-use crate::{Replica, purge, questions, seal, transfer};
+use crate::store::{Arrival, Flaw, Pin, TreeRow};
+use crate::{Replica, purge, questions, seal, spool, transfer};
 
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
@@ -261,19 +261,11 @@ impl Session<'_> {
             }
         };
         let shared = put.layout.bytes();
-        // A tree that borrows is put together beside the bytes that were sent.
-        let room = shared + if bytes < shared { bytes } else { 0 };
-        let room = self.replica.intake.admit(&self.key, room).await;
-        let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
-        // A thief must not keep the owner's room after the revocation by sending slowly.
-        let take = |piece: &[u8]| match self.replica.follower.may_use(Time::now(), self.key.id()) {
-            Err(Refusal::Revoked) => Err(LinkError::Stranger),
-            _ => {
-                incoming.push(piece);
-                Ok(())
-            }
-        };
-        transfer::receive(&mut self.reader, bytes, take).await?;
+        let (incoming, room) =
+            match spool::receive(self.replica, &self.key, &mut self.reader, put).await? {
+                Ok(arrived) => arrived,
+                Err(error) => return Ok(ready(Err(disk(error))).boxed()),
+            };
         self.replica.metrics.origin_bytes_uploaded.inc_by(bytes as u64);
         let charge = match self.renew(charge, root, bytes as u64).await {
             Ok(charge) => charge,

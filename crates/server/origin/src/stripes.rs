@@ -1,13 +1,15 @@
-//! Reads trees from a peer, over several connections at once if it is far away.
+//! Reads trees from a peer, over several connections at once if one is slow.
 //!
 //! Under CUBIC, a connection over 400 ms with 2% loss carries about 40 KB/s however wide the path is.
 //! Each further connection carries as much again.
+
+use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use ridgeline_control::{LinkError, LinkReader, LinkWriter, within};
 use ridgeline_upload::{Fetch, Put, Ranges};
 
-use crate::limits::{PEER_TIME_MAX, STRIPE_BYTES_MIN};
+use crate::limits::{FETCH_BYTES_PER_SECOND, PEER_TIME_MAX, STRIPE_BYTES_MIN, STRIPES_MAX};
 use crate::store::Incoming;
 use crate::transfer;
 
@@ -54,6 +56,12 @@ async fn receive_stripe(reader: &mut LinkReader, mut into: &mut [u8]) -> Result<
         Ok(())
     };
     transfer::receive(reader, bytes, take).await.map(|()| true)
+}
+
+/// How many connections a fetch needs, if one `took` so long over these `bytes`.
+pub fn needed(bytes: u64, took: Duration) -> usize {
+    let links = FETCH_BYTES_PER_SECOND * took.as_secs_f64() / bytes.max(1) as f64;
+    (links.ceil() as usize).clamp(1, STRIPES_MAX)
 }
 
 /// Cuts `ranges` into at most `links` parts of equal length, in order, and at least one.

@@ -1,5 +1,6 @@
 //! A tree's payloads on a link, the same for uploads and for repair.
 
+use bytes::Bytes;
 use ridgeline_control::{LinkError, LinkReader, LinkWriter};
 use ridgeline_upload::limits::PIECE_BYTES;
 
@@ -11,13 +12,24 @@ pub async fn receive(
     mut bytes: usize,
     mut take: impl FnMut(&[u8]) -> Result<(), LinkError>,
 ) -> Result<(), LinkError> {
-    while bytes > 0 {
-        let frame = reader.meter().while_moving(FRAME_TIME_MAX, reader.recv_bytes()).await?;
-        let left = bytes.checked_sub(frame.len()).filter(|_| !frame.is_empty());
-        bytes = left.ok_or(LinkError::Malformed)?;
-        take(&frame)?;
+    while let Some(piece) = next_piece(reader, &mut bytes).await? {
+        take(&piece)?;
     }
     Ok(())
+}
+
+/// Receives one frame of the bytes that are `left`, unless none are.
+pub async fn next_piece(
+    reader: &mut LinkReader,
+    left: &mut usize,
+) -> Result<Option<Bytes>, LinkError> {
+    if *left == 0 {
+        return Ok(None);
+    }
+    let frame = reader.meter().while_moving(FRAME_TIME_MAX, reader.recv_bytes()).await?;
+    *left =
+        left.checked_sub(frame.len()).filter(|_| !frame.is_empty()).ok_or(LinkError::Malformed)?;
+    Ok(Some(frame))
 }
 
 pub async fn send(writer: &mut LinkWriter, payloads: &[u8]) -> Result<(), LinkError> {

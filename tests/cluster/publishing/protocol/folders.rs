@@ -5,7 +5,8 @@ use ridgeline_upload::Offered;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 
 use super::*;
-use crate::common::eventually;
+use crate::common::{eventually, noise};
+use crate::publishing::THREE_TREES;
 
 impl Overlay {
     fn add_folder_key(&self, folder: &str) -> PublisherKey {
@@ -202,4 +203,30 @@ fn a_key_for_a_folder_is_told_the_hashes_of_its_own_trees_only() {
         let told = server.call(Request::Hashes(vec![game])).await;
         assert_eq!(told.map(drop), Err(Refused::Lacking(game)));
     });
+}
+
+#[test]
+fn servers_that_send_slowly_hold_up_no_other_with_the_same_key() {
+    let mut overlay = start(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let put = Request::Put(full_tree_in("/studio/replays"));
+    let mut stalled = Vec::new();
+    for origin in ORIGINS.repeat(40) {
+        let mut raw = runtime.block_on(Raw::open(&overlay, origin, UploadId(random_bytes())));
+        runtime.block_on(raw.link.send(&put)).unwrap();
+        runtime.block_on(raw.link.send_bytes(&[0; 1000])).unwrap();
+        stalled.push(raw);
+    }
+    // The second borrows most of its bytes from the first.
+    let first = noise(1, THREE_TREES);
+    let second = [&noise(2, 1 << 20), &first[..]].concat();
+    overlay.publish("/studio/replays/first", &first);
+    overlay.publish("/studio/replays/second", &second);
+    overlay.settle(&ORIGINS, 6);
+    assert!(overlay.metric("origin-0", "origin_spooled_bytes") > 0);
+    drop(stalled);
+    eventually("their room is free", || overlay.metric("origin-0", "origin_spooled_bytes") == 0);
+    overlay.revive("origin-0");
+    overlay.assert_serves_alone("/studio/replays/first", &first);
+    assert!(overlay.get("/studio/replays/second", &[]).unwrap() == second);
 }

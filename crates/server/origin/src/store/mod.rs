@@ -276,6 +276,11 @@ impl Store {
         self.shared.timed(|| self.shared.packs.free_bytes())
     }
 
+    /// A file with no name on the disk of the packs.
+    pub fn temporary_file(&self) -> io::Result<fs::File> {
+        self.shared.packs.temporary_file()
+    }
+
     /// Changes the index, along with whatever else is waiting.
     pub fn change(
         &self,

@@ -316,6 +316,11 @@ impl Packs {
         Ok(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
+    /// A file with no name on their disk.
+    pub fn temporary_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(&self.folder)
+    }
+
     fn reader(&self, pack: u32) -> io::Result<Arc<CachedFile>> {
         self.readers.get_or_insert_with(&pack, || Ok(Arc::new(File::open(self.path(pack))?.into())))
     }
