@@ -25,5 +25,5 @@ Commands of 0.3.1 pass receipts on unread, so they are held to the same rule. Th
 
 **Cost.** About 20 bytes in a receipt. A publisher whose lengths pass its quota no longer has a commit refused for each publish.
 
-**What is left.** Origins of 0.3.1 give no weight, and keep to the quota each by itself. An origin that is asked twice waits 3 s for repair,
+**What is left.** Origins of 0.3.1 give no weight, and keep to the quota each by itself. An origin that is asked twice waits 3 s for repair, unless it is new,
 and then weighs without the trees that it lacks, since one lost tree must not stop all publishing.

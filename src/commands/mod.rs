@@ -18,6 +18,7 @@ mod overlay;
 mod paywall;
 mod publish;
 mod publish_checks;
+mod publish_loose;
 mod publish_release;
 mod published;
 mod publisher;

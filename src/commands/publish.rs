@@ -10,17 +10,22 @@ use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
-use ridgeline_registry_client::{Error as RegistryError, Form, Refusal, Statement};
+use ridgeline_registry_client::{Error as RegistryError, Form, Outlook, Refusal, Statement};
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
 use tempfile::TempDir;
 
 use super::publish_checks::CheckArgs;
+use super::publish_loose;
 use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, progress_bar};
 use crate::registry;
+
+/// The options that mean nothing for loose files.
+const LOOSE_CONFLICTS: [&str; 6] =
+    ["channel", "game", "dry_run", "secret", "delta_from", "no_delta"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +39,15 @@ pub struct Args {
     /// Move the channel only if it points to this
     #[arg(long, value_name = "RELEASE", requires = "channel")]
     if_at: Option<Name>,
+    /// Publish each file of the folder by itself, under NAME, and make no release
+    #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
+    each: bool,
+    /// PATH is an HLS playlist that is being written. Publish its stream under NAME until it ends
+    #[arg(long, conflicts_with_all = LOOSE_CONFLICTS, conflicts_with_all = ["each", "exclude"])]
+    follow: bool,
+    /// The file is a version of a live playlist, so an expiry deletes the channel with the last one
+    #[arg(long, requires = "channel")]
+    live: bool,
     /// The game that this release is a build of. By default, that of the channel's release
     #[arg(long, value_name = "LABEL")]
     game: Option<Label>,
@@ -65,6 +79,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     if args.game.is_some() && args.path.is_file() {
         return Err(Exit::Usage.because(anyhow!("--game needs a folder to publish")));
     }
+    if args.live && args.path.is_dir() {
+        return Err(Exit::Usage.because(anyhow!("--live needs a file to publish")));
+    }
     let interrupted = context.catch_interrupts()?;
     // A release's blocks can be gigabytes, so they go in a folder that an interrupt removes too.
     let is_release = args.path.is_dir() || args.release.secret.is_some();
@@ -95,6 +112,19 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
+    if args.each {
+        return publish_loose::each(
+            &publisher,
+            &args.path,
+            &args.name,
+            &args.checks,
+            &args.release,
+        )
+        .await;
+    }
+    if args.follow {
+        return publish_loose::follow(publisher, &args.path, &args.name, &args.release).await;
+    }
     let mut announcement = None;
     if let Some(channel) = &args.channel {
         let begun =
@@ -111,7 +141,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     };
     let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release);
     let (traced, build) = tokio::join!(traced, checked);
-    let build = build?;
+    let (build, outlook) = build?;
     traced?;
     let start = announcement.as_ref().map(Announcement::start);
     let game = match &args.game {
@@ -125,10 +155,11 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let statement = Statement {
         game,
         channel: start,
+        is_live: args.live,
         ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
     let sending = send_or_mend(args, config, build.as_ref(), &publisher, &statement);
-    let (published, summary) = beside(sending, warn_of_quotas(&publisher)).await?;
+    let (published, summary) = beside(sending, warn_of_quotas(&publisher, &outlook)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
         Some(announcement) => announce(args, &announcement).await?,
@@ -166,8 +197,8 @@ async fn beside<T>(work: impl Future<Output = T>, extra: impl Future<Output = ()
     }
 }
 
-async fn warn_of_quotas(publisher: &Publisher) {
-    for (quota, percent) in publisher.quotas_nearly_full().await.unwrap_or_default() {
+async fn warn_of_quotas(publisher: &Publisher, outlook: &Outlook) {
+    for (quota, percent) in publisher.quotas_nearly_full(outlook).await.unwrap_or_default() {
         tracing::warn!("this key's quota of {quota} is {percent}% full; see `publisher list`");
     }
 }

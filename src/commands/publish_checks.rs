@@ -1,13 +1,13 @@
 //! What `ridgeline publish` refuses before it reads the build, and the flags that allow it.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Build, BuildError, Error, Intent, Publisher, Rules};
-use ridgeline_registry_client::Form;
+use ridgeline_registry_client::{Form, Outlook};
 
 use super::publish::failed;
 use super::publish_release::ReleaseArgs;
@@ -62,7 +62,7 @@ impl CheckArgs {
         name: &Name,
         channel: Option<&Name>,
         release: &ReleaseArgs,
-    ) -> Result<Option<Arc<Build>>> {
+    ) -> Result<(Option<Arc<Build>>, Outlook)> {
         let unreadable = || format!("cannot read {}", path.display());
         let found = match path.metadata() {
             Err(_) if is_url(path) => {
@@ -96,10 +96,23 @@ impl CheckArgs {
         let (name, channel) = (name.clone(), channel.cloned());
         let intent =
             Intent { name, kind, files, channel, allow_kind_change: self.allow_kind_change };
-        publisher.clone().with_statement(statement).foresee(&intent).await.map_err(failed)?;
+        let outlook =
+            publisher.clone().with_statement(statement).foresee(&intent).await.map_err(failed)?;
+        self.check_no_keys(publisher, path, sources, release).await?;
+        Ok((build, outlook))
+    }
+
+    /// `sources` are the files at or under `path`, with their lengths.
+    pub async fn check_no_keys(
+        &self,
+        publisher: &Publisher,
+        path: &Path,
+        sources: Vec<(PathBuf, u64)>,
+        release: &ReleaseArgs,
+    ) -> Result<()> {
         let (checker, secrets) = (publisher.clone(), release.secrets()?);
         let hex_files = match blocking(move || checker.check_no_keys(sources, &secrets)).await {
-            Err(error @ Error::PrivateKey(_)) if build.is_some() => {
+            Err(error @ Error::PrivateKey(_)) if path.is_dir() => {
                 bail!("{error}; move it away, or leave it out with --exclude")
             }
             checked => checked.map_err(failed)?,
@@ -111,7 +124,15 @@ impl CheckArgs {
                 path.display()
             );
         }
-        Ok(build)
+        Ok(())
+    }
+
+    /// Lists a folder of loose files, which nobody installs as a whole.
+    pub async fn list_loose(&self, folder: &Path) -> Result<Build> {
+        let exclude = self.exclude.clone();
+        Self { exclude, allow_empty: true, allow_non_windows_names: true, ..*self }
+            .list(folder)
+            .await
     }
 
     async fn list(&self, folder: &Path) -> Result<Build> {

@@ -231,8 +231,7 @@ impl Job<'_> {
 
     async fn channels_release(&self) -> Result<Option<Name>> {
         let Some(channel) = self.channel else { return Ok(None) };
-        let tables = self.publisher.registry().tables().await.map_err(registry::failed)?;
-        Ok(tables.channels.get(&channel.id()).map(|row| row.release.clone()))
+        Ok(self.publisher.registry().see_channel(channel).await.map_err(registry::failed)?.release)
     }
 
     /// Where the channel was before it first pointed to this release, or else where it is.
@@ -305,9 +304,10 @@ impl Job<'_> {
 
 /// Whether a name is live under a valid key.
 pub async fn is_served(publisher: &Publisher, name: Name) -> Result<bool> {
-    let states = publisher.registry().look_up(&[name]).await.map_err(registry::failed)?;
-    let [NameState::Bound(binding)] = &states[..] else { return Ok(false) };
-    Ok(!publisher.registry().tables().await.map_err(registry::failed)?.is_revoked(binding.key))
+    let outlook = publisher.registry().outlook(publisher.label(), Vec::new(), &[name]).await;
+    let outlook = outlook.map_err(registry::failed)?;
+    let [NameState::Bound(binding)] = &outlook.states[..] else { return Ok(false) };
+    Ok(!outlook.tables.is_revoked(binding.key))
 }
 
 /// The releases to make deltas from. A publish that needs none needs no edge.

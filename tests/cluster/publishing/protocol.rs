@@ -9,10 +9,9 @@ use ridgeline_control::{Credential, Identity, Link, Purpose, dial};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_proof::{
-    Binding, Hash, Kind, PayloadHash, Receipt, SecretKey, Signed, SignedRoot, UploadId,
-    random_bytes,
+    Binding, Hash, Kind, Receipt, SecretKey, Signed, SignedRoot, UploadId, random_bytes,
 };
-use ridgeline_publisher::{Item, Publisher};
+use ridgeline_publisher::Item;
 use ridgeline_registry_client::{Commit, Error, Refusal, Terms};
 use ridgeline_upload::{Layout, Need, Put, Refused, Reply, Request, Run, Sketch, Success};
 
@@ -296,33 +295,27 @@ fn a_receipt_dies_with_the_disk_that_gave_it() {
 }
 
 #[test]
-fn an_upload_that_is_queued_at_a_working_origin_outwaits_its_time_out() {
-    let (overlay, patience) = (start(&[]), Duration::from_secs(3));
-    overlay.add_publisher("busy").unwrap();
+fn a_request_that_waits_at_a_working_origin_hears_so() {
+    let overlay = start(&[]);
     block_on(async {
-        // Four trees that never finish arriving take all the memory that `studio` may use.
-        let mut slow = Vec::new();
-        for origin in ORIGINS.iter().flat_map(|origin| [origin; 4]) {
-            let mut raw = Raw::open(&overlay, origin, UploadId(random_bytes())).await;
-            let small = raw.tree("/studio/slow", Hash::ZERO).0.runs()[0].clone();
-            let run = Run { length: 16 << 20, count: 1024, ..small };
-            let layout = Layout::try_from(vec![run]).unwrap();
-            let sketch = Sketch::new(&layout, &[PayloadHash([0; 32]); 1024]);
-            let put = Put { root: Hash::ZERO, layout, sent: Need::whole(sketch.bytes()), sketch };
-            raw.link.send(&Request::Put(put)).await.unwrap();
-            slow.push(raw);
-        }
-        let busy = Publisher::connect(overlay.config(), &label("busy")).await.unwrap();
-        let item = |text: &str| vec![Item::bytes(name(text), BYTES)];
-        busy.publish(item("/busy/first")).await.unwrap();
-        let (queued, began) = (studio(&overlay).await.with_patience(patience), Instant::now());
+        let mut waiting = Raw::open(&overlay, "origin-0", UploadId(random_bytes())).await;
+        let (layout, binding) = waiting.tree("/studio/a", Hash::of(BYTES));
+        let sketch = Sketch::new(&layout, &layout.hash_payloads(BYTES));
+        let put =
+            Put { root: binding.trees[0].root, layout, sent: Need::whole(sketch.bytes()), sketch };
+        waiting.link.send(&Request::Put(put)).await.unwrap();
+        let while_idle = tokio::time::timeout(Duration::from_secs(1), waiting.link.recv::<Reply>());
+        assert!(while_idle.await.is_err());
+        let busy = studio(&overlay).await;
         let work = async {
-            for number in (0..).take_while(|_| began.elapsed() < 2 * patience) {
-                busy.publish(item(&format!("/busy/{number}"))).await.unwrap();
+            for number in 0..1000 {
+                let item = Item::bytes(name(&format!("/studio/{number}")), BYTES);
+                busy.publish(vec![item]).await.unwrap();
             }
-            drop(slow);
         };
-        let wait = async { queued.publish(item("/studio/a")).await.map(|_| began.elapsed()) };
-        assert!(tokio::join!(work, wait).1.unwrap() >= 2 * patience);
+        tokio::select! {
+            reply = waiting.link.recv::<Reply>() => assert!(matches!(reply, Ok(Ok(Success::Working)))),
+            () = work => panic!("it heard nothing"),
+        }
     });
 }

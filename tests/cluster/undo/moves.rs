@@ -124,15 +124,25 @@ fn a_command_of_the_last_version_gets_only_refusals_that_it_knows() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an ended match keeps its channel")]
 fn a_match_that_has_expired_leaves_no_channel() {
     let overlay = start();
     fs::write(overlay.path("list"), "1.ts").unwrap();
-    overlay.line("publish list /studio/live/1.m3u8 --channel /studio/live/now").succeeds();
+    for line in [
+        "publish list /studio/live/1.m3u8 --channel /studio/live/now --live",
+        // These stay: an ordinary channel, a second channel, and one that the expiry does not cover.
+        "publish list /studio/live/2.m3u8 --channel /studio/live/plain",
+        "publish list /studio/live/3.m3u8 --channel /studio/live/final --live",
+        "channel set /studio/live/best /studio/live/3.m3u8",
+        "publish list /studio/live/4.m3u8 --channel /studio/outside --live",
+    ] {
+        overlay.line(line).succeeds();
+    }
     overlay.publish("/studio/live/1.ts", b"the last piece");
     overlay.line("expire /studio/live --after 1s").succeeds();
     eventually("the piece expires", || overlay.names("").iter().all(|name| !name.ends_with(".ts")));
-    assert!(overlay.names("").is_empty(), "known issue: an ended match keeps its channel");
+    assert_eq!(overlay.account()["names"], 3);
+    assert_eq!(overlay.get("/studio/live/now", &[]), Err(3));
+    assert_eq!(overlay.account()["channels"], 4);
 }
 
 #[test]

@@ -2,12 +2,13 @@
 
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Kind, Name};
+use serde::{Deserialize, Serialize};
 
 use crate::limits::name_batches;
-use crate::{Change, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date};
+use crate::{Answer, Change, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date};
 
 /// A channel as its mover saw it.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
     /// The channel.
     pub channel: Name,
@@ -42,6 +43,16 @@ impl Sighting {
 impl RegistryClient {
     /// Reads where a channel is, and how it got there.
     pub async fn see_channel(&self, channel: &Name) -> Result<Sighting, Error> {
+        match self.query(Query::Channel(channel.clone())).await {
+            Ok(Answer::Channel(Some(seen))) => Ok(seen),
+            Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => {
+                self.see_channel_in_log(channel).await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    async fn see_channel_in_log(&self, channel: &Name) -> Result<Sighting, Error> {
         let tables = self.tables().await?;
         let release = tables.channels.get(&channel.id()).map(|row| row.release.clone());
         let mut seen =

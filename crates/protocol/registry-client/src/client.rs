@@ -193,6 +193,10 @@ impl RegistryClient {
     }
 
     pub(crate) async fn query(&self, query: Query) -> Result<Answer, Error> {
-        self.transport.call(&Request::Query(query), self.patience).await
+        self.ask(&Request::Query(query)).await
+    }
+
+    pub(crate) async fn ask(&self, request: &Request) -> Result<Answer, Error> {
+        self.transport.call(request, self.patience).await
     }
 }

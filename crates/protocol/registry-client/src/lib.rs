@@ -8,10 +8,12 @@ mod acts;
 mod channels;
 mod claim;
 mod client;
+mod dials;
 mod facts;
 pub mod limits;
 mod message;
 mod order;
+mod outlook;
 mod quota;
 mod records;
 mod refusal;
@@ -30,6 +32,7 @@ pub use message::{
     Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
 pub use order::{Moment, Order, SignedOrder};
+pub use outlook::Outlook;
 pub use quota::{Balance, Quota, Usage};
 pub use records::{
     ChannelStart, Form, Members, Membership, Placements, PublishId, PublishRecord, Run, Secrecy,

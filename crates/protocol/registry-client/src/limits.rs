@@ -5,7 +5,7 @@ use std::time::Duration;
 use postcard::ser_flavors::Size;
 use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
 use ridgeline_proof::limits::{ENTRY_BYTES_MAX, NAME_BYTES_MAX};
-use ridgeline_proof::{Binding, Name};
+use ridgeline_proof::{Binding, Name, random_bytes};
 
 /// The most names in one commit, retire, look-up or page of a listing. The registry refuses a
 /// larger request; at this size a revocation waits a few milliseconds behind a commit.
@@ -87,13 +87,31 @@ pub(crate) const MOMENT_AGE_MAX: Duration = Duration::from_secs(3);
 /// The most names in one purge, so that its order fits in a fact.
 pub(crate) const PURGED_NAMES_MAX: usize = ENTRY_BYTES_MAX / NAME_BYTES_MAX / 2;
 
-/// The pause between attempts, short beside an election.
+/// If the first replica has not opened its link in this time, the others are called too.
+pub(crate) const DIAL_HEAD_START: Duration = Duration::from_millis(50);
+
+/// The checks that one request may carry.
+pub(crate) const CHECKS_MAX: usize = 4;
+
+/// The longest pause between attempts.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(3);
+
+/// The first pause between attempts, short beside an election.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
 /// Links kept open between calls. Any more are closed.
-pub(crate) const IDLE_LINKS_MAX: usize = 4;
+pub(crate) const IDLE_LINKS_MAX: usize = 16;
 
 const _: () = assert!(NAMES_MAX * (NAME_BYTES_MAX + 8) < REQUEST_FRAME_BYTES_MAX);
+
+/// The pause before another attempt: from `least` to twice that at first, and later up to a third of the
+/// time that attempts have been failing. It is random, so that those who were turned away together do
+/// not come back together.
+pub fn back_off(least: Duration, failing_for: Duration) -> Duration {
+    let pause = (failing_for / 6).min(RETRY_PAUSE_MAX / 2).max(least);
+    let [share] = random_bytes();
+    pause + pause * share.into() / 256
+}
 
 /// Counts bindings into one commit or reply.
 #[derive(Debug, Default)]

@@ -11,10 +11,11 @@ use ridgeline_proof::{
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::limits::NAMES_MAX;
+use crate::limits::{CHECKS_MAX, NAMES_MAX};
 use crate::{
-    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Moment, Placements,
-    PublishRecord, Refusal, Restrictions, Run, SignedOrder, Statement, Terms, Topic, Usage,
+    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Moment, Outlook,
+    Placements, PublishRecord, Refusal, Restrictions, Run, Sighting, SignedOrder, Statement, Terms,
+    Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -32,6 +33,8 @@ pub enum Request {
     Change(ChangeId, Change),
     /// Answered from a state that holds every change acknowledged before it.
     Query(Query),
+    /// Like [`Request::Query`], unless one of the queries that come first is refused.
+    Checked(#[serde(deserialize_with = "codec::at_most::<CHECKS_MAX, _, _>")] Vec<Query>, Query),
 }
 
 impl Request {
@@ -39,7 +42,7 @@ impl Request {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Change(_, change) => change.into(),
-            Self::Query(query) => query.into(),
+            Self::Query(query) | Self::Checked(_, query) => query.into(),
         }
     }
 
@@ -49,6 +52,7 @@ impl Request {
         match self {
             Self::Change(_, change) => ChangeKind::from(change) >= ChangeKind::Publish,
             Self::Query(query) => QueryKind::from(query) >= QueryKind::Records,
+            Self::Checked(..) => true,
         }
     }
 }
@@ -339,6 +343,10 @@ pub enum Query {
     PurgeOrder(u64),
     /// Asks for [`Answer::AwaitedOrigins`].
     AwaitedOrigins,
+    /// Asks for [`Answer::Outlook`], for the asker's key and these names.
+    Outlook(#[serde(deserialize_with = "batch")] Vec<Name>),
+    /// Asks for [`Answer::Channel`].
+    Channel(Name),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -479,6 +487,10 @@ pub enum Answer {
     PurgeOrder(Option<SignedOrder>),
     /// The origins whose [`Change::SettleEra`] delivery waits for.
     AwaitedOrigins(Vec<Label>),
+    /// What a publish needs to know, with the rows of the tables that concern it.
+    Outlook(Outlook<TablesChanges>),
+    /// Where a channel is. `None` if its last move is too far back in its log.
+    Channel(Option<Sighting>),
 }
 
 /// One page of the names that stand for some content, in byte order.

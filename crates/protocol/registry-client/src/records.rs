@@ -82,6 +82,9 @@ pub struct Statement {
     pub delta_bases: Vec<Name>,
     /// The channel that it is for.
     pub channel: Option<ChannelStart>,
+    /// Whether it is a version of a live playlist. That channel then does not keep it from expiring,
+    /// and is deleted with it.
+    pub is_live: bool,
 }
 
 impl Statement {
@@ -95,6 +98,7 @@ impl Statement {
             game: None,
             delta_bases: Vec::new(),
             channel: None,
+            is_live: false,
         }
     }
 }

@@ -9,11 +9,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_control::limits::{HANDSHAKE_TIME_MAX, TRANSFER_BYTES_PER_SECOND_MIN};
-use ridgeline_control::{Identity, Link, LinkError, Peer, Purpose, dial};
-use ridgeline_proof::Role;
+use ridgeline_control::{Identity, Link, LinkError};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::limits::{DIAL_TIMEOUT, IDLE_LINKS_MAX, PROGRESS_PAUSE, REPLY_TIMEOUT, RETRY_PAUSE};
+use crate::dials::{Dials, Way};
+use crate::limits::{
+    DIAL_HEAD_START, DIAL_TIMEOUT, IDLE_LINKS_MAX, PROGRESS_PAUSE, REPLY_TIMEOUT, RETRY_PAUSE,
+    back_off,
+};
 use crate::{Answer, Error, Refusal, Reply, Request};
 
 pub(crate) struct Transport {
@@ -26,13 +29,6 @@ pub(crate) struct Transport {
     /// How the last new link got an answer.
     worked: Mutex<Option<Way>>,
     dial_timeout: Mutex<Duration>,
-}
-
-/// A way to the leader.
-#[derive(Clone, Copy)]
-enum Way {
-    Direct(SocketAddr),
-    Through(SocketAddr),
 }
 
 impl Transport {
@@ -53,11 +49,15 @@ impl Transport {
         patience: Duration,
     ) -> Result<Answer, Error> {
         let (answer, link) = self.reach_leader(request, patience).await?;
+        self.keep(link);
+        Ok(answer)
+    }
+
+    fn keep(&self, link: Link) {
         let mut idle = self.idle.lock();
         if idle.len() < IDLE_LINKS_MAX {
             idle.push(link);
         }
-        Ok(answer)
     }
 
     /// Sends a request whose answer is followed by chunks of bytes.
@@ -91,15 +91,24 @@ impl Transport {
         let attempts = async {
             // `hinter` is the replica that named the leader which is tried next.
             let (mut way, mut hinter, mut reply_timeout) = (None, None, REPLY_TIMEOUT);
+            let began = Instant::now();
+            let mut dials = Dials::default();
             loop {
                 let (tried, named_by) = (way.take(), hinter.take());
-                match self.attempt(request, tried, &mut reply_timeout, &deadline).await {
+                match self.attempt(request, tried, &mut dials, &mut reply_timeout, &deadline).await
+                {
                     Ok((Reply::Answered(answer), link)) => {
                         let mut worked = self.worked.lock();
                         *worked = tried.or(*worked).or(Some(Way::Direct(link.remote())));
                         return Ok((answer, link));
                     }
-                    Ok((Reply::Refused(refusal), _)) => return Err(refusal.into()),
+                    Ok((Reply::Refused(refusal), link)) => {
+                        // After that refusal the replica may close the link.
+                        if refusal != Refusal::Malformed {
+                            self.keep(link);
+                        }
+                        return Err(refusal.into());
+                    }
                     // Two replicas may name each other for a moment, so follow one hint at a time.
                     Ok((Reply::Elsewhere(Some(hint)), link)) if tried.is_none() => {
                         (way, hinter) = (Some(Way::Direct(hint)), Some(link.remote()));
@@ -112,7 +121,7 @@ impl Transport {
                 self.idle.lock().clear();
                 *self.worked.lock() = None;
                 if way.is_none() {
-                    sleep(RETRY_PAUSE).await;
+                    sleep(back_off(RETRY_PAUSE, began.elapsed())).await;
                 }
             }
         };
@@ -133,13 +142,15 @@ impl Transport {
         &self,
         request: &Request,
         way: Option<Way>,
+        dials: &mut Dials,
         reply_timeout: &mut Duration,
         deadline: &Mutex<Instant>,
     ) -> Result<(Reply, Link), String> {
         let idle = if way.is_none() { self.idle.lock().pop() } else { None };
-        let mut link = match idle {
+        // An older replica may have been upgraded since, which only a new link would show.
+        let mut link = match idle.filter(|link| link.level() >= 3 || !request.needs_level_3()) {
             Some(link) => link,
-            None => self.open(way).await?,
+            None => self.open(way, dials).await?,
         };
         if request.needs_level_3() && link.level() < 3 {
             return Ok((Reply::Refused(Refusal::NotUpgraded), link));
@@ -156,29 +167,35 @@ impl Transport {
         }
     }
 
-    async fn open(&self, way: Option<Way>) -> Result<Link, String> {
+    async fn open(&self, way: Option<Way>, dials: &mut Dials) -> Result<Link, String> {
         let in_turn = || {
             let turn = self.turn.fetch_add(1, Ordering::Relaxed);
             Some(Way::Direct(self.replicas[turn.checked_rem(self.replicas.len())?]))
         };
-        let way = way.or(*self.worked.lock()).or_else(in_turn);
-        let (address, purpose) = match way.ok_or("no replica is configured")? {
-            Way::Direct(address) => (address, Purpose::Registry),
-            Way::Through(address) => (address, Purpose::Detour),
+        let wanted = way.or(*self.worked.lock());
+        let first = wanted.or_else(in_turn).ok_or("no replica is configured")?;
+        dials.start(&self.identity, first);
+        let opened = async {
+            if wanted.is_none() {
+                if let Ok(outcome) = timeout(DIAL_HEAD_START, dials.finish(None)).await {
+                    return outcome;
+                }
+                for &address in &self.replicas {
+                    dials.start(&self.identity, Way::Direct(address));
+                }
+            }
+            dials.finish(wanted).await
         };
         let limit = *self.dial_timeout.lock();
-        let Ok(link) = timeout(limit, dial(&self.identity, address, purpose)).await else {
+        let Ok(link) = timeout(limit, opened).await else {
             *self.dial_timeout.lock() = HANDSHAKE_TIME_MAX.min(2 * limit);
-            return Err(format!("{address}: no link within {limit:.1?}"));
+            return Err(format!("{}: no link within {limit:.1?}", first.address()));
         };
-        let link = link.map_err(|cause| format!("{address}: {cause}"))?;
+        let link = link?;
         // The next replica may be further away than this one.
         *self.dial_timeout.lock() =
             limit.max(ridgeline_control::patience(DIAL_TIMEOUT, link.round_trip()));
-        match link.peer() {
-            Peer::Node(member) if member.role == Role::Registry => Ok(link),
-            _ => Err(format!("{address} is not a registry replica")),
-        }
+        Ok(link)
     }
 }
 

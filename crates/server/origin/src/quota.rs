@@ -205,7 +205,10 @@ impl Replica {
             }
         };
         // A tree that is lost for good must not stop all publishing, so the rest are then weighed.
-        let _ = timeout(WEIGH_PATIENCE, repaired).await;
+        // Nor must a new origin, which may have hours of copying ahead.
+        if !self.is_new() {
+            let _ = timeout(WEIGH_PATIENCE, repaired).await;
+        }
         Ok(size)
     }
 

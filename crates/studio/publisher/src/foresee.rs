@@ -2,7 +2,7 @@
 
 use ridgeline_proof::limits::FILE_BYTES_MAX;
 use ridgeline_proof::{Kind, Name};
-use ridgeline_registry_client::{Declaration, NameState, Refusal, Usage};
+use ridgeline_registry_client::{Declaration, NameState, Outlook, Query, Refusal, Usage};
 
 use crate::{Error, Publisher};
 
@@ -24,14 +24,15 @@ pub struct Intent {
 impl Publisher {
     /// Fails as the publish, or the channel's move after it, is bound to fail. Given a statement, it
     /// first checks that, so that a forgotten secret sends the registry no name of a file.
-    pub async fn foresee(&self, intent: &Intent) -> Result<(), Error> {
+    pub async fn foresee(&self, intent: &Intent) -> Result<Outlook, Error> {
         let Intent { name, kind, files, channel, allow_kind_change } = intent;
         if let Some((name, length)) = files.iter().find(|(_, length)| *length > FILE_BYTES_MAX) {
             return Err(Error::TooLarge { name: name.clone(), length: *length });
         }
+        let mut checks = Vec::new();
         if let Some(statement) = &self.terms.statement {
             let declared = Declaration { channel: channel.clone(), ..statement.into() };
-            self.registry().check_secrecy(&declared, *allow_kind_change).await?;
+            checks.push(Query::CheckSecrecy { declared, allow_kind_change: *allow_kind_change });
         }
         let release = (*kind == Kind::Release).then_some(name);
         let names: Vec<_> =
@@ -40,19 +41,31 @@ impl Publisher {
             if names.contains(channel) {
                 return Err(Refusal::ChannelClash(channel.clone()).into());
             }
-            let (channel, name) = (channel.clone(), name.clone());
-            self.registry().check_channel(channel, name, *kind, *allow_kind_change).await?;
+            checks.push(Query::CheckChannel {
+                channel: channel.clone(),
+                release: name.clone(),
+                kind: *kind,
+                allow_kind_change: *allow_kind_change,
+            });
         }
-        self.registry().check_names(&names).await?;
-        let added = additions(intent, self.registry().look_up(&names).await?)?;
+        self.call_ahead();
+        if names.len() == 1 {
+            checks.push(Query::CheckNames(names.clone()));
+        } else {
+            self.outlook(std::mem::take(&mut checks), &[]).await?;
+            self.registry().check_names(&names).await?;
+        }
+        let mut outlook = self.outlook(checks, &names).await?;
+        let added = additions(intent, std::mem::take(&mut outlook.states))?;
 
-        let (publisher, quota) = (self.label().clone(), self.quota(&self.tables().await?)?);
-        self.registry().balance(publisher.clone()).await?.check_room(&quota, added)?;
+        let publisher = self.label().clone();
+        let quota = self.quota(&outlook.tables)?;
+        outlook.balance.check_room(&quota, added)?;
         // Origins store bytes that are already there only once, but the build itself must fit.
         if !added.fits(quota.live) {
             return Err(Refusal::OverQuota { publisher, wanted: added, quota: quota.live }.into());
         }
-        Ok(())
+        Ok(outlook)
     }
 }
 

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use ridgeline_proof::limits::TREE_LEAVES_MAX;
+use ridgeline_registry_client::limits::RECEIPT_AGE_MAX;
 
 /// How long an origin or the registry may make no progress, by default, before it counts as down.
 pub const PATIENCE: Duration = Duration::from_secs(20);
 
-/// The pause before an origin is tried again. A random part of as much again is added, so that
-/// publishers that were turned away together do not come back together.
+/// The first pause before an origin is tried again.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// The pause before origins are asked again whether they have repaired a tree.
@@ -61,8 +61,9 @@ pub const BATCH_BYTES_MAX: u64 = 16 << 20;
 /// A publish is small if a batch holds this many of its size.
 pub const SMALL_SHARE_OF_BATCH: u64 = 8;
 
-/// Links kept open to each origin between uploads. Any more are closed.
-pub const IDLE_LINKS_MAX: usize = 4;
+/// Links kept open to each origin between uploads: enough for a live stream in eight qualities. Any
+/// more are closed.
+pub const IDLE_LINKS_MAX: usize = 16;
 
 /// A link is kept although the origin still owes it this many replies, as the slowest one often does.
 pub const REPLIES_OWED_MAX: usize = 2;
@@ -71,11 +72,21 @@ pub const REPLIES_OWED_MAX: usize = 2;
 /// in the page cache.
 pub const SEND_WINDOW_BYTES: u64 = 1 << 30;
 
-/// A lone tree up to this long is sent without first asking whether there is room for it.
-pub const UNWEIGHED_BYTES_MAX: u64 = 1 << 20;
-
 /// How long an origin may take to say what a publisher stores.
 pub const QUESTION_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Tries to move a channel. Each further one follows someone else's entry in the channel's log.
 pub(crate) const MOVE_TRIES_MAX: usize = 8;
+
+/// How long a challenge is used for. The rest of its life is left to the origins and the commit.
+pub const CHALLENGE_AGE_MAX: Duration = Duration::from_secs(RECEIPT_AGE_MAX.as_secs() / 3);
+
+/// An upload up to this long is cut into chunks and weighed whether or not that is needed, which takes
+/// less time than the two round trips that it saves.
+pub const EAGER_BYTES_MAX: u64 = 64 << 20;
+
+/// How often a live playlist is read. It is published once two readings agree.
+pub const PLAYLIST_PAUSE: Duration = Duration::from_millis(15);
+
+/// A longer playlist is refused. A day of 2 s pieces takes under half of this.
+pub const PLAYLIST_BYTES_MAX: u64 = 8 << 20;

@@ -10,6 +10,7 @@ use ridgeline_control::{Identity, LinkError, LinkReader, LinkWriter, Meter, Purp
 use ridgeline_proof::{Label, Member};
 use ridgeline_upload::{Reply, Request, Success};
 use tokio::sync::Notify;
+use tokio::task::JoinHandle;
 
 use crate::Fault;
 use crate::limits::{IDLE_LINKS_MAX, REPLIES_OWED_MAX};
@@ -19,28 +20,61 @@ type Halves = (Sender, Receiver);
 
 /// The links that no upload is using. Clones share them.
 #[derive(Clone, Default)]
-pub(crate) struct Lines(Arc<Mutex<HashMap<Address, Vec<Halves>>>>);
+pub(crate) struct Lines(Arc<Mutex<HashMap<Address, Spare>>>);
+
+/// Those to one origin.
+#[derive(Default)]
+struct Spare {
+    idle: Vec<Halves>,
+    opening: Option<JoinHandle<Result<Halves, Fault>>>,
+}
 
 impl Lines {
-    /// An idle link to the origin, or a new one.
-    pub(crate) async fn open(&self, identity: &Identity, origin: &Member) -> Result<Line, Fault> {
-        let address = (origin.id.clone(), origin.addresses.publish.ok_or(Fault::Impostor)?);
-        let idle = self.0.lock().get_mut(&address).and_then(Vec::pop);
-        let (is_reused, home) = (idle.is_some(), self.clone());
-        let halves = match idle {
-            Some(halves) => halves,
-            None => {
-                let link = dial(identity, address.1, Purpose::Upload).await?;
-                if link.peer().member().is_none_or(|peer| peer.id != origin.id) {
-                    return Err(Fault::Impostor);
-                }
-                let (level, (reader, writer)) = (link.level(), link.split());
-                let receiver = Receiver { reader, replies: 0, unwanted: 0 };
-                (Sender { writer, level, requests: 0, is_torn: false }, receiver)
-            }
-        };
-        Ok(Line { halves: Some(halves), is_reused, address, home })
+    /// Begins to open a link to the origin, unless there is one to spare.
+    pub(crate) fn call_ahead(&self, identity: &Identity, origin: &Member) {
+        let Ok(address) = address_of(origin) else { return };
+        let mut all = self.0.lock();
+        let spare = all.entry(address.clone()).or_default();
+        if spare.idle.is_empty() && spare.opening.is_none() {
+            spare.opening = Some(tokio::spawn(connect(identity.clone(), address)));
+        }
     }
+
+    /// A spare link to the origin, or a new one.
+    pub(crate) async fn open(&self, identity: &Identity, origin: &Member) -> Result<Line, Fault> {
+        let address = address_of(origin)?;
+        let mut spare = self.0.lock().get_mut(&address).and_then(|spare| spare.idle.pop());
+        if spare.is_none() {
+            let opening = self.0.lock().get_mut(&address).and_then(|spare| spare.opening.take());
+            spare = match opening {
+                // A failure that may be old says nothing about the origin now.
+                Some(opening) if opening.is_finished() => opening.await.ok().and_then(Result::ok),
+                Some(opening) => opening.await.ok().transpose()?,
+                None => None,
+            };
+        }
+        let is_reused = spare.is_some();
+        let halves = match spare {
+            Some(halves) => halves,
+            None => connect(identity.clone(), address.clone()).await?,
+        };
+        Ok(Line { halves: Some(halves), is_reused, address, home: self.clone() })
+    }
+}
+
+fn address_of(origin: &Member) -> Result<Address, Fault> {
+    Ok((origin.id.clone(), origin.addresses.publish.ok_or(Fault::Impostor)?))
+}
+
+async fn connect(identity: Identity, (origin, address): Address) -> Result<Halves, Fault> {
+    let link = dial(&identity, address, Purpose::Upload).await?;
+    if link.peer().member().is_none_or(|peer| peer.id != origin) {
+        return Err(Fault::Impostor);
+    }
+    let level = link.level();
+    let (reader, writer) = link.split();
+    let receiver = Receiver { reader, replies: 0, unwanted: 0 };
+    Ok((Sender { writer, level, requests: 0, is_torn: false }, receiver))
 }
 
 pub(crate) struct Sender {
@@ -113,12 +147,29 @@ impl Line {
         request: &Request,
         patience: Duration,
     ) -> Result<Success, Fault> {
-        let (meter, (sender, receiver), moved) = (self.meter(), self.halves(), Notify::new());
-        let call = async {
-            sender.send(&ridgeline_proof::codec::encode(request), true).await?;
-            receiver.reply(&moved).await
+        Ok(self.call_each(&[request], patience).await?.remove(0)?)
+    }
+
+    /// Makes a few requests in one round trip, and gives the reply to each. Only the first may be long.
+    pub(crate) async fn call_each(
+        &mut self,
+        requests: &[&Request],
+        patience: Duration,
+    ) -> Result<Vec<Reply>, Fault> {
+        let meter = self.meter();
+        let (sender, receiver) = self.halves();
+        let moved = Notify::new();
+        let calls = async {
+            for request in requests {
+                sender.send(&ridgeline_proof::codec::encode(request), true).await?;
+            }
+            let mut replies = Vec::new();
+            for _ in requests {
+                replies.push(receiver.reply(&moved).await?);
+            }
+            Ok::<_, LinkError>(replies)
         };
-        Ok(unless_stalled(patience, &meter, &moved, call).await???)
+        Ok(unless_stalled(patience, &meter, &moved, calls).await??)
     }
 
     /// Closes it for good.
@@ -132,7 +183,7 @@ impl Drop for Line {
         let Some((sender, mut receiver)) = self.halves.take() else { return };
         receiver.unwanted = sender.requests;
         let mut home = self.home.0.lock();
-        let idle = home.entry(self.address.clone()).or_default();
+        let idle = &mut home.entry(self.address.clone()).or_default().idle;
         let owed = sender.requests.saturating_sub(receiver.replies);
         if !sender.is_torn && owed <= REPLIES_OWED_MAX && idle.len() < IDLE_LINKS_MAX {
             idle.push((sender, receiver));

@@ -72,7 +72,7 @@ impl Publisher {
         let rebuilt = HashSet::<_>::from_iter(plan.trees.iter().map(|tree| tree.root));
         scarce.parts.retain(|(root, _)| !rebuilt.contains(root));
         if !plan.trees.is_empty() {
-            sent = self.send(plan, sources.clone(), self.tables().await?, mode).await?;
+            sent = self.send(plan, sources.clone(), self.own_tables().await?, mode).await?;
         }
         let origins = self.origins().await?;
         let scarce = match mode {

@@ -29,7 +29,7 @@ pub struct Origins {
 impl Publisher {
     /// Its origins as they are now.
     pub async fn origins(&self) -> Result<Origins, Error> {
-        let origins = Origins::new(&self.identity, &self.tables().await?, self.label())?;
+        let origins = Origins::new(&self.identity, &self.own_tables().await?, self.label())?;
         Ok(Origins { lines: self.lines.clone(), patience: self.patience, ..origins })
     }
 }

@@ -10,7 +10,7 @@ use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables, UploadId};
 use ridgeline_registry_client::{
-    NameState, Quota, Refusal, RegistryClient, Statement, Terms, Usage,
+    NameState, Outlook, Quota, Refusal, RegistryClient, Statement, Terms, Usage,
 };
 use tokio::sync::Semaphore;
 
@@ -19,6 +19,7 @@ use crate::item::Source;
 use crate::ledger::{Ledger, machine_mark};
 use crate::limits::{ATTEMPTS_MAX, PATIENCE, UPLOADS_MAX};
 use crate::line::Lines;
+use crate::outlook::Heard;
 use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
 use crate::upload::Upload;
@@ -62,6 +63,7 @@ pub struct Publisher {
     pub(crate) terms: Arc<Terms>,
     pub(crate) listener: Listener,
     pub(crate) lines: Lines,
+    pub(crate) heard: Arc<Heard>,
     /// Shared only by clones with the same settings, since a batch has one set of them.
     pub(crate) batcher: Arc<Batcher>,
     uploads: Arc<Semaphore>,
@@ -112,7 +114,7 @@ impl Publisher {
         let mut why = None;
         for key in keys {
             let candidate = Self::with_key(config, publisher, key)?.with_patience(patience);
-            match candidate.tables().await {
+            match candidate.own_tables().await {
                 Err(error @ Error::Revoked(_)) => _ = why.get_or_insert(error),
                 // A restored registry does not know the keys that were granted after its backup.
                 Err(error) if matches!(error.refusal(), Some(Refusal::UnknownKey(_))) => {
@@ -137,6 +139,7 @@ impl Publisher {
             terms: Arc::new(Terms { machine: Some(machine_mark(config)), ..Terms::default() }),
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
+            heard: Arc::default(),
             batcher: Arc::default(),
             uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
         })
@@ -161,7 +164,11 @@ impl Publisher {
     /// Says what the next publish is, for the registry's record. The release then owns exactly the
     /// items of that publish. Without this, every name that is already under it is in doubt.
     pub fn with_statement(self, statement: Statement) -> Self {
-        let terms = Terms { statement: Some(statement), ..Terms::clone(&self.terms) };
+        self.stating(Some(statement))
+    }
+
+    pub(crate) fn stating(self, statement: Option<Statement>) -> Self {
+        let terms = Terms { statement, ..Terms::clone(&self.terms) };
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
     }
 
@@ -252,14 +259,13 @@ impl Publisher {
         sources: Sources,
         mode: Mode,
     ) -> Result<(Published, Vec<bool>), Error> {
+        self.call_ahead();
         self.learn_hashes(&sources).await?;
         let (Self { identity, packing, listener, .. }, hashed) = (self.clone(), sources.clone());
         let build = move || plan::build(&hashed, identity.secret(), packing, &*listener);
         let Plan { bindings: ours, mut trees, .. } = blocking(build).await?;
         let names: Vec<_> = ours.iter().map(|binding| binding.name.clone()).collect();
-        let balance = async { Ok(self.registry.balance(self.label.clone()).await?) };
-        let states = async { Ok(self.registry.look_up(&names).await?) };
-        let (tables, balance, states) = tokio::try_join!(biased; self.tables(), balance, states)?;
+        let Outlook { tables, balance, states, .. } = self.outlook(Vec::new(), &names).await?;
         self.check_revival(&ours, &states).await?;
 
         // The registry gives a held name its old trees back, unless their key is revoked.
@@ -388,7 +394,7 @@ impl Publisher {
             if !is_outdated || attempts == ATTEMPTS_MAX {
                 return Err(self.give_up(upload, error).await);
             }
-            tables = self.tables().await?;
+            tables = self.own_tables().await?;
         }
     }
 

@@ -54,6 +54,17 @@ pub(crate) async fn cut(plan: &Arc<Plan>, lacking: &[Lacking]) -> Result<(), Err
     blocking(cut_all).await
 }
 
+/// Cuts every run that has a source to read.
+pub(crate) async fn cut_whole(plan: &Arc<Plan>) -> Result<(), Error> {
+    let readable = plan.trees.iter().enumerate().filter(|(_, tree)| tree.original().is_none());
+    let whole = |(at, tree): (usize, &PlannedTree)| {
+        let sketch = tree.sketch.lock();
+        Lacking::new(at, &sketch, Need::whole(sketch.bytes()))
+    };
+    let uncut = Vec::from_iter(readable.map(whole).filter(|tree| !tree.uncut.is_empty()));
+    if uncut.is_empty() { Ok(()) } else { cut(plan, &uncut).await }
+}
+
 fn cut_run(run: &Run, source: &Source) -> Result<Vec<Chunk>, Error> {
     let (mut reader, mut left) = (source.read_from(run.offset())?, run.bytes());
     let (mut buffer, mut kept, mut chunks) = (vec![0; left.min(PIECE_BYTES)], 0, Vec::new());

@@ -7,18 +7,19 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use ridgeline_control::LinkError;
-use ridgeline_proof::{Hash, Member, Receipt, Signed, UploadId, random_bytes};
+use ridgeline_proof::{Hash, Member, Receipt, Signed, UploadId};
+use ridgeline_registry_client::limits::back_off;
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Need, Offered, Refused, Request, Success};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::limits::{
-    CENSUS_PAUSE, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES, UNWEIGHED_BYTES_MAX,
+    CENSUS_PAUSE, EAGER_BYTES_MAX, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES,
 };
 use crate::line::{Line, unless_stalled};
 use crate::plan::{Plan, PlannedTree};
-use crate::reading::{Lacking, cut, read_ahead};
+use crate::reading::{Lacking, cut, cut_whole, read_ahead};
 use crate::{Error, Fault, Publisher};
 
 /// A commit that needs receipts.
@@ -26,8 +27,8 @@ use crate::{Error, Fault, Publisher};
 pub(crate) struct Job {
     /// Which of the plan's bindings.
     pub(crate) bindings: Range<usize>,
-    /// Tells it from an earlier job whose receipts went stale.
-    pub(crate) attempt: usize,
+    /// When the registry last refused their receipts.
+    pub(crate) refused: Option<Instant>,
 }
 
 /// An origin's receipt for a job.
@@ -52,6 +53,13 @@ pub(crate) enum Event {
     Down(Fault),
     /// No origin could do better.
     Fatal(Error),
+}
+
+/// An origin's answers to offers.
+struct Surveyed {
+    lacking: Vec<Lacking>,
+    /// Whether it has said that the whole plan would fit.
+    has_room: bool,
 }
 
 enum Failure {
@@ -99,8 +107,7 @@ impl Replica {
             if matches!(fault, Fault::Stalled(_)) || failing_for >= self.publisher.patience {
                 (self.report)(Event::Down(fault));
             }
-            let [jitter] = random_bytes();
-            tokio::time::sleep(RETRY_PAUSE + RETRY_PAUSE * jitter.into() / 256).await;
+            tokio::time::sleep(back_off(RETRY_PAUSE, failing_for)).await;
         }
     }
 
@@ -187,13 +194,21 @@ impl Replica {
         self.held = (0, 0);
         if self.failing_since.is_some() {
             // An origin drops a revoked key's long requests unread, and explains only a short one.
-            self.offer(line, Vec::new()).await?;
+            self.offer(line, Vec::new(), None).await?;
+        }
+        let mut weigh = None;
+        if self.plan.bytes() <= EAGER_BYTES_MAX {
+            cut_whole(&self.plan).await.map_err(Failure::Fatal)?;
+            weigh = Some(Request::Weigh {
+                trees: self.plan.trees.len() as u64,
+                bytes: self.plan.bytes(),
+            });
         }
         let trees = self.plan.trees.iter().map(|tree| Vec::from_iter(tree.original()));
-        let lacking = self.offer(line, trees.enumerate().collect()).await?;
-        let is_slight = lacking.len() <= 1 && bytes_of(&lacking) <= UNWEIGHED_BYTES_MAX;
+        let Surveyed { lacking, has_room } =
+            self.offer(line, trees.enumerate().collect(), weigh).await?;
         if self.upload.is_some() {
-            match if is_slight { Ok(()) } else { self.weigh(line, &lacking).await } {
+            match if has_room { Ok(()) } else { self.weigh(line, &lacking).await } {
                 // It may fit once the bytes that the origin already has are left out.
                 Err(Fault::Refused(Refused::OverQuota { .. } | Refused::Disk(_))) => {}
                 weighed => return Ok(weighed.map(|()| lacking)?),
@@ -204,13 +219,17 @@ impl Replica {
         Ok(lacking)
     }
 
-    /// Offers trees of the plan, each with the stored trees that are known to have some of it.
+    /// Offers trees of the plan, each with the stored trees that are known to have some of it. A
+    /// request to `weigh` goes along with the first offer.
     async fn offer(
         &mut self,
         line: &mut Line,
         trees: Vec<(usize, Vec<Hash>)>,
-    ) -> Result<Vec<Lacking>, Fault> {
-        let (plan, mut lacking) = (self.plan.clone(), Vec::new());
+        mut weigh: Option<Request>,
+    ) -> Result<Surveyed, Fault> {
+        let plan = self.plan.clone();
+        let mut lacking = Vec::new();
+        let mut has_room = false;
         // An upload with no trees still begins with an offer.
         for start in (0..trees.len().max(1)).step_by(REQUEST_TREES_MAX) {
             let batch = &trees[start..trees.len().min(start + REQUEST_TREES_MAX)];
@@ -221,7 +240,11 @@ impl Replica {
             let offered: Vec<_> = offered.collect();
             let offer =
                 Request::Offer { upload: self.upload, serial: self.serial, trees: offered.clone() };
-            let needs = match line.call(&offer, self.publisher.patience).await? {
+            let weigh = weigh.take();
+            let requests = Vec::from_iter([&offer].into_iter().chain(&weigh));
+            let mut replies = line.call_each(&requests, self.publisher.patience).await?;
+            has_room |= replies.get(1).is_some_and(Result::is_ok);
+            let needs = match replies.remove(0)? {
                 Success::Lacking(needs) if needs.len() == batch.len() => needs,
                 _ => return Err(LinkError::Malformed.into()),
             };
@@ -243,7 +266,7 @@ impl Replica {
             }
             self.note_stored(here);
         }
-        Ok(lacking)
+        Ok(Surveyed { lacking, has_room })
     }
 
     /// Offers again, as chunks, the runs that the origin did not know whole.
@@ -257,7 +280,7 @@ impl Replica {
         if !uncut.is_empty() {
             cut(&self.plan, &uncut).await.map_err(Failure::Fatal)?;
             let again = uncut.into_iter().map(|it| (it.tree, it.need.sources)).collect();
-            lacking.extend(self.offer(line, again).await?);
+            lacking.extend(self.offer(line, again, None).await?.lacking);
             lacking.sort_by_key(|it| it.tree);
         }
         Ok(lacking)
@@ -323,12 +346,25 @@ impl Replica {
 
     async fn get_receipt(&self, line: &mut Line, job: &Job) -> Result<Vouch, Failure> {
         let bindings = &self.plan.bindings[job.bindings.clone()];
-        let trees = bindings.iter().map(|binding| binding.trees.len() as u32 - 1).sum();
-        let patience = self.publisher.patience;
-        line.call(&Request::Seal(bindings.to_vec()), patience + SEAL_TIME_PER_TREE * trees).await?;
-        let challenge = self.publisher.registry().challenge().await;
-        let sign = Request::Sign(challenge.map_err(|error| Failure::Fatal(error.into()))?);
-        match line.call(&sign, patience).await? {
+        let trees: u32 = bindings.iter().map(|binding| binding.trees.len() as u32 - 1).sum();
+        let patience = self.publisher.patience + SEAL_TIME_PER_TREE * trees;
+        let seal = Request::Seal(bindings.to_vec());
+        let mut requests = vec![&seal];
+        // A long seal could outlast the challenge.
+        if self.plan.trees.is_empty()
+            || self.plan.bytes() > EAGER_BYTES_MAX
+            || job.refused.is_some()
+        {
+            line.call(requests.remove(0), patience).await?;
+        }
+        let sign =
+            Request::Sign(self.publisher.challenge(job.refused).await.map_err(Failure::Fatal)?);
+        requests.push(&sign);
+        let mut last = Success::Done;
+        for reply in line.call_each(&requests, patience).await? {
+            last = reply?;
+        }
+        match last {
             Success::Receipt(receipt) => Ok(Vouch { job: job.clone(), receipt, is_new: false }),
             Success::ReceiptOfNewOrigin(receipt) => {
                 Ok(Vouch { job: job.clone(), receipt, is_new: true })

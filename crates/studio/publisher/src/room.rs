@@ -26,7 +26,7 @@ impl Publisher {
     pub(crate) async fn weigh(&self, bindings: &[Binding]) -> Result<Option<u64>, Error> {
         // Read first, so that origins count at least the names that it does.
         let balance = self.registry().balance(self.label().clone()).await?;
-        let quota = self.quota(&self.tables().await?)?;
+        let quota = self.quota(&self.own_tables().await?)?;
         let roots = Vec::from_iter(BTreeSet::from_iter(roots_of(bindings)));
         let Some(weight) = self.origins().await?.weight_of(&roots).await? else { return Ok(None) };
         let lengths = bindings.iter().map(|binding| binding.length).sum();

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::{Hash, Label, Member, PayloadHash, Tables};
 use ridgeline_registry_client::limits::QUOTA_WARNING_PERCENT;
-use ridgeline_registry_client::{Quota, Refusal};
+use ridgeline_registry_client::{Outlook, Refusal};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{ERASING_LEVEL, Request, Stored, Success};
 use tokio::time::timeout;
@@ -118,16 +118,17 @@ async fn ask_all(
 
 impl Publisher {
     /// The quotas of which this key has nearly used all that it may, each with the percentage.
-    pub async fn quotas_nearly_full(&self) -> Result<Vec<(&'static str, u64)>, Error> {
-        let balance = async { Ok(self.registry().balance(self.label().clone()).await?) };
-        let (tables, balance) = tokio::try_join!(self.tables(), balance)?;
-        let (quota, channels) = (self.quota(&tables)?, Quota::count_channels(&tables));
+    pub async fn quotas_nearly_full(
+        &self,
+        outlook: &Outlook,
+    ) -> Result<Vec<(&'static str, u64)>, Error> {
+        let Outlook { tables, balance, channels, .. } = outlook;
+        let quota = self.quota(tables)?;
         let is_high = |(_, percent): &(&str, u64)| *percent >= QUOTA_WARNING_PERCENT;
-        let channels = channels.get(self.label()).copied().unwrap_or(0);
-        let mut used = quota.used_in_registry(&balance, channels).to_vec();
+        let mut used = quota.used_in_registry(balance, *channels).to_vec();
         // Origins store shared bytes once, so the names' lengths say only whether to ask them.
         if quota.used_in_origins(balance.live.bytes, balance.held.bytes).iter().any(is_high) {
-            let it = stored(&self.identity, &tables, self.label()).await?;
+            let it = stored(&self.identity, tables, self.label()).await?;
             used.extend(quota.used_in_origins(it.live_bytes + it.unfinished_bytes, it.held_bytes));
         }
         Ok(used.into_iter().filter(is_high).collect())
@@ -142,7 +143,7 @@ impl Publisher {
         if roots.is_empty() {
             return Ok(());
         }
-        let mut origins = origins_of(&self.tables().await?, self.label())?;
+        let mut origins = origins_of(&self.own_tables().await?, self.label())?;
         let mut trees = HashMap::new();
         for roots in roots.chunks(REQUEST_TREES_MAX) {
             trees.extend(roots.iter().zip(self.hashes_of(&mut origins, roots).await?));

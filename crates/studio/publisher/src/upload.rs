@@ -158,7 +158,7 @@ impl Upload {
     }
 
     async fn commit_batch(&mut self, bindings: Range<usize>) -> Result<(), Error> {
-        let mut job = Job { bindings, attempt: 1 };
+        let mut job = Job { bindings, refused: None };
         let mut stale = 1;
         loop {
             self.jobs.send_replace(Some(job.clone()));
@@ -177,7 +177,7 @@ impl Upload {
                 Err(error) => self.find_room(error).await?,
                 Ok(()) => return Ok(()),
             }
-            job.attempt += 1;
+            job.refused = Some(Instant::now());
         }
     }
 

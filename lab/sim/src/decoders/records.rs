@@ -2,11 +2,12 @@
 
 use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::testing::{label, name};
-use ridgeline_proof::{Binding, UploadId};
+use ridgeline_proof::{Binding, Challenge, UploadId};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, ChannelStart, Commit, Committed, Event, Expiry, Fact, Form, Known,
-    Life, Members, Membership, Moment, Placements, PublishId, PublishRecord, Query, Refusal, Reply,
-    Request, Run, Secrecy, SignedOrder, Span, Statement, Terms, Topic, UploadClaim, Usage,
+    Life, Members, Membership, Moment, NameState, Outlook, Placements, PublishId, PublishRecord,
+    Query, Refusal, Reply, Request, Run, Secrecy, Sighting, SignedOrder, Span, Statement, Terms,
+    Topic, UploadClaim, Usage,
 };
 
 use super::{Decoder, encode_each, message};
@@ -38,6 +39,7 @@ fn start() -> ChannelStart {
 
 fn statement() -> Statement {
     Statement {
+        is_live: false,
         secrecy: Secrecy::Secret,
         game: Some(label("chess")),
         delta_bases: vec![name("/a/1")],
@@ -110,7 +112,11 @@ fn requests() -> Vec<Vec<u8>> {
         Query::CheckSecrecy { declared: (&statement()).into(), allow_kind_change: true },
     ];
     let changes = changes.map(|change| Request::Change(ChangeId([1; 16]), change));
-    encode_each(changes.into_iter().chain(queries.map(Request::Query)))
+    let checked = Request::Checked(
+        vec![Query::Channel(name("/a/stable"))],
+        Query::Outlook(vec![name("/a/2")]),
+    );
+    encode_each(changes.into_iter().chain(queries.map(Request::Query)).chain([checked]))
 }
 
 fn replies() -> Vec<Vec<u8>> {
@@ -134,6 +140,20 @@ fn replies() -> Vec<Vec<u8>> {
         }),
         Answer::Moment(MOMENT),
         Answer::PurgeOrder(Some(order())),
+        Answer::Outlook(Outlook {
+            tables: Default::default(),
+            balance: Default::default(),
+            channels: 2,
+            moment: None,
+            states: vec![NameState::Bound(binding()), NameState::Unknown],
+            challenge: Challenge { clock: 9, issued_ms: Challenge::WEIGHING_EPOCH_MS },
+        }),
+        Answer::Channel(Some(Sighting {
+            channel: name("/a/stable"),
+            release: Some(name("/a/1")),
+            last_entry: Some(3),
+            last_move: None,
+        })),
         Answer::Deltas(vec![(9, name("/a/2/delta"))]),
         Answer::Runs(vec![Run { catalogue_size: 9, start: Some(start()) }]),
     ];

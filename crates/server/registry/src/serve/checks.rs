@@ -72,12 +72,14 @@ impl Checker<'_> {
             | Query::Seats
             | Query::Challenge
             | Query::OlderThan(_) => Ok(()),
+            Query::Outlook(names) => names.iter().try_for_each(|name| self.may_read(name.as_str())),
             Query::LookUp(names) | Query::Records(names) | Query::CheckUnpurged(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } | Query::Expiries { prefix } => self.may_read(prefix),
             Query::Members { release: name, .. }
             | Query::EarlierRuns(name)
+            | Query::Channel(name)
             | Query::DeltasFrom { base: name, .. } => self.may_read(name.as_str()),
             Query::Survey { span, .. }
             | Query::Facts { span, .. }

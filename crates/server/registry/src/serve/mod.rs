@@ -8,6 +8,7 @@ mod expiry;
 mod followers;
 mod intake;
 mod lines;
+mod outlook;
 mod parts;
 mod requests;
 mod room;

@@ -18,7 +18,7 @@ use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
 use super::secrecy::UnmarkedSecrets;
-use super::{Lines, expiry, send_image, served};
+use super::{Lines, expiry, outlook, send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
@@ -197,6 +197,12 @@ impl Desk {
         }
         match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
+            Request::Checked(checks, query) => {
+                for check in checks {
+                    self.query(asker, &ledger, check).await?;
+                }
+                self.query(asker, &ledger, query).await
+            }
             Request::Change(id, change) => {
                 self.change(asker, id, change).await?;
                 Ok(encode(Answer::Done))
@@ -225,6 +231,9 @@ impl Desk {
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
+            Query::Outlook(names) => {
+                Answer::Outlook(self.outlook(&asker.peer, ledger, names).await?)
+            }
             Query::PurgeOrder(position) => {
                 let state = self.node.state.clone();
                 Answer::PurgeOrder(self.read(move |_, _| Ok(state.purge_order(position)?)).await?)
@@ -360,15 +369,20 @@ fn reads_dates(query: &Query) -> bool {
 fn is_costly(request: &Request) -> bool {
     match request {
         Request::Change(_, change) => names_in(change).is_some_and(|it| it >= MOVE_COST_NAMES),
-        Request::Query(query) => !matches!(
-            query,
-            Query::Tables
-                | Query::Challenge
-                | Query::Moment
-                | Query::Usage(_)
-                | Query::Balance(_)
-                | Query::Incarnation
-        ),
+        Request::Query(query) => is_costly_query(query),
+        Request::Checked(checks, query) => !checks.is_empty() || is_costly_query(query),
+    }
+}
+
+fn is_costly_query(query: &Query) -> bool {
+    match query {
+        Query::Tables
+        | Query::Challenge
+        | Query::Usage(_)
+        | Query::Balance(_)
+        | Query::Incarnation => false,
+        Query::Outlook(names) => !names.is_empty(),
+        _ => true,
     }
 }
 
@@ -388,6 +402,7 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
             Answer::Log(names.log(*log, (span, since), after)?)
         }
+        Query::Channel(channel) => Answer::Channel(outlook::see_channel(ledger, names, channel)?),
         Query::EarlierRuns(name) => Answer::Runs(names.earlier_runs(ledger, name)?),
         Query::CheckUnpurged(wanted) => {
             check_unpurged(names, wanted)?;

@@ -139,7 +139,7 @@ impl<'a> Names<'a> {
     }
 
     /// The last `count` entries of a channel's log, newest first.
-    pub(super) fn last_moves(
+    pub(crate) fn last_moves(
         &self,
         channel: &Name,
         count: usize,

@@ -45,6 +45,12 @@ pub enum MoveError {
         .seen.describe()
     )]
     Retired { seen: Box<Sighting>, release: Name },
+    #[error(
+        "{channel} no longer follows the stream, since {how}. To go on, run `channel delete {channel}`",
+        channel = .0.channel,
+        how = .0.describe()
+    )]
+    Diverted(Box<Sighting>),
     #[error(transparent)]
     Registry(#[from] RegistryError),
 }
@@ -70,6 +76,23 @@ pub async fn move_channel(
         }
     }
     Err(RegistryError::from(Refusal::ChannelMoved(channel.clone())).into())
+}
+
+/// Like [`move_channel`], but first tries from where the channel was `seen`, which saves a look.
+pub(crate) async fn move_channel_seen(
+    client: &RegistryClient,
+    seen: &Sighting,
+    release: &Name,
+    allow_kind_change: bool,
+    may_move: impl Fn(&Sighting) -> Result<(), MoveError>,
+) -> Result<(), MoveError> {
+    if may_move(seen).is_ok() {
+        match client.move_channel_from(seen, release, allow_kind_change).await {
+            Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+            moved => return Ok(moved?),
+        }
+    }
+    move_channel(client, &seen.channel, release, allow_kind_change, may_move).await.map(drop)
 }
 
 /// Fails unless the channel points to `expected`, if that is given.
@@ -164,8 +187,8 @@ impl Announcement {
     /// Moves the channel, once the release is published.
     pub async fn make(&self, allow_kind_change: bool) -> Result<(), MoveError> {
         let check = |now: &Sighting| self.check(now);
-        let channel = &self.at_start.channel;
-        move_channel(&self.client, channel, &self.release, allow_kind_change, check).await.map(drop)
+        move_channel_seen(&self.client, &self.at_start, &self.release, allow_kind_change, check)
+            .await
     }
 
     fn check(&self, now: &Sighting) -> Result<(), MoveError> {
@@ -179,7 +202,7 @@ impl Announcement {
     }
 }
 
-fn start_of(seen: &Sighting) -> ChannelStart {
+pub(crate) fn start_of(seen: &Sighting) -> ChannelStart {
     let last_move = seen.last_move.as_ref().map(|(position, _)| *position);
     ChannelStart { channel: seen.channel.clone(), target: seen.release.clone(), last_move }
 }

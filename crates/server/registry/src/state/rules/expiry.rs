@@ -1,6 +1,6 @@
 //! Folders whose names are retired once they have been live for a time.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use ridgeline_proof::Name;
@@ -87,17 +87,37 @@ impl Draft<'_> {
             return Ok(());
         }
         let channels = self.ledger.tables.channels.clone();
-        let targets: HashSet<_> = channels.rows().map(|row| &row.release).collect();
+        let mut pointers = HashMap::<_, Vec<_>>::new();
+        for row in channels.rows() {
+            pointers.entry(&row.release).or_default().push(&row.channel);
+        }
         let mut folders = Folders::new();
-        for name in names.iter().filter(|name| !targets.contains(name)) {
+        let mut ended = Vec::new();
+        for name in &names {
+            let pointers = pointers.get(name).map_or(&[][..], Vec::as_slice);
             if self.names.live_since(name)?.is_some_and(|since| since < before)
+                && (pointers.is_empty() || self.is_last_playlist(name, pointers, &folder)?)
                 && let Some(binding) = self.names.live(name)?
                 && Failure::split(self.check_unneeded(&binding, Withdrawal::Hold, &mut folders))?
                     .is_ok()
             {
                 self.hold(&binding);
+                ended.extend(pointers.iter().copied().cloned());
             }
         }
-        Ok(())
+        self.delete_channels(ended)
+    }
+
+    /// Whether the only channel at `name` is that of its own live stream, under the expiring `folder`.
+    fn is_last_playlist(
+        &self,
+        name: &Name,
+        channels: &[&Name],
+        folder: &Name,
+    ) -> Result<bool, Failure> {
+        let statement = self.names.record(name)?.and_then(|record| record.statement);
+        let start = statement.filter(|statement| statement.is_live).and_then(|live| live.channel);
+        Ok(start
+            .is_some_and(|start| channels == [&start.channel] && start.channel.is_under(folder)))
     }
 }

@@ -1,0 +1,75 @@
+//! Publishes many loose files, of which none depends on another.
+
+use futures_util::{StreamExt, stream};
+use ridgeline_registry_client::{NameState, Refusal};
+
+use crate::limits::BATCH_NAMES_MAX;
+use crate::{Error, Item, Publisher};
+
+/// What [`Publisher::publish_each`] did.
+#[derive(Debug, Default)]
+pub struct Each {
+    /// The files that it published.
+    pub new: usize,
+    /// Their length.
+    pub new_bytes: u64,
+    /// The files that were published already, with the same bytes.
+    pub standing: usize,
+    /// The files that it left out, since their names have been retired or have expired.
+    pub retired: usize,
+    /// Why each of the rest could not be published.
+    pub failures: Vec<Error>,
+}
+
+impl Publisher {
+    /// Publishes each item by itself, many at a time. One that is at fault keeps no other from being
+    /// published. Any other failure ends the call, and a second call then goes on from there.
+    pub async fn publish_each(&self, mut items: Vec<Item>) -> Result<Each, Error> {
+        let mut each = Each { retired: self.drop_retired(&mut items).await?, ..Each::default() };
+        let calls = stream::iter(items).map(|item| self.publish(vec![item]));
+        let mut outcomes = calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize);
+        while let Some(outcome) = outcomes.next().await {
+            match outcome {
+                Ok(published) if published.new_names == 0 => each.standing += 1,
+                Ok(published) => {
+                    each.new += 1;
+                    each.new_bytes += published.new_bytes;
+                }
+                Err(error) if is_about_one_file(&error) => each.failures.push(error),
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(each)
+    }
+
+    /// Takes out the items whose names are retired, and says how many they were.
+    pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<usize, Error> {
+        if self.terms.may_revive_purged {
+            return Ok(0);
+        }
+        let names = Vec::from_iter(items.iter().map(|item| item.name.clone()));
+        let mut states = self.registry().look_up(&names).await?.into_iter();
+        items.retain(|_| !matches!(states.next(), Some(NameState::Retired(_))));
+        Ok(names.len() - items.len())
+    }
+}
+
+fn is_about_one_file(error: &Error) -> bool {
+    matches!(
+        error,
+        Error::Read { .. }
+            | Error::Changed(_)
+            | Error::TooLarge { .. }
+            | Error::Unstored { is_lost: true, .. }
+    ) || matches!(
+        error.refusal(),
+        Some(
+            Refusal::Conflict(_)
+                | Refusal::Retired(_)
+                | Refusal::Purged(_)
+                | Refusal::ChannelClash(_)
+                | Refusal::ShadowsChannel { .. }
+                | Refusal::UnderSecret { .. }
+        )
+    )
+}

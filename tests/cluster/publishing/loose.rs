@@ -1,0 +1,128 @@
+//! Loose files and live streams, and what a publish asks of the registry.
+
+use std::{fs, thread};
+
+use ridgeline_proof::testing::{label, name};
+
+use super::{ORIGINS, block_on, start, studio};
+use crate::common::{Outcome, Overlay, eventually, noise, text};
+
+impl Overlay {
+    fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
+        fs::create_dir_all(self.path(path).parent().unwrap()).unwrap();
+        fs::write(self.path(path), bytes).unwrap();
+    }
+
+    /// Writes a piece and then a playlist of the last two, as an encoder does. Gives the playlist.
+    fn encode(&self, folder: &str, piece: u64, end: &str) -> String {
+        self.write(&format!("{folder}/{piece}.ts"), noise(piece, 100_000));
+        self.write(&format!("{folder}/{}.ts", piece + 1), "the start of the next piece");
+        let pieces = (piece.saturating_sub(1)..=piece).map(|at| format!("#EXTINF:2,\n{at}.ts\n"));
+        let playlist = format!("#EXTM3U\n{}{end}", String::from_iter(pieces));
+        self.write(&format!("{folder}/index.m3u8"), &playlist);
+        playlist
+    }
+
+    fn follow(&self, path: &str) -> thread::JoinHandle<Outcome> {
+        let mut command = self.command();
+        command.args(["publish", "--follow", text(&self.path(path)), "/studio/live"]);
+        thread::spawn(move || Outcome::of(&mut command))
+    }
+
+    fn wait_for(&self, path: &str, body: &str) {
+        eventually(path, || self.curl("edge-0", path, &["-L"]).1 == body.as_bytes());
+    }
+}
+
+#[test]
+fn a_stream_in_two_qualities_is_followed_through_an_outage_and_expires_whole() {
+    let mut overlay = start(&[]);
+    let top = "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhd/index.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsd/index.m3u8\n";
+    overlay.write("out/top.m3u8", top);
+    let follower = overlay.follow("out/top.m3u8");
+    for piece in 0..4 {
+        let down = if piece == 2 { &["registry-0", ORIGINS[0], ORIGINS[1]][..] } else { &[] };
+        down.iter().for_each(|id| overlay.kill(id).unwrap());
+        let end = if piece == 3 { "#EXT-X-ENDLIST\n" } else { "" };
+        let playlists =
+            ["hd", "sd"].map(|to| (to, overlay.encode(&format!("out/{to}"), piece, end)));
+        down.iter().for_each(|id| overlay.restart(id).unwrap());
+        for (quality, playlist) in playlists {
+            overlay.wait_for(&format!("/studio/live/{quality}/index.m3u8"), &playlist);
+            let bytes = overlay.get(&format!("/studio/live/{quality}/{piece}.ts"), &[]).unwrap();
+            assert!(bytes == noise(piece, 100_000));
+        }
+        overlay.wait_for("/studio/live/top.m3u8", top);
+    }
+    assert_eq!(follower.join().unwrap().succeeds()["channel"], "/studio/live/top.m3u8");
+    assert_eq!(overlay.get("/studio/live/hd/4.ts", &[]), Err(3));
+
+    let history = overlay.listed("history_bytes");
+    overlay.line("expire /studio/live --after 1s").succeeds();
+    eventually("its history is given back", || overlay.listed("history_bytes") < history / 10);
+    eventually("nothing is left", || overlay.listed("names") + overlay.listed("channels") == 0);
+}
+
+#[test]
+fn a_follower_overwrites_neither_a_move_by_hand_nor_a_piece() {
+    let overlay = start(&[]);
+    let follower = overlay.follow("out/index.m3u8");
+    overlay.wait_for("/studio/live/index.m3u8", &overlay.encode("out", 0, ""));
+    overlay.publish("/studio/live/off-air.m3u8", b"off air");
+    overlay.line("channel set /studio/live/index.m3u8 /studio/live/off-air.m3u8").succeeds();
+    overlay.encode("out", 1, "");
+    assert!(follower.join().unwrap().fails_with(1).contains("off-air"));
+    overlay.wait_for("/studio/live/index.m3u8", "off air");
+
+    // An encoder that starts again counts from 0.
+    overlay.line("channel delete /studio/live/index.m3u8").succeeds();
+    overlay.write("out/0.ts", "another match");
+    assert!(overlay.follow("out/index.m3u8").join().unwrap().fails_with(1).contains("/0.ts"));
+    assert_eq!(overlay.listed("channels"), 0);
+    assert!(overlay.follow("out/0.ts").join().unwrap().fails_with(1).contains("no HLS playlist"));
+}
+
+#[test]
+fn each_file_of_a_folder_is_published_by_itself_and_a_rerun_adds_only_what_is_new() {
+    let overlay = start(&[]);
+    for number in 0..600 {
+        overlay.write(&format!("replays/{}/{number}.dem", number % 3), noise(number, 2000));
+    }
+    overlay.write("replays/large.dem", noise(600, 5 << 20));
+    overlay.write("replays/running.part", "half a match");
+    let each = || overlay.line("publish --each replays /studio/replays --exclude *.part");
+    assert_eq!(each().succeeds()["new_names"], 601);
+    assert_eq!(overlay.get("/studio/replays", &[]), Err(3), "there is no release");
+    overlay.line("retire /studio/replays/0/0.dem").succeeds();
+
+    overlay.write("replays/1/1.dem", "other bytes");
+    overlay.write("replays/new.dem", "new");
+    assert!(each().fails_with(1).contains("/studio/replays/1/1.dem"));
+    assert_eq!(overlay.get("/studio/replays/new.dem", &[]).unwrap(), b"new");
+    assert_eq!(overlay.get("/studio/replays/1/1.dem", &[]).unwrap(), noise(1, 2000));
+    fs::remove_file(overlay.path("replays/1/1.dem")).unwrap();
+    let again = each().succeeds();
+    assert_eq!([&again["new_names"], &again["already_published"], &again["retired"]], [0, 600, 1]);
+}
+
+#[test]
+fn a_publish_asks_the_registry_little_and_hears_only_of_its_own_rows() {
+    let overlay = start(&[]);
+    overlay.line("publisher add rival").succeeds();
+    overlay.write("list", "1");
+    overlay.line("publish list /rival/1 --channel /rival/now").succeeds();
+    let requests = || overlay.metrics("registry-0").unwrap().sum("registry_requests_total");
+    let before = requests();
+    overlay.line("publish list /studio/1").succeeds();
+    assert_eq!(requests() - before, 4.0);
+    overlay.line("publish list /studio/2 --channel /studio/now").succeeds();
+    assert_eq!(requests() - before, 4.0 + 8.0);
+    let tables = block_on(async {
+        let publisher = studio(&overlay).await;
+        let outlook =
+            publisher.registry().outlook(&label("studio"), vec![], &[name("/studio/1")]).await;
+        outlook.unwrap().tables.head()
+    });
+    let heads = [tables.keys, tables.channels, tables.members, tables.publishers];
+    assert_eq!(heads.map(|head| head.rows), [1, 0, 3, 1]);
+}
