@@ -185,8 +185,14 @@ impl RegistryClient {
     }
 
     async fn send(&self, id: ChangeId, change: Change) -> Result<(), Error> {
+        let is_urgent = change.is_urgent();
         let request = self.request(id, change).await?;
-        match self.transport.call(&request, self.patience).await? {
+        let answer = if is_urgent {
+            self.transport.call_and_tell_all(&request, self.patience).await
+        } else {
+            self.transport.call(&request, self.patience).await
+        };
+        match answer? {
             Answer::Done => Ok(()),
             _ => Err(Error::Unexpected),
         }

@@ -64,6 +64,17 @@ impl PartialEq for SignedOrder {
 impl Eq for SignedOrder {}
 
 impl Change {
+    /// Whether it shuts out a thief, and so goes to every replica and not only to the leader.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Revoke(_) | Self::OfferSeating(_) => true,
+            Self::SetMember(signed) => {
+                signed.peek_unverified().is_ok_and(|member| member.is_expelled())
+            }
+            _ => false,
+        }
+    }
+
     /// Whether it is sent in an order. The others are records whose signature every replica checks.
     pub fn needs_order(&self) -> bool {
         !matches!(

@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_control::limits::{HANDSHAKE_TIME_MAX, TRANSFER_BYTES_PER_SECOND_MIN};
-use ridgeline_control::{Identity, Link, LinkError};
+use ridgeline_control::{Identity, Link, LinkError, Purpose, dial};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::dials::{Dials, Way};
@@ -58,6 +59,37 @@ impl Transport {
         if idle.len() < IDLE_LINKS_MAX {
             idle.push(link);
         }
+    }
+
+    /// Also hands the request to every replica, since the one that answers may be a thief. It waits a
+    /// little for most of them to have it.
+    pub(crate) async fn call_and_tell_all(
+        &self,
+        request: &Request,
+        patience: Duration,
+    ) -> Result<Answer, Error> {
+        let mut copies = JoinSet::new();
+        for &address in self.replicas.iter().filter(|_| self.replicas.len() > 1) {
+            let identity = self.identity.clone();
+            let request = request.clone();
+            copies.spawn(async move {
+                dial(&identity, address, Purpose::Registry).await?.call::<_, Reply>(&request).await
+            });
+        }
+        let answer = self.call(request, patience).await;
+        let most_have_it = async {
+            let mut told = 0;
+            while 2 * told <= self.replicas.len()
+                && let Some(copy) = copies.join_next().await
+            {
+                told += usize::from(matches!(copy, Ok(Ok(_))));
+            }
+        };
+        if !matches!(answer, Err(Error::Unavailable { .. })) {
+            let limit = *self.dial_timeout.lock();
+            let _ = timeout(limit, most_have_it).await;
+        }
+        answer
     }
 
     /// Sends a request whose answer is followed by chunks of bytes.

@@ -83,15 +83,22 @@ async fn ask(node: &Node, joined: &Joined, sequence: u64) -> Option<Verdict> {
     let membership = node.state.ledger().membership.clone();
     let voters: Vec<_> = membership.voter_ids().filter_map(|id| membership.get_node(&id)).collect();
     let mut tally = Tally { majority: voters.len() / 2 + 1, ..Tally::default() };
-    let digest = async |voter: &ridgeline_proof::Member| match voter.id == node.me.id {
-        true => node.state.digest_at(sequence),
-        false => node.peers.digest(voter, joined.era, sequence).await,
+    let seating = node.state.ledger().seats().in_force.clone();
+    tally.quorum = seating.as_ref().map_or(0, |seating| seating.quorum());
+    let digest = async |voter: &ridgeline_proof::Member| {
+        let has_seat =
+            seating.iter().flat_map(|seating| &seating.seats).any(|seat| seat.id == voter.id);
+        let answer = match voter.id == node.me.id {
+            true => node.state.digest_at(sequence),
+            false => node.peers.digest(voter, joined.era, sequence).await,
+        };
+        (answer, usize::from(has_seat))
     };
     let mut answers: FuturesUnordered<_> = voters.into_iter().map(digest).collect();
-    while let Some(answer) = answers.next().await {
+    while let Some((answer, seats)) = answers.next().await {
         if let Some((at, theirs)) = answer
             && let Some((_, ours)) = node.state.digest_at(at).filter(|(own, _)| *own == at)
-            && let Some(verdict) = tally.add(sequence, at, theirs, ours)
+            && let Some(verdict) = tally.add(sequence, at, theirs, ours, seats)
         {
             return Some(verdict);
         }
@@ -102,21 +109,32 @@ async fn ask(node: &Node, joined: &Joined, sequence: u64) -> Option<Verdict> {
 #[derive(Default)]
 struct Tally {
     majority: usize,
+    /// How many seats must be among a majority that outvotes. No leader's choice of voters changes this.
+    quorum: usize,
     agreeing: usize,
-    differing: HashMap<(u64, Hash), usize>,
+    /// How many voters have each other digest, and how many seats they hold.
+    differing: HashMap<(u64, Hash), (usize, usize)>,
 }
 
 impl Tally {
     /// Counts a voter's digest at entry `at`. Agreement at an earlier entry than the one `asked`
     /// for says nothing of that one, but a difference never heals.
-    fn add(&mut self, asked: u64, at: u64, theirs: Hash, ours: Hash) -> Option<Verdict> {
+    fn add(
+        &mut self,
+        asked: u64,
+        at: u64,
+        theirs: Hash,
+        ours: Hash,
+        seats: usize,
+    ) -> Option<Verdict> {
         if theirs == ours {
             self.agreeing += usize::from(at == asked);
             return (self.agreeing >= self.majority).then_some(Verdict::Agreed);
         }
-        let alike = self.differing.entry((at, theirs)).or_default();
-        *alike += 1;
-        (*alike >= self.majority).then_some(Verdict::Outvoted)
+        let (voters, their_seats) = self.differing.entry((at, theirs)).or_default();
+        *voters += 1;
+        *their_seats += seats;
+        (*voters >= self.majority && *their_seats >= self.quorum).then_some(Verdict::Outvoted)
     }
 
     fn is_contested(&self) -> bool {
@@ -132,13 +150,16 @@ mod tests {
     fn only_a_majority_that_agrees_with_itself_outvotes() {
         let verdict = |answers: &[(u64, u8)]| {
             let mut tally = Tally { majority: 2, ..Tally::default() };
-            let settled =
-                answers.iter().find_map(|&(at, it)| tally.add(9, at, Hash([it; 32]), Hash::ZERO));
+            let settled = answers
+                .iter()
+                .find_map(|&(at, it)| tally.add(9, at, Hash([it; 32]), Hash::ZERO, 1));
             settled.or(tally.is_contested().then_some(Verdict::Contested))
         };
         assert_eq!(verdict(&[(9, 0), (9, 1), (9, 0)]), Some(Verdict::Agreed));
         assert_eq!(verdict(&[(9, 0), (8, 0)]), None);
         assert_eq!(verdict(&[(9, 0), (8, 1), (8, 1)]), Some(Verdict::Outvoted));
         assert_eq!(verdict(&[(9, 0), (9, 1), (9, 2)]), Some(Verdict::Contested));
+        let mut one_voter = Tally { majority: 1, quorum: 2, ..Tally::default() };
+        assert_eq!(one_voter.add(9, 9, Hash([1; 32]), Hash::ZERO, 1), None);
     }
 }

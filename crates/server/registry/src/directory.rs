@@ -1,12 +1,16 @@
 //! Who may connect, and where the other replicas are.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_control::OUTGOING;
-use ridgeline_proof::{Hash, Invalid, Label, Member, PublicKey, Role, SignedSeating};
+use ridgeline_proof::{
+    Hash, Invalid, Label, Member, PublicKey, Role, Seat, SignedSeating, Standing,
+};
+use tokio::time::Instant;
 
 use crate::state::{Ledger, State};
 
@@ -28,6 +32,8 @@ struct Known {
     origins: BTreeMap<Label, Option<SignedSeating>>,
     /// Replicas that a longer log than ours has removed, which it does only to expelled ones.
     removed: BTreeSet<Label>,
+    /// Replicas that stand in the way of an overdue record, and until when they are refused.
+    shunned: Option<(Vec<Label>, Instant)>,
     /// The admitted addresses, and the root of the member table that they are for.
     addresses: Option<(Hash, HashSet<IpAddr>)>,
 }
@@ -46,6 +52,71 @@ impl Directory {
                 known.addresses = None;
             }
         }
+    }
+
+    /// What may be believed of a record that another replica has sent, which has no signature. Only the
+    /// seating and this replica's own records count, once it knows of seats.
+    pub(crate) fn believable(&self, claimed: &Member) -> Member {
+        let Some(seating) = self.seating() else { return claimed.clone() };
+        match seating.replicas().find(|seat| seat.id == claimed.id) {
+            Some(seat) => self.record_for(seat, claimed),
+            None => self.latest(&Member {
+                serial: 0,
+                role: Role::Registry,
+                standing: Standing::Active,
+                ..claimed.clone()
+            }),
+        }
+    }
+
+    /// The record to call a seat by. If none is known, it is `template` with what the seating says, and
+    /// any signed record replaces it.
+    pub(crate) fn record_for(&self, seat: &Seat, template: &Member) -> Member {
+        let mut record = Member {
+            id: seat.id.clone(),
+            role: Role::Registry,
+            key: seat.key,
+            standing: Standing::Active,
+            serial: 0,
+            ..template.clone()
+        };
+        record.addresses.control = seat.address;
+        self.latest(&record)
+    }
+
+    /// Where to call a replica. A seating that the log has yet to bring may know of a move.
+    pub(crate) fn address_of(&self, replica: &Member) -> SocketAddr {
+        let record = self.latest(replica);
+        let news = self.unlogged_seating();
+        let seat =
+            news.iter().flat_map(|seating| seating.replicas()).find(|seat| seat.id == record.id);
+        seat.map_or(record.addresses.control, |seat| seat.address)
+    }
+
+    fn unlogged_seating(&self) -> Option<SignedSeating> {
+        self.seating().filter(|seating| seating.is_later_than(self.state.ledger().seats().latest()))
+    }
+
+    /// Refuses these replicas for a time, unless some are refused already. Says whether it does.
+    pub(crate) fn shun(&self, replicas: &[Label], time: Duration) -> bool {
+        let shunned = &mut self.known.lock().shunned;
+        let is_free = shunned.as_ref().is_none_or(|(_, until)| *until <= Instant::now());
+        if is_free {
+            *shunned = Some((replicas.to_vec(), Instant::now() + time));
+        }
+        is_free
+    }
+
+    /// Ends that early.
+    pub(crate) fn shun_nobody(&self) {
+        self.known.lock().shunned = None;
+    }
+
+    fn is_shunned(&self, replica: &Label) -> bool {
+        let shunned = &self.known.lock().shunned;
+        shunned
+            .as_ref()
+            .is_some_and(|(replicas, until)| replicas.contains(replica) && Instant::now() < *until)
     }
 
     /// Takes note of a replica that calls while this one is starting.
@@ -182,11 +253,16 @@ impl Directory {
         credential.role == Role::Registry
             && latest.key == credential.key
             && (!is_out || votes())
+            && !self.is_shunned(&latest.id)
             && !self.known.lock().removed.contains(&latest.id)
     }
 
     /// Edges are left out: they follow cores, which keeps the registry's load apart from their number.
     pub(crate) fn admits_address(&self, address: IpAddr) -> bool {
+        let is_at = |seat: &Seat| seat.address.ip() == address;
+        if self.unlogged_seating().is_some_and(|seating| seating.replicas().any(is_at)) {
+            return true;
+        }
         let (ledger, mut known) = (self.state.ledger(), self.known.lock());
         let (members, Known { hearsay, addresses, .. }) = (&ledger.tables.members, &mut *known);
         addresses.take_if(|(root, _)| *root != members.head().root);
@@ -204,7 +280,6 @@ impl Directory {
 
 #[cfg(test)]
 mod tests {
-    use ridgeline_proof::Standing;
     use ridgeline_proof::testing::{member, operator};
 
     use super::*;

@@ -13,8 +13,8 @@
 //! | `directory` | What a replica knows of the others when its disk is old or empty |
 //! | [`recovery`] | The operator's ways back from a lost majority |
 //!
-//! A replica trusts the operator's signature, other replicas and origins' receipts. It does not
-//! trust publishers, relays, or that its own disk is as new as when it stopped.
+//! A replica trusts the operator's signature, a quorum of seats and origins' receipts. It does not
+//! trust its leader, publishers, relays, or that its own disk is as new as when it stopped.
 
 mod allocator;
 mod certify;
@@ -35,5 +35,5 @@ pub mod simulated;
 mod state;
 
 #[cfg(feature = "testing")]
-pub use raft::fuzzing;
+pub use raft::{fuzzing, thief};
 pub use replica::{Replica, Settings};

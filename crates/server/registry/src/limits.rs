@@ -113,6 +113,24 @@ pub const TRIM_PAUSE: Duration = Duration::from_secs(10);
 /// Entries kept when the log is cut. A replica further behind gets a snapshot.
 pub const ENTRIES_KEPT: u64 = 32;
 
+/// Entries that stay on disk after that, for a replica that finds too few seats to vouch for a snapshot.
+pub(crate) const ARCHIVED_ENTRIES_MAX: usize = 65_536;
+
+/// The same in bytes. A start reads them once.
+pub(crate) const ARCHIVED_BYTES_MAX: usize = 32 << 20;
+
+/// How often a replica passes on a revocation or an expulsion that it has not seen logged.
+pub(crate) const OVERDUE_PAUSE: Duration = Duration::from_secs(1);
+
+/// How long a leader has to log one, beside the round trips.
+pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(3);
+
+/// For how long the others then refuse that leader: enough for several elections.
+pub(crate) const SHUN_TIME: Duration = Duration::from_secs(10);
+
+/// The most of those records that a replica keeps. Revocations give way to the others.
+pub(crate) const OVERDUE_RECORDS_MAX: usize = 64;
+
 /// A message to a replica ends with the entry that takes it to this size.
 pub const APPEND_BYTES: usize = 1 << 20;
 

@@ -23,6 +23,7 @@ use crate::limits::{HEARTBEAT, RAFT_LEASE, UNSAVED_BYTES_MAX, WRITE_TIMEOUT};
 use crate::metrics::Metrics;
 use crate::raft::callers::{self, Callers};
 use crate::raft::founding::Beginning;
+use crate::raft::overdue::{self, Overdue};
 use crate::raft::pace::Pace;
 use crate::raft::{
     Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
@@ -54,6 +55,7 @@ pub(crate) struct Node {
     /// How old the catalogue's entries are, in this replica's running time.
     pub(crate) ages: Mutex<crate::serve::Ages>,
     pub(crate) pace: Pace,
+    pub(crate) overdue: Overdue,
     pub(crate) callers: Callers,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
@@ -117,6 +119,7 @@ impl Node {
             publishers: Lines::default(),
             ages: Mutex::default(),
             pace: Pace::default(),
+            overdue: Overdue::default(),
             callers: Callers::default(),
             state,
             directory,
@@ -158,6 +161,7 @@ impl Node {
             never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
+            never = overdue::watch(self, &joined) => match never {},
             never = callers::watch(self, &joined) => match never {},
             never = usage::copy_if_short(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},
@@ -315,7 +319,14 @@ impl Node {
             let (report, ledger) = (joined.report(), self.state.ledger());
             if leads_in_term_of(&ledger, &report) {
                 let may_vote = |replica: &Member| self.directory.is_announced(&ledger, replica);
-                voters::adjust(&joined.raft, &report, &ledger, may_vote, &self.writes).await;
+                voters::adjust(
+                    &joined.raft,
+                    &report,
+                    (&self.state, &ledger),
+                    may_vote,
+                    &self.writes,
+                )
+                .await;
                 self.raise_level(&report, &ledger).await;
             }
             sleep(HEARTBEAT).await;

@@ -22,7 +22,9 @@ use tokio::sync::{mpsc, oneshot};
 use super::restarts::{Incarnation, Incarnations};
 use super::seal::{Seal, Stamp};
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
-use crate::limits::{APPEND_BYTES, LEADER_SILENCE, LOG_CACHE_BYTES};
+use crate::limits::{
+    APPEND_BYTES, ARCHIVED_BYTES_MAX, ARCHIVED_ENTRIES_MAX, LEADER_SILENCE, LOG_CACHE_BYTES,
+};
 use crate::state::{Encoded, try_redb};
 
 const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries/1");
@@ -37,6 +39,8 @@ struct Contents {
     vote: Option<Vote>,
     purged: Option<LogId>,
     entries: BTreeMap<u64, LogEntry>,
+    /// The lengths of the purged entries that are still on disk, by index. All were committed.
+    archived: BTreeMap<u64, usize>,
     incarnations: Incarnations<Label>,
     /// The part of `incarnations` that is known to be on disk.
     synced_incarnations: Incarnations<Label>,
@@ -44,11 +48,38 @@ struct Contents {
     writing_since: Option<Instant>,
 }
 
+impl Contents {
+    /// Drops entries from memory, and returns the index from which they stay on disk.
+    fn purge(&mut self, last: &LogId) -> u64 {
+        let later = self.entries.split_off(&(last.index + 1));
+        let purged = std::mem::replace(&mut self.entries, later);
+        // Those that a snapshot has overtaken may never have been committed.
+        if purged.get(&last.index).is_some_and(|entry| entry.log_id == *last) {
+            self.archived.extend(purged.iter().map(|(index, entry)| (*index, length_of(entry))));
+        } else if self.purged.as_ref() != Some(last) {
+            self.archived.clear();
+        }
+        self.purged = Some(last.clone());
+        let mut bytes: usize = self.archived.values().sum();
+        while (bytes > ARCHIVED_BYTES_MAX || self.archived.len() > ARCHIVED_ENTRIES_MAX)
+            && let Some((_, length)) = self.archived.pop_first()
+        {
+            bytes -= length;
+        }
+        self.archived.first_key_value().map_or(last.index + 1, |(index, _)| *index)
+    }
+}
+
+fn length_of(entry: &LogEntry) -> usize {
+    if let EntryPayload::Normal(change) = &entry.payload { change.len() } else { 0 }
+}
+
 enum Write {
     Vote(Vote),
     Append(Vec<LogEntry>),
     TruncateFrom(u64),
-    Purge(LogId),
+    /// With the index from which entries stay on disk.
+    Purge(LogId, u64),
     Incarnations(Incarnations<Label>),
     Seal(Option<Incarnation>),
     /// Changes nothing, but takes a commit.
@@ -63,6 +94,7 @@ type Job = (Write, Box<dyn FnOnce(io::Result<()>) + Send>);
 pub(crate) struct Log {
     contents: Arc<Mutex<Contents>>,
     sealed: Option<Incarnation>,
+    database: Arc<Database>,
     /// Bounded by its callers: a leader admits few bulk changes, and a follower gets one message
     /// at a time. Declared before `_writer`, so that the thread ends before it is joined.
     jobs: mpsc::UnboundedSender<Job>,
@@ -99,10 +131,17 @@ impl Log {
         let (seal, sealed) = Seal::open(folder, stamps)?;
         let (jobs, queue) = mpsc::unbounded_channel();
         let (contents, stamp) = (Arc::new(Mutex::new(contents)), stamps[1]);
-        let writer =
-            Writer { database, seal, stamp, queue, contents: contents.clone(), health: Ok(()) };
+        let database = Arc::new(database);
+        let writer = Writer {
+            database: database.clone(),
+            seal,
+            stamp,
+            queue,
+            contents: contents.clone(),
+            health: Ok(()),
+        };
         let writer = writer.start()?;
-        Ok(Self { contents, sealed, jobs, _writer: Arc::new(JoinOnDrop(writer)) })
+        Ok(Self { contents, sealed, database, jobs, _writer: Arc::new(JoinOnDrop(writer)) })
     }
 
     /// Makes the log go on from the last entry that the saved state has `applied`.
@@ -208,6 +247,31 @@ impl Log {
         self.contents.lock().entries.range(range).map(|(_, entry)| entry.clone()).collect()
     }
 
+    /// One message's worth of consecutive entries that were purged, if the one at `first` is still on disk. Blocks.
+    pub(super) fn read_archived(&self, first: u64) -> io::Result<Vec<LogEntry>> {
+        try_redb(|| {
+            let transaction = self.database.begin_read()?;
+            let table = transaction.open_table(ENTRIES)?;
+            // The disk may be behind the memory, and still have later entries that were overtaken.
+            let marks = transaction.open_table(MARKS)?;
+            let purged: Option<LogId> =
+                marks.get(PURGED)?.map(|last| decode(last.value())).transpose()?;
+            let mut entries = Vec::new();
+            let mut bytes = 0;
+            for index in first..purged.next_index() {
+                let Some(entry) = table.get(index)?.filter(|_| bytes < APPEND_BYTES) else { break };
+                bytes += entry.value().len();
+                entries.push(decode(entry.value())?);
+            }
+            Ok(entries)
+        })
+    }
+
+    /// The id of a purged entry that is still on disk. Blocks.
+    pub(super) fn archived_id(&self, index: u64) -> io::Result<Option<LogId>> {
+        Ok(self.read_archived(index)?.first().map(|entry| entry.log_id.clone()))
+    }
+
     /// The changes of membership that are still in the log, oldest first.
     pub(crate) fn memberships(&self) -> Vec<StoredMembership> {
         let change = |entry: &LogEntry| match &entry.payload {
@@ -231,10 +295,7 @@ impl Log {
                 contents.entries.extend(entries.iter().map(|e| (e.log_id.index, e.clone())));
             }
             Write::TruncateFrom(index) => drop(contents.entries.split_off(index)),
-            Write::Purge(last) => {
-                contents.entries = contents.entries.split_off(&(last.index + 1));
-                contents.purged = Some(last.clone());
-            }
+            Write::Purge(last, kept_from) => *kept_from = contents.purge(last),
             // Under the lock, so that no write holds less than the one before it.
             Write::Incarnations(known) => known.merge(&contents.incarnations),
             Write::Seal(_) | Write::Probe => {}
@@ -255,9 +316,7 @@ impl RaftLogReader<Types> for Log {
         let mut bytes = 0;
         let fits = |entry: &LogEntry| {
             let room_left = bytes < APPEND_BYTES;
-            if let EntryPayload::Normal(change) = &entry.payload {
-                bytes += change.len();
-            }
+            bytes += length_of(entry);
             room_left
         };
         Ok(self.entries(start..end).into_iter().take_while(fits).collect())
@@ -299,12 +358,12 @@ impl RaftLogStorage<Types> for Log {
     }
 
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        self.submit(Write::Purge(last), drop)
+        self.submit(Write::Purge(last, 0), drop)
     }
 }
 
 struct Writer {
-    database: Database,
+    database: Arc<Database>,
     seal: Seal,
     stamp: Stamp,
     queue: mpsc::UnboundedReceiver<Job>,
@@ -401,8 +460,8 @@ fn stage<'a>(
                 }
             }
             Write::TruncateFrom(index) => entries.retain_in(*index.., |_, _| false)?,
-            Write::Purge(last) => {
-                entries.retain_in(..=last.index, |_, _| false)?;
+            Write::Purge(last, kept_from) => {
+                entries.retain_in(..*kept_from, |_, _| false)?;
                 marks.insert(PURGED, &*codec::encode(last))?;
             }
             Write::Incarnations(known) => drop(marks.insert(INCARNATIONS, &*codec::encode(known))?),
@@ -422,13 +481,18 @@ fn load(database: &Database) -> Result<(Contents, [Stamp; 2]), redb::Error> {
         vote: marks.get(VOTE)?.map(|vote| decode(vote.value())).transpose()?,
         purged: marks.get(PURGED)?.map(|last| decode(last.value())).transpose()?,
         entries: BTreeMap::new(),
+        archived: BTreeMap::new(),
         synced_incarnations: incarnations.clone(),
         incarnations,
         writing_since: None,
     };
     for row in transaction.open_table(ENTRIES)?.iter()? {
         let (index, entry) = row?;
-        contents.entries.insert(index.value(), decode(entry.value())?);
+        if index.value() < contents.purged.next_index() {
+            contents.archived.insert(index.value(), entry.value().len());
+        } else {
+            contents.entries.insert(index.value(), decode(entry.value())?);
+        }
     }
     Ok((contents, stamps.unwrap_or_else(|| [random_bytes(), random_bytes()])))
 }

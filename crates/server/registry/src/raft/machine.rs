@@ -100,7 +100,7 @@ impl RaftSnapshotBuilder<Types> for Builder {
     }
 }
 
-fn snapshot_of(ledger: Arc<Ledger>) -> Snapshot {
+pub(super) fn snapshot_of(ledger: Arc<Ledger>) -> Snapshot {
     let (last_log_id, last_membership) = (ledger.applied.clone(), ledger.membership.clone());
     Snapshot {
         meta: SnapshotMeta { last_log_id, last_membership },

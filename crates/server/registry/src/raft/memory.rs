@@ -48,6 +48,10 @@ impl Memory {
         memory
     }
 
+    pub(super) fn log(&self) -> Log {
+        self.log.clone()
+    }
+
     /// Whether this replica holds everything that was committed with its help.
     pub(crate) fn remembers(&self) -> bool {
         self.own.lock().remembers

@@ -14,17 +14,22 @@ mod log;
 mod machine;
 mod memory;
 mod network;
+pub(crate) mod overdue;
 pub(crate) mod pace;
 pub(crate) mod placement;
 mod restarts;
 mod runtime;
+mod screening;
 mod seal;
 pub(crate) mod server;
 pub(crate) mod startup;
 #[cfg(test)]
 pub(crate) mod storage_tests;
+#[cfg(feature = "testing")]
+pub mod thief;
 pub(crate) mod usage;
 pub(crate) mod voters;
+mod vouching;
 
 use std::collections::BTreeMap;
 use std::io;

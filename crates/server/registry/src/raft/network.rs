@@ -11,11 +11,14 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, StreamAppendResult,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+use openraft::storage::RaftLogReader;
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
+use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Cosignature;
 use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, Signed, SignedSeating};
+use ridgeline_registry_client::Change;
 use ridgeline_wire::follow::SEATS_LEVEL;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -25,16 +28,17 @@ use tokio::time::Instant;
 use super::ahead::{self, Ahead, Appended};
 use super::distances::Distances;
 use super::headway::Headway;
-use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
+use super::machine::{Snapshot, SnapshotData, SnapshotMeta, snapshot_of};
 use super::memory::{Memory, Sender};
 use super::restarts::{Answer, Incarnation, Verdict};
 use super::startup::Progress;
+use super::vouching::{Decision, Offer};
 use super::{LogId, Types, Vote};
 use crate::cosign::Subject;
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
-use crate::state::{Age, Encoded, ImageWriter, State, link_level_for};
+use crate::state::{Age, Encoded, ImageWriter, Ledger, State, link_level_for};
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -56,6 +60,8 @@ pub(super) enum Request {
     Raft(u64, Call),
     /// Gives the latest seating that the sender has heard of, and gets the receiver's. Since level 3.
     Seating(Option<SignedSeating>),
+    /// Gets a [`super::vouching::Testimony`] on the state after this entry. Since level 3.
+    Testimony(u64),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -91,6 +97,10 @@ pub(super) enum Call {
     Cosign(Subject),
     /// Gets the receiver's word on which entries are so many seconds old. Since level 3.
     Age(u64),
+    /// Gets a [`Decision`]. The snapshot follows on the same link. Since level 3.
+    Offer(Offer),
+    /// A record that the sender has not seen logged. Gets whether the receiver waits for it too. Since level 3.
+    Overdue(Box<Change>),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -293,7 +303,7 @@ impl Peers {
 
     /// For a caller that may stop once a majority has answered. The call is finished all the same,
     /// or the link to a distant replica would be closed and opened again each time.
-    async fn poll<R: DeserializeOwned + Send + 'static>(
+    pub(super) async fn poll<R: DeserializeOwned + Send + 'static>(
         &self,
         peer: &Member,
         request: Request,
@@ -312,8 +322,8 @@ impl Peers {
         (sender.incarnation, reply)
     }
 
-    async fn dial(&self, peer: &Member) -> Result<Link, LinkError> {
-        let address = self.directory.latest(peer).addresses.control;
+    pub(super) async fn dial(&self, peer: &Member) -> Result<Link, LinkError> {
+        let address = self.directory.address_of(peer);
         let link = dial(&self.identity, address, Purpose::Raft).await?;
         if !self.leads_to(&link, peer) {
             return Err(LinkError::Stranger);
@@ -412,10 +422,86 @@ impl Caller {
             return Err(io::Error::other("a replica sends only its own snapshots").into());
         };
         let mut link = self.peers.dial(&self.peer).await?;
-        let request = self.request(Call::Snapshot(vote, snapshot.meta));
+        if link.level() < SEATS_LEVEL {
+            return self.send_image(&mut link, vote, ledger).await;
+        }
+        // A seat that has restarted can vouch only for states since then.
+        let is_later = |present: &Arc<Ledger>| {
+            present.applied > ledger.applied
+                && present.applied.as_ref().is_some_and(|last| last.leader_id <= vote.leader_id)
+        };
+        let present = Some(self.peers.state.ledger()).filter(is_later);
+        let mut theirs = None;
+        for candidate in [ledger.clone()].into_iter().chain(present) {
+            match self.offer(&mut link, &candidate).await? {
+                Decision::Send => return self.send_image(&mut link, vote, candidate).await,
+                Decision::NotVouchedFor(applied) => theirs = applied,
+            }
+        }
+        let (theirs, last) = theirs.zip(ledger.applied.clone()).ok_or(LinkError::Closed)?;
+        self.send_archived(vote, theirs, last).await
+    }
+
+    pub(super) async fn offer(
+        &self,
+        link: &mut Link,
+        ledger: &Ledger,
+    ) -> Result<Decision, LinkError> {
+        let request = self.request(Call::Offer(Offer::of(ledger)));
+        let limit = self.peers.distances.patience(TRANSFER_TIMEOUT);
+        Ok(self.peers.open(within(limit, link.call(&self.peers.enclose(&request))).await?).1)
+    }
+
+    /// Stands in for a snapshot up to `last`, with the entries after the one that the peer has `reached`.
+    async fn send_archived(
+        &self,
+        vote: Vote,
+        mut reached: LogId,
+        last: LogId,
+    ) -> Result<SnapshotResponse<Types>, LinkError> {
+        // The peer takes these entries as following its own, so that must be of this history.
+        let log = self.peers.memory.log();
+        let index = reached.index;
+        let ours = match log.id_at(index) {
+            Some(id) => Some(id),
+            None => blocking(move || log.archived_id(index)).await?,
+        };
+        if ours.is_some_and(|ours| ours != reached) {
+            return Err(LinkError::Closed);
+        }
+        while reached.index < last.index {
+            let mut log = self.peers.memory.log();
+            let next = reached.index + 1;
+            let entries = match log.id_at(next) {
+                Some(_) => log.limited_get_log_entries(next, last.index + 1).await?,
+                None => blocking(move || log.read_archived(next)).await?,
+            };
+            let end = entries.last().ok_or(LinkError::Closed)?.log_id.clone();
+            let request = AppendEntriesRequest {
+                vote: vote.clone(),
+                prev_log_id: Some(reached),
+                entries,
+                leader_commit: Some(end.clone()),
+            };
+            match self.send_whole(TRANSFER_TIMEOUT, request).await.map_err(io::Error::other)?.1 {
+                Ok(Some(accepted)) if accepted == end => reached = end,
+                Err(AppendError::HigherVote(higher)) => return Ok(SnapshotResponse::new(higher)),
+                _ => return Err(LinkError::Closed),
+            }
+        }
+        Ok(SnapshotResponse::new(vote))
+    }
+
+    pub(super) async fn send_image(
+        &self,
+        link: &mut Link,
+        vote: Vote,
+        ledger: Arc<Ledger>,
+    ) -> Result<SnapshotResponse<Types>, LinkError> {
+        let request = self.request(Call::Snapshot(vote, snapshot_of(ledger.clone()).meta));
         let have = within(TRANSFER_TIMEOUT, link.call(&self.peers.enclose(&request))).await?;
         let limit = install_timeout(ledger.catalogue.size.saturating_sub(have));
-        send_image(&mut link, &self.peers.state, ImageWriter::new(ledger, have)).await?;
+        send_image(link, &self.peers.state, ImageWriter::new(ledger, have)).await?;
         // A snapshot holds only what is committed, so this reply decides nothing.
         Ok(self.peers.open(link.meter().while_moving(limit, link.recv()).await?).1)
     }

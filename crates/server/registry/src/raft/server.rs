@@ -8,13 +8,15 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest, VoteResponse};
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Member, codec, era};
+use ridgeline_proof::{Hash, Member, codec, era};
 
 use super::ahead::Appended;
-use super::machine::{Snapshot, SnapshotData};
+use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
 use super::network::{Call, Envelope, FORMAT, Request};
+use super::screening::screen;
 use super::startup::{self, Progress};
-use super::{LogId, Types, Vote, campaigns, forks, placement, usage};
+use super::vouching::{self, Decision};
+use super::{Types, Vote, campaigns, forks, overdue, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -26,6 +28,8 @@ pub(crate) async fn serve(
     peer: &Member,
     mut link: Link,
 ) -> Result<(), DropReason> {
+    // The fingerprint of the snapshot that may come next.
+    let mut vouched = None;
     loop {
         let Envelope { format: FORMAT, sender, request } = link.recv().await? else {
             return Err(DropReason::Malformed);
@@ -49,6 +53,7 @@ pub(crate) async fn serve(
                     .or(Err(DropReason::Malformed))?;
                 codec::encode(&node.directory.seating())
             }
+            Request::Testimony(sequence) => codec::encode(&vouching::testify(node, sequence).await),
             Request::Raft(era, call) => {
                 let joined = tokio::time::timeout(CALL_TIMEOUT, node.wait_until_joined()).await;
                 let joined = joined.map_err(|_| DropReason::Starting)?;
@@ -69,7 +74,7 @@ pub(crate) async fn serve(
                     node.fail(error);
                     return Err(DropReason::Stopping);
                 }
-                answer(node, &joined, (peer, &mut link), call).await?
+                answer(node, &joined, (peer, &mut link), call, &mut vouched).await?
             }
         };
         let reply = [codec::encode(&node.memory.sender()), reply].concat();
@@ -82,6 +87,7 @@ async fn answer(
     joined: &Joined,
     (peer, link): (&Member, &mut Link),
     call: Call,
+    vouched: &mut Option<Hash>,
 ) -> Result<Vec<u8>, DropReason> {
     fn encode<T: serde::Serialize, E>(reply: Result<T, E>) -> Result<Vec<u8>, DropReason> {
         reply.map(|reply| codec::encode(&reply)).map_err(|_| DropReason::Stopping)
@@ -90,14 +96,14 @@ async fn answer(
     let is_leaderless = || campaigns::is_leaderless(node, &joined.report());
     match call {
         Call::Append(request) => {
-            let reply = raft.append_entries(request).await;
+            let reply = raft.append_entries(screen(node, request)).await;
             encode(reply.map(|reply| -> StreamAppendResult<Types> { reply.map_err(Into::into) }))
         }
         Call::AppendShort(request, hashes) => {
             let Some(request) = node.peers.ahead.complete(&node.log, request, &hashes) else {
                 return Ok(codec::encode(&None::<Appended>));
             };
-            let reply = raft.append_entries(request).await;
+            let reply = raft.append_entries(screen(node, request)).await;
             if let Ok(Ok(_)) = reply {
                 node.peers.ahead.release(&hashes);
             }
@@ -143,11 +149,23 @@ async fn answer(
             Ok(Vec::new())
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
+        Call::Overdue(change) => Ok(codec::encode(&overdue::note(node, &change))),
+        Call::Offer(offer) => Ok(codec::encode(&match vouching::judge(node, &offer).await {
+            Ok(()) => {
+                *vouched = Some(offer.fingerprint);
+                Decision::Send
+            }
+            Err(error) => {
+                OUTGOING.warn(format_args!("refusing a snapshot from {}: {error}", peer.id));
+                Decision::NotVouchedFor(node.state.ledger().applied.clone())
+            }
+        })),
         Call::Snapshot(vote, meta) => {
             let image = receive_image(node, link).await?;
             let checker = node.clone();
-            let last = meta.last_log_id.clone();
-            let checked = blocking(move || check_image(&checker, image, last));
+            let claimed = meta.clone();
+            let vouched = vouched.take();
+            let checked = blocking(move || check_image(&checker, image, &claimed, vouched));
             let snapshot = SnapshotData::Received(checked.await.map_err(|error| {
                 OUTGOING.warn(format_args!("refusing a snapshot from {}: {error}", peer.id));
                 DropReason::Malformed
@@ -159,11 +177,20 @@ async fn answer(
 }
 
 /// Raft passes over an image that is no later than the state.
-fn check_image(node: &Node, image: File, last: Option<LogId>) -> io::Result<File> {
+fn check_image(
+    node: &Node,
+    image: File,
+    meta: &SnapshotMeta,
+    vouched: Option<Hash>,
+) -> io::Result<File> {
     let own = node.state.ledger();
     let theirs = read_image_ledger(io::BufReader::new(&image))?;
-    if theirs.applied != last
-        || last > own.applied && !own.authorises(&theirs, node.identity.anchor())
+    if vouching::is_needed(node) && vouched != Some(theirs.fingerprint()) {
+        return Err(io::Error::other("the other seats have not vouched for it"));
+    }
+    if theirs.applied != meta.last_log_id
+        || theirs.membership != meta.last_membership
+        || theirs.applied > own.applied && !own.authorises(&theirs, node.identity.anchor())
     {
         return Err(io::Error::other(
             "it has records that the operator did not sign, or lacks some",

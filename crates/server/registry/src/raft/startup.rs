@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use futures_util::future::join_all;
+use openraft::Membership;
 use openraft::storage::RaftLogStorage;
 use ridgeline_control::OUTGOING;
 use ridgeline_durable::blocking;
@@ -31,7 +32,7 @@ pub(super) struct Progress {
     era: u64,
     vote: Option<Vote>,
     /// `None` if it has no state.
-    last: Option<LogId>,
+    pub(super) last: Option<LogId>,
     /// With no state, the replicas that it has heard of, of which the asker may know nothing.
     membership: StoredMembership,
     /// The last entry that it may have helped to commit. A replica that is losing its vote may be
@@ -59,6 +60,20 @@ impl Progress {
         };
         let membership = if last.is_some() { membership } else { heard_of() };
         Self { era: ledger.era, vote: node.log.vote(), last, membership, voted_until }
+    }
+
+    /// Replaces the records in another replica's answer, which may be a thief's.
+    fn keep_believable(&mut self, node: &Node) {
+        let mut records = BTreeMap::new();
+        for (id, claimed) in self.membership.nodes() {
+            records.insert(
+                id.clone(),
+                node.directory.believable(&Member { id: id.clone(), ..claimed.clone() }),
+            );
+        }
+        let voters = Membership::new(self.membership.get_joint_config().clone(), records.clone());
+        let voters = voters.unwrap_or_else(|_| records.into());
+        self.membership = StoredMembership::new(self.membership.log_id().clone(), voters);
     }
 
     /// Whether it has got past the founding.
@@ -104,8 +119,9 @@ impl<'a> Survey<'a> {
         }
         let mut of_other_eras = Vec::new();
         for (other, reply) in silent.iter().zip(replies) {
-            let Ok((_, answer)) = reply else { continue };
-            let Answer::<Progress> { progress, .. } = &answer;
+            let Ok((_, mut answer)) = reply else { continue };
+            let Answer::<Progress> { progress, .. } = &mut answer;
+            progress.keep_believable(node);
             let their_era = progress.last.is_some().then_some(progress.era);
             if their_era.is_some_and(|theirs| !self.is_current(theirs)) {
                 continue;
@@ -147,7 +163,12 @@ impl<'a> Survey<'a> {
         let Some(far) = self.furthest().filter(is_later) else { return };
         // Until it is committed, a change in our own log may yet be undone.
         for (id, _) in ledger.membership.nodes() {
-            if far.membership.get_node(id).is_none() {
+            let is_seated = self
+                .seating
+                .iter()
+                .flat_map(|seating| seating.replicas())
+                .any(|seat| seat.id == *id);
+            if far.membership.get_node(id).is_none() && !is_seated {
                 self.node.directory.note_removed(id.clone());
             }
         }

@@ -14,13 +14,13 @@ use tokio::sync::RwLock;
 
 use super::{Raft, Report, Types};
 use crate::limits::{ENTRIES_KEPT, RAFT_LEASE, WRITE_TIMEOUT};
-use crate::state::Ledger;
+use crate::state::{Ledger, State};
 
 /// Takes the next step, if there is one. `ledger` must be current. Each write holds `writes` shared.
 pub(crate) async fn adjust(
     raft: &Raft,
     report: &Report,
-    ledger: &Ledger,
+    (state, ledger): (&State, &Ledger),
     may_vote: impl Fn(&Member) -> bool,
     writes: &RwLock<()>,
 ) {
@@ -39,9 +39,7 @@ pub(crate) async fn adjust(
     // learner. So every earlier entry is first committed by the old voters.
     let changes_voters = matches!(step, ChangeMembers::ReplaceAllVoters(_));
     let _no_writes = if changes_voters { Some(writes.write().await) } else { None };
-    let is_settled =
-        || raft.with_raft_state(|state| state.local_committed() == state.log_ids.last());
-    if changes_voters && !is_settled().await.unwrap_or(false) {
+    if changes_voters && !is_settled(raft, state, ledger).await {
         return;
     }
     let change = tokio::time::timeout(WRITE_TIMEOUT, raft.change_membership(step, true)).await;
@@ -49,6 +47,16 @@ pub(crate) async fn adjust(
         let voters: Vec<_> = raft.voter_ids().map(|id| id.to_string()).collect();
         tracing::info!(voters = voters.join(" "), "the registry's membership changed");
     }
+}
+
+/// Whether the whole log is applied, and has left the records as they were `seen`. The followers judge a
+/// change of voters by the records just before it.
+async fn is_settled(raft: &Raft, state: &State, seen: &Ledger) -> bool {
+    let last = raft.with_raft_state(|raft| raft.log_ids.last().cloned()).await;
+    let now = state.ledger();
+    last.is_ok_and(|last| last == now.applied)
+        && now.tables.members.head() == seen.tables.members.head()
+        && now.seats() == seen.seats()
 }
 
 /// Whether most of `wanted` have written the membership in `report`, and answer a heartbeat that is

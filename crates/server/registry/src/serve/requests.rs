@@ -22,6 +22,7 @@ use super::{Lines, expiry, outlook, send_image, served};
 use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
+use crate::raft::overdue;
 use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, vetting};
 use crate::state::{ImageWriter, Ledger, Names};
 
@@ -178,6 +179,9 @@ impl Desk {
         request: Request,
         turns: &mut Option<Turns>,
     ) -> Result<Bytes, Unanswered> {
+        if let Request::Change(_, change) = &request {
+            overdue::note(&self.node, change);
+        }
         let ledger = match request {
             // Each replica has figures of its own.
             Request::Query(Query::Served { .. }) => self.node.read_current().await?,

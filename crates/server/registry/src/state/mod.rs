@@ -9,6 +9,7 @@
 //! | `set-aside/` | A state that differed from the other replicas', kept for a post-mortem |
 
 mod authority;
+mod fingerprint;
 mod image;
 mod index;
 mod ledger;
@@ -46,6 +47,7 @@ use ridgeline_proof::{Bulletin, Hash, PublicKey, Time};
 use ridgeline_registry_client::{Refusal, SignedOrder};
 use tempfile::TempPath;
 
+use self::fingerprint::Outline;
 pub(crate) use self::image::{ImageWriter, read_image_ledger};
 use self::index::Index;
 pub(crate) use self::index::try_redb;
@@ -112,6 +114,7 @@ pub(crate) struct State {
 /// What is kept of a ledger, for the other replicas' questions.
 struct Applied {
     digest: Hash,
+    outline: Outline,
     /// With no nonces.
     bulletin: Bulletin,
     at: Time,
@@ -350,7 +353,9 @@ impl State {
         }
         if ledger.applied.is_some() {
             let bulletin = ledger.bulletin(Hash::ZERO);
-            digests.push_back(Applied { digest: ledger.digest(), bulletin, at: Time::now() });
+            let digest = ledger.digest();
+            let outline = Outline::of(&ledger, digest);
+            digests.push_back(Applied { digest, outline, bulletin, at: Time::now() });
         }
         self.ledger.store(ledger);
     }

@@ -169,3 +169,99 @@ impl Ledger {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::{Credential, Identity};
+    use ridgeline_proof::testing::{name, operator, replica, secret};
+    use ridgeline_registry_client::Expiry;
+
+    use super::*;
+    use crate::state::authority::tests::{founded, log};
+    use crate::state::{Outcome, State};
+
+    fn order(
+        state: &State,
+        author: &Identity,
+        number: u8,
+        from: Moment,
+        change: Change,
+    ) -> Outcome {
+        let id = ChangeId([number; 16]);
+        let action = Action::Ordered(0, SignedOrder::sign(author, id, from, change));
+        log(state, Proposal { lengths_max: None, id, key: None, action })
+    }
+
+    fn expiry(seconds: u64) -> Change {
+        Change::SetExpiry(name("/studio/replays"), Some(seconds))
+    }
+
+    #[test]
+    fn an_order_counts_once_while_it_is_fresh_and_only_from_one_who_may() {
+        let folder = tempfile::tempdir().unwrap();
+        let state = &founded(folder.path());
+        let root = &Identity::operator(operator());
+        let credential = Credential::Node(operator().sign(&replica(1)));
+        let thief = &Identity::new(operator().public(), secret("registry-1"), credential).unwrap();
+        let false_root = &Identity::operator(secret("registry-1"));
+        let now = state.ledger().moment();
+        let ahead = Moment { sequence: now.sequence + 4, ..now };
+        let other_era = Moment { era: now.era + 1, ..now };
+        for (author, number, from, expected) in [
+            (root, 1, now, Ok(())),
+            (root, 2, now, Ok(())),
+            (root, 3, ahead, Err(Refusal::StaleOrder)),
+            (root, 4, other_era, Err(Refusal::StaleOrder)),
+            (thief, 5, now, Err(Refusal::Forbidden)),
+            (false_root, 6, now, Err(Refusal::BadSignature)),
+            // It would succeed by now, but its author was told that it had failed.
+            (root, 3, ahead, Err(Refusal::StaleOrder)),
+            (root, 1, now, Ok(())),
+        ] {
+            assert_eq!(
+                order(state, author, number, from, expiry(number.into())),
+                expected,
+                "{number}"
+            );
+        }
+        let action = Action::Ordered(0, SignedOrder::sign(root, ChangeId([1; 16]), now, expiry(1)));
+        let with_another_id =
+            Proposal { lengths_max: None, id: ChangeId([9; 16]), key: None, action };
+        assert_eq!(log(state, with_another_id), Err(Refusal::BadSignature));
+        assert!(state.ledger().raised.expiries.values().map(|expiry| expiry.seconds).eq([2]));
+
+        let mut later = Ledger::clone(&state.ledger());
+        later.applied.as_mut().unwrap().index = now.sequence + RECENT_CHANGES_MAX as u64;
+        assert_eq!(later.check_fresh(now), Err(Refusal::StaleOrder));
+    }
+
+    #[test]
+    fn an_expiry_needs_the_clocks_of_a_quorum() {
+        let folder = tempfile::tempdir().unwrap();
+        let state = &founded(folder.path());
+        let era = state.ledger().era;
+        let word = |seat: usize, signer: usize, seconds, before| {
+            secret(replica(signer).id.as_str()).sign(&Age {
+                seat: replica(seat).id,
+                era,
+                seconds,
+                before,
+            })
+        };
+        let own = || word(0, 0, 60, 9);
+        for (other, wanted, expected) in [
+            (word(1, 1, 60, 9), "/studio/replays/a", true),
+            (word(1, 1, 60, 9), "/studio/game", false),
+            (word(1, 1, 60, 8), "/studio/replays/a", false),
+            (word(1, 1, 1, 9), "/studio/replays/a", false),
+            (word(1, 0, 60, 9), "/studio/replays/a", false),
+            (own(), "/studio/replays/a", false),
+        ] {
+            let of = (name("/studio/replays"), Expiry { seconds: 60, key: None });
+            let step = Step::Expire { of, before: 9, names: vec![name(wanted)] };
+            let action = Action::Aged(0, step, vec![own(), other]);
+            let proposal = Proposal { lengths_max: None, id: ChangeId([1; 16]), key: None, action };
+            assert_eq!(state.ledger().speaks_for_itself(&proposal), expected, "{proposal:?}");
+        }
+    }
+}

@@ -50,6 +50,19 @@ impl Recent {
         }
     }
 
+    /// Oldest first.
+    pub(super) fn ids(&self) -> impl Iterator<Item = ChangeId> {
+        self.slices().flatten().copied()
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.kept
+    }
+
+    pub(super) fn is_wide(&self) -> bool {
+        self.is_wide
+    }
+
     fn slices(&self) -> impl Iterator<Item = &[ChangeId]> {
         let skips = std::iter::once(self.skipped).chain(std::iter::repeat(0));
         self.chunks.iter().zip(skips).map(|(chunk, skip)| &chunk[skip..])

@@ -13,7 +13,7 @@ impl Ledger {
         &self.sections.seats
     }
 
-    pub(super) fn offer_seating(&mut self, seating: SignedSeating) -> Result<(), Refusal> {
+    pub(crate) fn offer_seating(&mut self, seating: SignedSeating) -> Result<(), Refusal> {
         let latest = self.seats().latest();
         if latest == Some(&seating) {
             return Ok(());

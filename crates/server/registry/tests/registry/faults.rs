@@ -285,3 +285,18 @@ async fn a_folder_that_is_in_use_or_damaged_is_refused_with_the_cause() {
         std::fs::write(&path, good).unwrap();
     }
 }
+
+/// No second seat can vouch for a snapshot, so it needs the entries that the leader has archived.
+#[tokio::test]
+async fn a_replica_that_is_far_behind_catches_up_while_another_is_down() {
+    let mut group = Group::start(3).await;
+    group.crash([2]);
+    let client = group.operator();
+    for serial in 2..ridgeline_registry::limits::UNSAVED_ENTRIES_MAX + 100 {
+        client.set_publisher(crate::group::account("studio", serial, u64::MAX)).await.unwrap();
+    }
+    group.crash([0, 1]);
+    group.start_each([0, 2]);
+    group.publish("/studio/a").await;
+    assert_eq!(group.metric(2, "snapshots_received_total"), 0);
+}

@@ -18,4 +18,6 @@ mod retention;
 mod rot;
 mod rounds;
 mod secrecy;
+#[cfg(feature = "testing")]
+mod stolen_leader;
 mod vetting;

@@ -1,0 +1,133 @@
+//! Two honest replicas, and a thief with the third's key and data who takes the lead.
+
+use std::time::Duration;
+
+use ridgeline_proof::testing::{name, operator};
+use ridgeline_proof::{ChannelRow, Member, Revocation, Standing};
+use ridgeline_registry::thief::{Lie, Thief};
+use ridgeline_registry_client::NameState;
+
+use crate::group::*;
+
+const KEPT: &str = "/studio/kept";
+const HONEST: [usize; 2] = [1, 2];
+
+async fn steal() -> (Group, Thief) {
+    let mut group = Group::start(3).await;
+    group.publish(KEPT).await;
+    eventually(async || group.round(0).await).await;
+    group.crash([0]);
+    let thief = Thief::open(identity(&group.replica_record(0)), &group.folder(0)).unwrap();
+    thief.listen().await.unwrap();
+    (group, thief)
+}
+
+fn false_move() -> Lie {
+    Lie::Move(ChannelRow { channel: name("/studio/stable"), release: name(KEPT) })
+}
+
+async fn assert_unharmed(group: &Group) {
+    group.publish("/studio/later").await;
+    let states = group.operator().look_up(&[name(KEPT)]).await.unwrap();
+    assert!(matches!(states[..], [NameState::Bound(_)]), "{states:?}");
+    assert_eq!(group.operator().voters().await.unwrap().len(), 3);
+    for at in HONEST {
+        let (bulletin, tables) = eventually(async || group.round(at).await).await;
+        assert_eq!((bulletin.catalogue.size, tables.channels.rows().count()), (2, 0));
+    }
+}
+
+#[tokio::test]
+async fn false_entries_change_nothing() {
+    let (group, mut thief) = steal().await;
+    let alone = Lie::Voters(vec![group.replica_record(0)]);
+    // The first two are logged, and refused when they are applied.
+    for (lie, is_logged) in [
+        (false_move(), true),
+        (Lie::Purge(name(KEPT)), true),
+        (alone, false),
+        (Lie::LaterRules, false),
+    ] {
+        group.operator().tables().await.unwrap();
+        thief.raise_term();
+        // With the thief's own vote, one more replica commits it.
+        let outcome = thief.append(&group.replica_record(1), Some(lie.clone())).await;
+        assert_eq!(outcome, is_logged, "{lie:?}");
+    }
+    assert_unharmed(&group).await;
+}
+
+#[tokio::test]
+async fn a_false_snapshot_is_refused_also_by_an_empty_replica() {
+    let (mut group, thief) = steal().await;
+    group.wipe(2);
+    group.start_each([2]);
+    // The other replica cannot lead alone, so this one stays empty. A heartbeat shows that it has started.
+    eventually(async || group.replica(2).health().err().filter(|why| !why.contains("starting")))
+        .await;
+    thief.believe(Lie::Purge(name(KEPT))).unwrap();
+    for at in HONEST {
+        let is_taken =
+            eventually(async || thief.send_snapshot(&group.replica_record(at)).await.ok()).await;
+        assert!(!is_taken, "registry-{at} took it");
+    }
+}
+
+#[tokio::test]
+async fn a_starting_replica_takes_nobody_for_expelled_on_a_thiefs_word() {
+    let (mut group, thief) = steal().await;
+    let slandered = Member {
+        standing: Standing::Expelled,
+        serial: 99,
+        key: group.replica_record(0).key,
+        ..group.replica_record(1)
+    };
+    thief
+        .believe(Lie::Voters(vec![group.replica_record(0), slandered, group.replica_record(2)]))
+        .unwrap();
+    group.crash([2]);
+    group.start_each([2]);
+    assert_unharmed(&group).await;
+}
+
+/// Keeps the lead and logs nothing. It takes the lead back whenever a replica lets it.
+async fn stall(group: &Group, thief: &mut Thief) -> ! {
+    loop {
+        for at in HONEST {
+            if !thief.append(&group.replica_record(at), None).await {
+                thief.raise_term();
+            }
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_leader_holds_back_neither_a_revocation_nor_its_own_expulsion() {
+    let (group, mut thief) = steal().await;
+    group.operator().tables().await.unwrap();
+    for at in HONEST {
+        assert!(thief.append(&group.replica_record(at), None).await);
+    }
+    let operator_acts = async {
+        // It gives up before any leader has answered, as it would if the thief had said "done".
+        let hasty = group.operator().with_patience(Duration::from_secs(2));
+        let _ = hasty.revoke(operator().sign(&Revocation { key: group.key.row.id })).await;
+        eventually(async || {
+            group.round(1).await.filter(|(_, tables)| tables.is_revoked(group.key.row.id))
+        })
+        .await;
+
+        let expelled =
+            Member { standing: Standing::Expelled, serial: 9, ..group.replica_record(0) };
+        let _ = hasty.offer_seating(group.sign_record(&expelled)).await;
+        let _ = hasty.set_member(operator().sign(&expelled)).await;
+        group.wait_for_voters(2).await;
+        let key = group.grant("studio", 1).await;
+        eventually(async || group.round(2).await?.1.keys.get(&key.row.id).map(drop)).await;
+    };
+    tokio::select! {
+        () = operator_acts => {}
+        _ = stall(&group, &mut thief) => {}
+    }
+}
