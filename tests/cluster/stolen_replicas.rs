@@ -18,7 +18,7 @@ use crate::common::{Overlay, eventually};
 const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
 const STOLEN: &str = "registry-0";
 
-fn identity(overlay: &Overlay, id: &str) -> Identity {
+pub fn identity(overlay: &Overlay, id: &str) -> Identity {
     NodeFile::load(&overlay.operator().node_file(&id.parse().unwrap())).unwrap().identity().unwrap()
 }
 

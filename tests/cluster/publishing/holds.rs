@@ -108,3 +108,44 @@ impl super::Overlay {
         })
     }
 }
+
+/// The only seat certifies whatever its thief likes.
+#[test]
+fn a_purge_that_the_operator_did_not_order_deletes_nothing_before_the_hold_is_over() {
+    use ridgeline_registry::thief::{Lie, Thief};
+
+    let hold = Duration::from_secs(25);
+    let mut overlay = start(&[hold_for(hold.as_secs())]);
+    overlay.publish("/studio/a", b"a");
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("registry-0").unwrap();
+    let identity = crate::stolen_replicas::identity(&overlay, "registry-0");
+    let thief = Thief::open(identity, &overlay.node("registry-0").unwrap().data_dir).unwrap();
+    thief.believe(Lie::Purge(super::name("/studio/a"))).unwrap();
+    drop(thief);
+    let began = Instant::now();
+    overlay.revive("registry-0");
+    assert_eq!(overlay.listed("names") + overlay.listed("held_names"), 0);
+    while began.elapsed() < hold - Duration::from_secs(1) {
+        let trees = overlay.metric("origin-0", "origin_trees");
+        assert!(
+            trees == 1 || began.elapsed() >= hold,
+            "it was deleted after {:?}",
+            began.elapsed()
+        );
+        std::thread::sleep(Duration::from_millis(500));
+    }
+    overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
+fn an_origin_that_was_down_deletes_on_the_operators_order() {
+    let mut overlay = start(&[hold_for(WEEK)]);
+    overlay.publish("/studio/a", b"a");
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-0").unwrap();
+    overlay.line("retire /studio/a --now");
+    overlay.publish("/studio/b", b"b");
+    overlay.revive("origin-0");
+    eventually("it is deleted", || overlay.metric("origin-0", "origin_trees_collected") == 1);
+}

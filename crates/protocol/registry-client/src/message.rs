@@ -483,8 +483,8 @@ pub enum Answer {
     Seats(Seats),
     /// What to sign an order from.
     Moment(Moment),
-    /// The operator's order, if one made the entry.
-    PurgeOrder(Option<SignedOrder>),
+    /// The operator's order, if one made the entry, and the position before which the answer is the same.
+    PurgeOrder(Option<SignedOrder>, u64),
     /// The origins whose [`Change::SettleEra`] delivery waits for.
     AwaitedOrigins(Vec<Label>),
     /// What a publish needs to know, with the rows of the tables that concern it.

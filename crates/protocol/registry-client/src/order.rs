@@ -102,10 +102,11 @@ impl RegistryClient {
         Ok(Request::Change(id, Change::Ordered(order)))
     }
 
-    /// The order to purge or free that the registry gives as the cause of this catalogue entry. Origins only.
-    pub async fn purge_order(&self, position: u64) -> Result<Option<SignedOrder>, Error> {
+    /// The order to purge or free that the registry gives as the cause of this catalogue entry, and the
+    /// position before which it gives the same. Origins only.
+    pub async fn purge_order(&self, position: u64) -> Result<(Option<SignedOrder>, u64), Error> {
         match self.query(Query::PurgeOrder(position)).await? {
-            Answer::PurgeOrder(order) => Ok(order),
+            Answer::PurgeOrder(order, end) => Ok((order, end)),
             _ => Err(Error::Unexpected),
         }
     }

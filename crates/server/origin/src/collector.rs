@@ -21,11 +21,12 @@ use ridgeline_follower::View;
 use ridgeline_proof::{Hash, Label, Time, UploadId, lab};
 use tokio::time::sleep;
 
+use crate::disputes::{Settler, as_held};
 use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
     PINS_KEPT_MAX, REVIEW_BATCH,
 };
-use crate::store::{Commit, Edit, Indexed, Pin, TreeRow, Urgency};
+use crate::store::{Commit, Dispute, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
 
 type Uploads = HashMap<Label, BTreeSet<UploadId>>;
@@ -79,18 +80,19 @@ fn judge(
 }
 
 pub async fn run(replica: &Replica) -> Infallible {
+    let mut settler = Settler::default();
     loop {
         let view = replica.follower.view().filter(|_| replica.follower.caught_up());
         sleep(COLLECT_PAUSE).await;
         if let Some(view) = view
-            && let Err(error) = pass(replica, &view).await
+            && let Err(error) = pass(replica, &view, &mut settler).await
         {
             tracing::warn!(%error, "cannot collect unused trees");
         }
     }
 }
 
-async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
+async fn pass(replica: &Replica, view: &Arc<View>, settler: &mut Settler) -> io::Result<()> {
     let (mut after, era) = (None, view.bulletin.era);
     // An index that is being rebuilt, or is far behind, may not yet know that a tree is live.
     while replica.has_compared() && replica.indexed().size >= view.bulletin.catalogue.size {
@@ -99,7 +101,7 @@ async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
         let Some(&(last, _)) = batch.last() else { break };
         after = Some(last);
         let view = view.clone();
-        let Review { uploads, edits, deleted } =
+        let Review { uploads, edits, deleted, disputes } =
             replica.blocking(move |replica| review(replica, &view, batch)).await?;
         if let Some(edits) = edits {
             edits.done().await?;
@@ -109,6 +111,7 @@ async fn pass(replica: &Replica, view: &Arc<View>) -> io::Result<()> {
         if !uploads.is_empty() {
             abort(replica, era, uploads).await?;
         }
+        settler.settle(replica, era, disputes).await?;
     }
     Ok(())
 }
@@ -147,6 +150,7 @@ struct Review {
     uploads: Uploads,
     edits: Option<Commit>,
     deleted: u64,
+    disputes: Vec<Dispute>,
 }
 
 fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Result<Review> {
@@ -154,14 +158,18 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let is_revoked = |pin: &Pin| pin.key.is_some_and(|key| view.tables.is_revoked(key));
     let may_erase = replica.peers.can_all_copy_gaps(replica, view);
     let mut to_erase = Vec::new();
+    let mut disputes = Vec::new();
     replica.store.read(|index| {
         for (root, changed) in batch {
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
+            let disputed = index.disputes(&root)?;
+            let held = as_held(&row, &disputed);
+            disputes.extend(disputed);
             let verdict = match may_erase && row.stored.as_ref().is_some_and(|copy| !copy.is_old) {
-                true => judge(&row, &live, is_revoked, now - changed, &replica.settings),
+                true => judge(&held, &live, is_revoked, now - changed, &replica.settings),
                 false => {
-                    let whole = TreeRow { leaves: Default::default(), ..row.clone() };
+                    let whole = TreeRow { leaves: Default::default(), ..held.clone() };
                     judge(&whole, &live, is_revoked, now - changed, &replica.settings)
                 }
             };
@@ -176,15 +184,17 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
                 Verdict::Unpin => {
                     edits.push((root, row.clone(), Some(TreeRow { pins: live, ..row })))
                 }
-                Verdict::Erase => to_erase.push((root, row)),
+                Verdict::Erase => to_erase.push((root, row, held)),
                 Verdict::Delete => edits.push((root, row, None)),
             }
         }
         Ok(())
     })?;
-    for (root, row) in to_erase {
-        match replica.store.erased(&root, &row)? {
-            Some(erased) => edits.push((root, row, Some(erased))),
+    for (root, row, held) in to_erase {
+        match replica.store.erased(&root, &held)? {
+            Some(TreeRow { stored, .. }) => {
+                edits.push((root, row.clone(), Some(TreeRow { stored, ..row })))
+            }
             None => replica.suspects.report(root),
         }
     }
@@ -192,7 +202,7 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let edits = (!edits.is_empty()).then(|| {
         replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
     });
-    Ok(Review { uploads, edits, deleted })
+    Ok(Review { uploads, edits, deleted, disputes })
 }
 
 /// Replaces a row only if it is as it was judged: a new pin or name since then saves it.

@@ -17,6 +17,7 @@ use ridgeline_proof::{Binding, Hash, Label, Name, UploadId, codec, era, lab};
 use ridgeline_upload::{Refused, leaves_of};
 use tokio::time::{sleep, timeout};
 
+use crate::disputes::Ends;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
 use crate::store::{Edit, Fate, Indexed, Mark, NamePlace, TreeRow};
 use crate::{Replica, upgrade};
@@ -165,6 +166,10 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     if bytes > 0 && is_same_era() {
         let era = (view.bulletin.era, era_began_at(view));
         let now = replica.store.running_time();
+        // Until an overlay has seats, its operator may have a command that signs no orders.
+        if view.seating.is_some() {
+            batch.hold = Duration::from_secs(replica.settings.hold_seconds);
+        }
         replica.store.change(move |edit| batch.apply(edit, era, from, &frontier, now))?;
     }
     Ok(bytes > 0)
@@ -193,6 +198,9 @@ struct Batch {
     names: HashMap<Name, Option<NamePlace>>,
     trees: HashMap<Hash, Tally>,
     aborted: Vec<UploadId>,
+    ends: Ends,
+    /// How long a name must have been held before its end is believed.
+    hold: Duration,
 }
 
 impl Batch {
@@ -217,6 +225,7 @@ impl Batch {
                 let earlier_bytes =
                     self.move_name(sources, position, binding.name.clone(), |_| Some(place));
                 self.count(position, &binding, place, 1);
+                self.ends.replace(position, &binding, view, replica.follower.identity().anchor());
                 earlier_bytes
             }
             Entry::Hold { name, .. } => self.move_name(sources, position, name, |earlier| {
@@ -254,6 +263,8 @@ impl Batch {
         self.count(position, &binding, earlier, -1);
         if let Some(now) = now.filter(|now| now.binding == earlier.binding) {
             self.count(position, &binding, now, 1);
+        } else {
+            self.ends.add(position, earlier, binding.clone());
         }
         Ok((binding.name == name).then_some(encoded.len()))
     }
@@ -308,6 +319,7 @@ impl Batch {
             return Ok(());
         }
         let era = edit.enter_era(number, began_at)?;
+        self.ends.dispute(edit, now, self.hold)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
         for (

@@ -10,6 +10,7 @@
 
 mod collector;
 mod disk;
+mod disputes;
 mod health;
 mod holds;
 mod indexer;

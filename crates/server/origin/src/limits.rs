@@ -197,6 +197,9 @@ pub const HOLD_CHECKS: u32 = 1000;
 /// The shortest pause between those checks.
 pub const HOLD_PAUSE_MIN: Duration = Duration::from_secs(1);
 
+/// How long until the registry is asked again for an order that it did not have.
+pub const ORDER_RETRY_PAUSE: Duration = Duration::from_mins(10);
+
 /// Holds that one check ends. The rest are ended by the next, which follows at once.
 pub const HOLDS_ENDED_MAX: usize = 1 << 18;
 

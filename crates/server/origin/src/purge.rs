@@ -10,7 +10,7 @@ use std::io;
 
 use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::limits::PURGED_MAX;
-use ridgeline_upload::{Kept, Layout, Purged, Ranges, Refused, Reply, Run, Success};
+use ridgeline_upload::{Kept, Layout, Purged, Ranges, Refused, Reply, Success};
 
 use crate::Replica;
 use crate::limits::LISTED_TREES_MAX;
@@ -62,6 +62,7 @@ fn mark(
 ) -> io::Result<Option<Kept>> {
     let mut why = None;
     let mut changes = Vec::new();
+    let mut settled = Vec::new();
     for (&root, row) in roots.iter().zip(replica.store.rows(roots)?) {
         let Some(row) = row else { continue };
         let Some(copy) = &row.stored else { continue };
@@ -69,16 +70,21 @@ fn mark(
         if layout.is_none() {
             replica.suspects.report(root);
         }
+        let disputes = replica.store.read(|index| index.disputes(&root))?;
+        settled.extend(
+            disputes.into_iter().filter(|dispute| content.has(&dispute.name, dispute.digest)),
+        );
         let mut marked = row.clone();
         why = why.max(content.mark(&mut marked, layout.as_ref(), may_erase));
         if marked != row {
             changes.push((root, row, Some(marked)));
         }
     }
-    if !changes.is_empty() {
+    if !changes.is_empty() || !settled.is_empty() {
         // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
         let replace = crate::collector::replace;
         replica.store.change(move |edit: &mut Edit| {
+            settled.iter().try_for_each(|dispute| edit.settle(dispute))?;
             changes.into_iter().try_for_each(|change| replace(edit, change))
         })?;
     }
@@ -103,12 +109,16 @@ impl Content {
         }
     }
 
+    /// Whether this file is purged, or is a copy of one that is.
+    fn has(&self, name: &Name, digest: Hash) -> bool {
+        self.digests.contains(&digest) || self.names(name, digest)
+    }
+
     /// Whether the operator has named this very file, and not only its bytes.
-    fn names(&self, run: &Run) -> bool {
-        self.files.contains(&(run.name.clone(), run.digest))
-            || run.name.folders().any(|folder| self.folders.contains(&folder))
-            || run
-                .name
+    fn names(&self, name: &Name, digest: Hash) -> bool {
+        self.files.contains(&(name.clone(), digest))
+            || name.folders().any(|folder| self.folders.contains(&folder))
+            || name
                 .as_str()
                 .rsplit_once('/')
                 .is_some_and(|(_, last)| self.file_names.contains(last))
@@ -128,8 +138,8 @@ impl Content {
         let mut why = None;
         let mut doomed = Vec::new();
         for (run, leaves) in layout.placed_runs() {
-            let is_named = self.names(run);
-            let is_copy = is_named || self.digests.contains(&run.digest);
+            let is_named = self.names(&run.name, run.digest);
+            let is_copy = self.has(&run.name, run.digest);
             if !is_copy || run.length == 0 || !unbound.touch(leaves.clone()) {
                 continue;
             }
@@ -158,6 +168,8 @@ impl Content {
 mod tests {
     use ridgeline_proof::Kind;
     use ridgeline_proof::testing::{label, name};
+
+    use ridgeline_upload::Run;
 
     use super::*;
     use crate::store::{Fate, Placement};

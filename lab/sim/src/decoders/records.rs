@@ -139,7 +139,7 @@ fn replies() -> Vec<Vec<u8>> {
             next: None,
         }),
         Answer::Moment(MOMENT),
-        Answer::PurgeOrder(Some(order())),
+        Answer::PurgeOrder(Some(order()), 10),
         Answer::Outlook(Outlook {
             tables: Default::default(),
             balance: Default::default(),

@@ -240,7 +240,8 @@ impl Desk {
             }
             Query::PurgeOrder(position) => {
                 let state = self.node.state.clone();
-                Answer::PurgeOrder(self.read(move |_, _| Ok(state.purge_order(position)?)).await?)
+                let (order, end) = self.read(move |_, _| Ok(state.purge_order(position)?)).await?;
+                Answer::PurgeOrder(order, end)
             }
             Query::AwaitedOrigins => {
                 Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())

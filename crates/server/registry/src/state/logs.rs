@@ -88,12 +88,17 @@ impl Logs {
     }
 
     /// The order to purge that made the catalogue's entry at `position`. It may be an earlier entry's.
-    pub(super) fn purge_order(&self, position: u64) -> io::Result<Option<SignedOrder>> {
+    /// Also gives the position of the next change that has a fact.
+    pub(super) fn purge_order(&self, position: u64) -> io::Result<(Option<SignedOrder>, u64)> {
         let count = self.facts_before(position.saturating_add(1), self.facts.size())?;
-        let Some(last) = count.checked_sub(1) else { return Ok(None) };
-        Ok(match self.fact(last)?.event {
-            Event::PurgeOrdered(order) => Some(order),
-            _ => None,
+        let end = if count < self.facts.size() {
+            self.fact(count)?.catalogue_size
+        } else {
+            self.catalogue.size()
+        };
+        Ok(match count.checked_sub(1).map(|last| self.fact(last)).transpose()? {
+            Some(Fact { event: Event::PurgeOrdered(order), .. }) => (Some(order), end),
+            _ => (None, end),
         })
     }
 

@@ -245,7 +245,7 @@ impl State {
     }
 
     /// The operator's order behind an entry of the catalogue. Call it within [`State::read`].
-    pub(crate) fn purge_order(&self, position: u64) -> io::Result<Option<SignedOrder>> {
+    pub(crate) fn purge_order(&self, position: u64) -> io::Result<(Option<SignedOrder>, u64)> {
         self.logs.purge_order(position)
     }
 

@@ -7,6 +7,7 @@ use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::{Hash, Label, Name, UploadId};
 use ridgeline_upload::Fingerprint;
 
+use super::disputes::{DISPUTES, keys_of};
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
     NamePlace, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
@@ -36,7 +37,8 @@ pub struct Edit<'a> {
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
     names: Table<'a, &'static str, u64>,
-    holds: Table<'a, u64, (u64, u64, u64)>,
+    pub(super) disputes: Table<'a, (Bytes32, u64), &'static [u8]>,
+    pub(super) holds: Table<'a, u64, (u64, u64, u64)>,
     aborted: Table<'a, &'static [u8; 16], ()>,
     cursor: Table<'a, (), (u64, Bytes32)>,
     running_time: Table<'a, (), u64>,
@@ -53,6 +55,7 @@ impl<'a> Edit<'a> {
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
             names: transaction.open_table(NAMES)?,
+            disputes: transaction.open_table(DISPUTES)?,
             holds: transaction.open_table(HOLDS)?,
             aborted: transaction.open_table(ABORTED)?,
             cursor: transaction.open_table(CURSOR)?,
@@ -75,6 +78,7 @@ impl<'a> Edit<'a> {
         };
         if after.is_none() {
             self.taken_up.remove(&root.0)?;
+            self.disputes.retain_in(keys_of(&root), |_, _| false)?;
         }
         if let Some(row) = &before
             && let Some(copy) = row.intact()
@@ -165,6 +169,7 @@ impl<'a> Edit<'a> {
     /// lost index: their uploads may have been committed, so their end says nothing of a tree.
     pub fn rewind(&mut self) -> Indexed<()> {
         self.names.retain(|_, _| false)?;
+        self.disputes.retain(|_, _| false)?;
         self.holds.retain(|_, _| false)?;
         self.aborted.retain(|_, ()| false)?;
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));

@@ -2,6 +2,7 @@
 //!
 //! All of it can be rebuilt from the packs and the catalogue, so a corrupt one is thrown away.
 
+mod disputes;
 mod edit;
 mod eras;
 mod migration;
@@ -17,6 +18,7 @@ use ridgeline_durable::{catch_panic, if_present};
 use ridgeline_proof::Hash;
 use ridgeline_proof::catalogue::Head;
 
+pub use self::disputes::Dispute;
 pub use self::edit::{Changes, Edit};
 pub use self::snapshot::Snapshot;
 use super::row::TreeRow;

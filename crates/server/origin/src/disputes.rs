@@ -1,0 +1,196 @@
+//! An origin deletes no name's bytes on the registry's word alone.
+//!
+//! If the catalogue ends a name before this origin's own clock has ended its hold, that is a *dispute*, and
+//! the collector treats the name as still held. The clock settles it, or the operator does: by a signed
+//! order that the registry hands on, or by calling the origin.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+use std::time::Duration;
+
+use ridgeline_control::Peer;
+use ridgeline_follower::View;
+use ridgeline_proof::{Binding, Name, PublicKey, Time};
+use ridgeline_registry_client::{Change, SignedOrder};
+use ridgeline_upload::{Ranges, leaves_of};
+
+use crate::Replica;
+use crate::limits::ORDER_RETRY_PAUSE;
+use crate::store::{Dispute, Edit, Fate, Indexed, NamePlace, TreeRow};
+
+/// The bindings that a batch of entries ends.
+#[derive(Default)]
+pub struct Ends(Vec<(u64, NamePlace, Binding)>);
+
+impl Ends {
+    /// The entry at `position` ends a binding.
+    pub fn add(&mut self, position: u64, place: NamePlace, binding: Binding) {
+        self.0.push((position, place, binding));
+    }
+
+    /// That entry is a new binding. If it is one that the registry's rules allow, nothing is lost.
+    pub fn replace(&mut self, position: u64, new: &Binding, view: &View, anchor: &PublicKey) {
+        let is_revoked = |old: &Binding| {
+            view.tables
+                .keys
+                .get(&old.key)
+                .is_some_and(|key| key.proved_revocation(anchor).is_some())
+        };
+        self.0.pop_if(|(at, _, old)| {
+            *at == position && old.same_content(new) && (old.same_trees(new) || is_revoked(old))
+        });
+    }
+
+    /// Notes those that come too early. Call it while the index still has their holds.
+    pub fn dispute(self, edit: &mut Edit, now: Duration, hold: Duration) -> Indexed<()> {
+        for (ended_at, place, binding) in self.0 {
+            let until = edit.held_since(place)?.unwrap_or(now).saturating_add(hold);
+            if until <= now {
+                continue;
+            }
+            for (tree, leaves) in leaves_of(&binding) {
+                edit.dispute(&Dispute {
+                    root: tree.root,
+                    leaves,
+                    name: binding.name.clone(),
+                    digest: binding.digest,
+                    bound_at: place.binding,
+                    ended_at,
+                    until,
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The row as it would be if the disputed names were still held.
+pub fn as_held(row: &TreeRow, disputes: &[Dispute]) -> TreeRow {
+    let mut held = row.clone();
+    if !disputes.is_empty() {
+        held.holds += 1;
+        let mut leaves = Vec::from_iter(disputes.iter().map(|dispute| dispute.leaves.clone()));
+        leaves.sort_by_key(|range| range.start);
+        held.leaves.set(&Ranges::from_iter(leaves), Fate::Held);
+    }
+    held
+}
+
+/// What the operator has ordered to be deleted.
+#[derive(Default)]
+struct Ordered {
+    names: HashSet<Name>,
+    /// Later bindings were made after the order.
+    catalogue_size: u64,
+}
+
+impl Ordered {
+    fn open(order: &SignedOrder, anchor: &PublicKey, era: u64) -> Option<Self> {
+        let (author, order) = order.open(anchor).ok()?;
+        let (Change::Purge(names) | Change::Free(names)) = order.change else { return None };
+        if author != Peer::Operator || order.from.era != era {
+            return None;
+        }
+        Some(Self { names: names.into_iter().collect(), catalogue_size: order.from.catalogue_size })
+    }
+
+    fn covers(&self, name: &Name, bound_at: u64) -> bool {
+        bound_at < self.catalogue_size && self.names.contains(name)
+    }
+}
+
+/// Asks the registry for orders, and remembers for a while where it had none.
+#[derive(Default)]
+pub struct Settler {
+    /// By the start of a range of the catalogue, its end and when the registry was asked.
+    without_order: BTreeMap<u64, (u64, Time)>,
+}
+
+impl Settler {
+    /// Settles those of the disputes that the clock or the operator has decided.
+    pub async fn settle(
+        &mut self,
+        replica: &Replica,
+        era: u64,
+        disputes: Vec<Dispute>,
+    ) -> io::Result<()> {
+        let now = replica.store.running_time();
+        let (over, mut open): (Vec<_>, Vec<_>) =
+            disputes.into_iter().partition(|dispute| dispute.until <= now);
+        remove(replica, over).await?;
+        self.without_order.retain(|_, (_, asked)| Time::now() < *asked + ORDER_RETRY_PAUSE);
+        open.retain(|dispute| {
+            let known = self.without_order.range(..=dispute.ended_at).next_back();
+            known.is_none_or(|(_, (end, _))| *end <= dispute.ended_at)
+        });
+        open.sort_by_key(|dispute| dispute.ended_at);
+        let mut rest = &open[..];
+        let mut ordered = Vec::new();
+        while let Some(first) = rest.first().map(|dispute| dispute.ended_at) {
+            let (order, end) =
+                replica.registry()?.purge_order(first).await.map_err(io::Error::other)?;
+            let end = end.max(first + 1);
+            let anchor = replica.follower.identity().anchor();
+            let order =
+                order.and_then(|order| Ordered::open(&order, anchor, era)).unwrap_or_default();
+            let of_one_change;
+            (of_one_change, rest) =
+                rest.split_at(rest.partition_point(|dispute| dispute.ended_at < end));
+            let before = ordered.len();
+            let is_covered = |dispute: &&Dispute| order.covers(&dispute.name, dispute.bound_at);
+            ordered.extend(of_one_change.iter().filter(is_covered).cloned());
+            if ordered.len() == before {
+                self.without_order.insert(first, (end, Time::now()));
+            }
+        }
+        if ordered.len() < open.len() {
+            // A restart must not begin their wait again.
+            replica
+                .blocking(move |replica| {
+                    replica.store.change(move |edit| edit.set_running_time(now))
+                })
+                .await?;
+        }
+        remove(replica, ordered).await
+    }
+}
+
+async fn remove(replica: &Replica, settled: Vec<Dispute>) -> io::Result<()> {
+    if settled.is_empty() {
+        return Ok(());
+    }
+    let remove = move |edit: &mut Edit| settled.iter().try_for_each(|dispute| edit.settle(dispute));
+    replica.blocking(|replica| replica.store.change(remove)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::{Credential, Identity};
+    use ridgeline_proof::testing::{name, operator, replica, secret};
+    use ridgeline_registry_client::{ChangeId, Moment};
+
+    use super::*;
+
+    #[test]
+    fn only_the_operators_order_for_that_very_binding_settles_a_dispute() {
+        let anchor = operator().public();
+        let root = Identity::operator(operator());
+        let credential = Credential::Node(operator().sign(&replica(0)));
+        let thief = Identity::new(anchor, secret("registry-0"), credential).unwrap();
+        let leak = || vec![name("/a/leak")];
+        for (author, change, era, catalogue_size, expected) in [
+            (&root, Change::Purge(leak()), 1, 6, true),
+            (&root, Change::Free(leak()), 1, 6, true),
+            (&thief, Change::Purge(leak()), 1, 6, false),
+            (&root, Change::Retire(leak()), 1, 6, false),
+            (&root, Change::Purge(vec![name("/a/other")]), 1, 6, false),
+            (&root, Change::Purge(leak()), 2, 6, false),
+            (&root, Change::Purge(leak()), 1, 5, false),
+        ] {
+            let from = Moment { era, sequence: 9, catalogue_size };
+            let order = SignedOrder::sign(author, ChangeId([1; 16]), from, change.clone());
+            let ordered = Ordered::open(&order, &anchor, 1).unwrap_or_default();
+            assert_eq!(ordered.covers(&name("/a/leak"), 5), expected, "{change:?} {from:?}");
+        }
+    }
+}
