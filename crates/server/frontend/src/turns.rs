@@ -16,7 +16,8 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{
-    BURST, CONNECTION_COST, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
+    BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, TURN_BYTES_MAX, TURN_BYTES_MIN,
+    UPLINK_PAYLOAD_PERCENT,
 };
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
@@ -96,6 +97,8 @@ pub(crate) struct Turns {
     /// The bytes that may still be given before the worker looks at its sockets again.
     room: Cell<isize>,
     load: Cell<Load>,
+    /// Until when the uplink counts as having been full lately.
+    uplink_full_until: Cell<Time>,
     /// Tells the dealer that someone waits.
     stirred: Notify,
     pub uplink: Arc<Uplink>,
@@ -108,6 +111,7 @@ impl Turns {
             scheduler,
             room: Cell::new(0),
             load: Load::Idle.into(),
+            uplink_full_until: Cell::default(),
             stirred: Notify::new(),
             uplink,
         }
@@ -149,6 +153,11 @@ impl Turns {
         Poll::Ready((credit.bytes.get() as usize).next_multiple_of(credit.step.get()))
     }
 
+    /// Whether turns have lately had to wait for the uplink.
+    pub fn is_uplink_full(&self, now: Time) -> bool {
+        now < self.uplink_full_until.get()
+    }
+
     /// Deals out turns for ever.
     pub async fn deal(&self) {
         loop {
@@ -156,6 +165,7 @@ impl Turns {
             let backlog = self.uplink.backlog(now);
             if !backlog.is_zero() {
                 self.room.update(|room| room.min(0));
+                self.uplink_full_until.set(now + DEBT_FORGIVEN_IN);
                 sleep(backlog).await;
                 continue;
             }

@@ -6,12 +6,14 @@
 
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use ridgeline_proof::{NameId, Time};
-use ridgeline_relay::{Cursor, Listed, Lookup};
+use ridgeline_relay::{Cursor, FramedRun, Listed, Lookup};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
     FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk, encode_counted,
@@ -26,7 +28,7 @@ use super::outbox::Outbox;
 use super::socket::Route;
 use super::usage::Usage;
 use crate::asks::dishonest;
-use crate::limits::{LOOKUPS_OPEN_MAX, PACING_SLACK};
+use crate::limits::{LOOKUPS_OPEN_MAX, PACING_SLACK, TIMETABLE_REACH};
 use crate::session::{Recourse, Session};
 
 /// A request that has a number.
@@ -76,8 +78,8 @@ pub(super) struct OpenAsks {
     /// The file of its latest ask, which the next is likely to name too.
     last_file: Option<Rc<Listed>>,
     cursor: Option<Cursor>,
-    /// When its pacing allows the next burst.
-    next_burst_at: Time,
+    /// When its pacing allows the next burst, by the timetable's clock.
+    next_burst_at: Duration,
     /// It has been given content, and so is not turned away under overload.
     has_begun: bool,
     usage: Usage,
@@ -303,9 +305,12 @@ impl OpenAsks {
     }
 
     fn send_queue(&mut self, cx: &Context, to: &mut Answering) -> Pause {
-        while !self.queue.is_empty() {
-            if to.now < self.next_burst_at {
-                return Pause::Until(self.next_burst_at);
+        while let Some(job) = self.queue.front() {
+            self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
+            let new = || Cursor::new(to.session.reader.clone(), job.listed.clone(), job.run);
+            let ready = job.ready_frames(to.now, self.cursor.get_or_insert_with(new));
+            if let Some(wait) = self.pacing_wait(to, ready.is_some()) {
+                return Pause::Until(to.now + wait);
             }
             if !to.challenges.has_room() {
                 return Pause::Unconfirmed;
@@ -315,7 +320,7 @@ impl OpenAsks {
             };
             let mut job = self.queue.pop_front().expect("there is one");
             match job.check(to.now, to.session) {
-                Ok(()) => self.send_burst(to, job, credit.div_ceil(FRAME_PAYLOAD_BYTES)),
+                Ok(()) => self.send_burst(to, job, ready, credit.div_ceil(FRAME_PAYLOAD_BYTES)),
                 Err(why) => {
                     self.last_file = None;
                     self.refuse(to.session, job.number, why);
@@ -325,12 +330,36 @@ impl OpenAsks {
         Pause::Done
     }
 
-    fn send_burst(&mut self, to: &mut Answering, mut job: Job, most: usize) {
+    /// How long its next burst must wait for its pace. Ready frames can wait in the timetable instead,
+    /// unless the uplink is full: turns must then be taken when they are given.
+    fn pacing_wait(&self, to: &Answering, is_ready: bool) -> Option<Duration> {
+        let timetable = to.outbox.timetable();
+        if timetable.is_due(self.next_burst_at) {
+            return None;
+        }
+        let wait = self.next_burst_at - timetable.clock();
+        if !is_ready || timetable.is_full() || to.session.local.turns.is_uplink_full(to.now) {
+            Some(wait)
+        } else if wait > TIMETABLE_REACH {
+            Some(wait - TIMETABLE_REACH / 4)
+        } else {
+            None
+        }
+    }
+
+    fn send_burst(
+        &mut self,
+        to: &mut Answering,
+        mut job: Job,
+        ready: Option<Arc<FramedRun>>,
+        most: usize,
+    ) {
         let Answering { now, session, .. } = *to;
-        self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
-        let new = || Cursor::new(session.reader.clone(), job.listed.clone(), job.run);
-        let cursor = self.cursor.get_or_insert_with(new);
-        let Some(burst) = job.send_burst(now, cursor, most, (to.outbox, to.route)) else {
+        let cursor = self.cursor.as_mut().expect("it has been moved to the job's run");
+        let earliest = to.outbox.timetable().clock().saturating_sub(PACING_SLACK);
+        let leaves_at = self.next_burst_at.max(earliest);
+        let ready = ready.map(|run| (run, leaves_at));
+        let Some(burst) = job.send_burst(ready, cursor, most, (to.outbox, to.route)) else {
             self.notices.push(Notice::Fetching(job.number));
             return self.misses.wait_for(job);
         };
@@ -340,9 +369,7 @@ impl OpenAsks {
         session.note_content(content);
         session.reader.note_taken(now, content);
         self.misses.note_sent(content);
-        let late_by = (now - self.next_burst_at).min(PACING_SLACK);
-        self.next_burst_at = now + job.pacing.pause_after(burst.frames.len());
-        self.next_burst_at = Time::ZERO + (self.next_burst_at - (Time::ZERO + late_by));
+        self.next_burst_at = leaves_at + job.pacing.pause_after(burst.frames.len());
         self.usage.note_sent(session, &job, burst.frames);
         if !job.frames.is_empty() {
             self.queue.push_front(job);

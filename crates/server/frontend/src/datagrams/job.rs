@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
-use ridgeline_relay::{Cursor, Fate, Listed};
+use ridgeline_relay::{Cursor, Fate, FramedRun, Listed};
 use ridgeline_wire::datagram::{
     FramesAsk, Label, PROOF_FRAMES, Pacing, RunLayout, SEGMENT_FRAMES, encode_frames,
 };
@@ -82,10 +84,17 @@ impl Job {
         session.may_have(now, &self.listed.file)
     }
 
-    /// Puts up to `most` of its next frames in the outbox. `None` if memory lacks the first.
+    /// Its run's ready frames, if they will do.
+    pub fn ready_frames(&self, now: Time, cursor: &mut Cursor) -> Option<Arc<FramedRun>> {
+        let will_do = self.label == self.common_label() && !dishonest::alters();
+        if will_do { cursor.framed(now) } else { None }
+    }
+
+    /// Puts up to `most` of its next frames in the outbox: the `ready` ones, for their time of the pacing
+    /// clock, or else copies. `None` if memory lacks the first.
     pub fn send_burst(
         &mut self,
-        now: Time,
+        ready: Option<(Arc<FramedRun>, Duration)>,
         cursor: &mut Cursor,
         most: usize,
         (outbox, to): (&mut Outbox, Route),
@@ -93,9 +102,10 @@ impl Job {
         let paced = if self.pacing.burst == 0 { u16::MAX } else { self.pacing.burst.into() };
         let count = self.frames.len().min(most).min(paced.min(BURST_FRAMES_MAX).into());
         let frames = self.frames.start..self.frames.start + count as u16;
-        let may_be_ready = self.label == self.common_label() && !dishonest::alters();
-        let burst = match if may_be_ready { cursor.framed(now) } else { None } {
-            Some(run) => Burst { bytes: outbox.add_ready(to, run, frames.clone()), frames },
+        let burst = match ready {
+            Some((run, time)) => {
+                Burst { bytes: outbox.add_ready_at(time, to, run, frames.clone()), frames }
+            }
             None => self.copy(cursor, frames, (outbox, to))?,
         };
         let begun = |frame: u16| frame.saturating_sub(PROOF_FRAMES).div_ceil(SEGMENT_FRAMES);

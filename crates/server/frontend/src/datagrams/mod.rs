@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | this one | Rounds, tokens, and answers to those who have no session |
-//! | `socket`, `outbox` | Reading and sending in batches |
+//! | `socket`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
 //! | `table` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
 //! | `asks`, `job`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
@@ -20,6 +20,7 @@ mod outbox;
 mod player;
 mod socket;
 mod table;
+mod timetable;
 mod usage;
 
 use std::hash::RandomState;
@@ -173,7 +174,9 @@ impl Port {
                 _ if has_more && received.unproved < received.all / 2 => yield_now().await,
                 Some(socket) if !has_more => {
                     let sweep_at = self.swept_at + SWEEP_EVERY;
-                    let until = self.table.next_timer().map_or(sweep_at, |at| at.min(sweep_at));
+                    let timers =
+                        [self.table.next_timer(), self.output.outbox.timetable().next_due()];
+                    let until = timers.into_iter().flatten().fold(sweep_at, Time::min);
                     let deadline = Instant::now() + (until - Time::now());
                     tokio::select! {
                         _ = socket.readable() => {}
@@ -208,6 +211,7 @@ impl Port {
         let mut count = 0;
         let mut dropped = 0;
         let batch = inbox.receive(socket);
+        output.outbox.add_due(Time::now());
         output.charge_nobody();
         for datagram in batch {
             count += 1;

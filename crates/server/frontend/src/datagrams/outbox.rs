@@ -19,6 +19,7 @@ use ridgeline_relay::FramedRun;
 use ridgeline_wire::datagram::FRAME_BYTES;
 
 use super::socket::{Route, batch_headers, set_option};
+use super::timetable::{ReadyBurst, Timetable};
 use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT};
 use crate::worker::Local;
 
@@ -27,6 +28,9 @@ const COPIED_BYTES_MAX: usize = 128 << 10;
 
 /// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
 const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
+
+/// A send costs the kernel as much as this many of its frames do.
+const SEND_COST_FRAMES: usize = 16;
 
 enum Content {
     Copied(Range<usize>),
@@ -43,6 +47,7 @@ struct Manner {
 pub(super) struct Outbox {
     local: Rc<Local>,
     socket: SendingSocket,
+    timetable: Timetable,
     manner: Manner,
     peers: Vec<Option<SockaddrStorage>>,
     contents: Vec<Content>,
@@ -60,6 +65,7 @@ impl Outbox {
         Self {
             local,
             socket: SendingSocket::new(socket),
+            timetable: Timetable::new(Time::now()),
             manner: Manner::default(),
             peers: Vec::new(),
             contents: Vec::new(),
@@ -79,10 +85,47 @@ impl Outbox {
         self.push(to, bytes.len(), Content::Copied(bytes))
     }
 
-    /// Adds a burst of ready frames, and gives its length.
-    pub fn add_ready(&mut self, to: Route, run: Arc<FramedRun>, frames: Range<u16>) -> usize {
-        // For a receiver on this host the kernel would copy them after all, at a higher cost.
-        let is_zero_copy = self.socket.has_zero_copy && !to.peer.ip().to_canonical().is_loopback();
+    pub fn timetable(&self) -> &Timetable {
+        &self.timetable
+    }
+
+    /// Takes ready frames that are to leave at `time` of the pacing clock, and gives their length.
+    pub fn add_ready_at(
+        &mut self,
+        time: Duration,
+        to: Route,
+        run: Arc<FramedRun>,
+        frames: Range<u16>,
+    ) -> usize {
+        if self.timetable.is_due(time) {
+            return self.add_ready(to, run, frames);
+        }
+        let bytes = run.frames(frames.clone()).len();
+        self.add_cost(bytes, self.has_zero_copy(to));
+        self.timetable.add(time, ReadyBurst { to, run: Arc::downgrade(&run), frames });
+        bytes
+    }
+
+    /// Moves the pacing clock on, and adds the bursts that are due and may still be sent.
+    pub fn add_due(&mut self, now: Time) {
+        let mut due = Vec::new();
+        self.timetable.advance(now, |burst| due.push(burst));
+        let mut allowed = None;
+        for ReadyBurst { to, run, frames } in due {
+            let Some(run) = run.upgrade() else { continue };
+            // A key is checked once for each system call.
+            if allowed != Some(run.key()) || self.contents.len() == BATCH {
+                let directory = self.local.shared.relay.directory();
+                allowed = directory.may_use(Time::now(), run.key()).ok().map(|()| run.key());
+            }
+            if allowed.is_some() {
+                self.add_ready(to, run, frames);
+            }
+        }
+    }
+
+    fn add_ready(&mut self, to: Route, run: Arc<FramedRun>, frames: Range<u16>) -> usize {
+        let is_zero_copy = self.has_zero_copy(to);
         self.make_room(Manner { own_address: to.own, is_zero_copy });
         self.push(to, run.frames(frames.clone()).len(), Content::Ready(run, frames))
     }
@@ -105,9 +148,18 @@ impl Outbox {
     fn push(&mut self, to: Route, bytes: usize, content: Content) -> usize {
         self.peers.push(Some(to.peer.into()));
         self.contents.push(content);
-        let frame_time = self.frame_times[usize::from(self.manner.is_zero_copy)];
-        self.cost += frame_time * bytes.div_ceil(FRAME_BYTES) as u32;
+        self.add_cost(bytes, self.manner.is_zero_copy);
         bytes
+    }
+
+    fn add_cost(&mut self, bytes: usize, is_zero_copy: bool) {
+        let frames = bytes.div_ceil(FRAME_BYTES) + SEND_COST_FRAMES;
+        self.cost += self.frame_times[usize::from(is_zero_copy)] * frames as u32;
+    }
+
+    /// For a receiver on this host the kernel would copy after all, at a higher cost.
+    fn has_zero_copy(&self, to: Route) -> bool {
+        self.socket.has_zero_copy && !to.peer.ip().to_canonical().is_loopback()
     }
 
     /// Sends all of it. What the kernel does not take is lost, and the players ask again.
@@ -127,8 +179,8 @@ impl Outbox {
         let now = Time::now();
         let frame_time = &mut self.frame_times[usize::from(self.manner.is_zero_copy)];
         // Time is read off the wall, so one reading may be another thread's.
-        let reading =
-            ((now - began) / frames as u32).min(*frame_time * 2 + Duration::from_micros(1));
+        let reading = ((now - began) / (frames + bursts.len() * SEND_COST_FRAMES) as u32)
+            .min(*frame_time * 2 + Duration::from_micros(1));
         *frame_time = (*frame_time * 7 + reading) / 8;
         self.flush_time += now - began;
         // The uplink counts in TCP's payload.

@@ -41,6 +41,13 @@ pub const IN_LINE_AFTER: Duration = Duration::from_millis(10);
 /// A paced session that is served late makes up for this much: a few steps of the worker's clock.
 pub const PACING_SLACK: Duration = Duration::from_millis(3);
 
+/// How far ahead paced bursts are paid for. They leave even if their ask is cancelled meanwhile, or a
+/// ticket runs out, but not without a lease and a valid key.
+pub const TIMETABLE_REACH: Duration = Duration::from_millis(500);
+
+/// The most such bursts: about what a worker can send in that time. Further ones wait in their sessions.
+pub const TIMETABLE_BURSTS_MAX: usize = 1 << 17;
+
 /// A miss fetches at least this many segments, so that a slow reader's fetches stay few.
 pub const MISS_SEGMENTS_MIN: u32 = 8;
 

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use foldhash::fast::RandomState;
 use memmap2::{Advice, MmapOptions, MmapRaw};
 use parking_lot::{Mutex, RwLock};
-use ridgeline_proof::{BoundFile, Time};
+use ridgeline_proof::{BoundFile, KeyId, Time};
 use ridgeline_wire::datagram::{FRAME_BYTES, Label, RUN_FRAMES_MAX, RunLayout, encode_frames};
 
 use super::index::Index;
@@ -34,6 +34,11 @@ pub struct FramedRun {
 }
 
 impl FramedRun {
+    /// The key that it verified under.
+    pub fn key(&self) -> KeyId {
+        self.file.key
+    }
+
     /// These frames of the run, one after the other. Check that its key is still valid before each send.
     pub fn frames(&self, frames: Range<u16>) -> &[u8] {
         if !self.was_read.load(Relaxed) {
