@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use ridgeline_proof::Time;
 use ridgeline_wire::datagram::{NO_CHALLENGE, UNCONFIRMED_BYTES_MIN};
 
-use crate::limits::{CHALLENGES_MAX, LAP_TIME, UNCONFIRMED_BYTES_MAX};
+use crate::limits::{
+    CHALLENGE_EVERY, CHALLENGES_MAX, ESTABLISHED_AFTER_BYTES, LAP_TIME, UNCONFIRMED_BYTES_MAX,
+};
 
 #[derive(Default)]
 pub(super) struct Challenges {
@@ -32,6 +34,11 @@ impl Challenges {
         self.confirmed
     }
 
+    /// Whether the player has shown that it reads what it asks for.
+    pub fn is_established(&self) -> bool {
+        self.confirmed >= ESTABLISHED_AFTER_BYTES
+    }
+
     pub fn note_sent(&mut self, bytes: usize) {
         self.sent += bytes as u64;
     }
@@ -44,9 +51,10 @@ impl Challenges {
     /// Whether notices should be sent for the sake of a new challenge.
     pub fn is_due(&self, now: Time) -> bool {
         let (challenge, sent, drawn_at) = self.latest;
+        let period = if self.is_established() { CHALLENGE_EVERY } else { LAP_TIME };
         challenge == NO_CHALLENGE
             || self.sent - sent >= self.window() / 4
-            || now - drawn_at >= LAP_TIME
+            || now - drawn_at >= period
     }
 
     /// The challenge for notices that are sent now. `draw` gives a secret random number.

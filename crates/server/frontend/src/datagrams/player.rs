@@ -16,7 +16,7 @@ use super::challenges::Challenges;
 use super::numbers::SeenNumbers;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
-use crate::limits::{ESTABLISHED_AFTER_BYTES, IN_LINE_AFTER, LAP_TIME, QUIET_MAX};
+use crate::limits::{IN_LINE_AFTER, LAP_TIME, QUIET_MAX};
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
 use crate::session::Session;
@@ -38,6 +38,8 @@ pub(super) struct Player {
     in_line_notice_at: Option<Time>,
     /// Whether a datagram of its has come since it was last sent notices.
     is_owed_notices: bool,
+    /// Whether it has been told of a refusal or a wait. One that just downloads is swept once a lap.
+    has_had_news: bool,
     /// When it was last sent content, or began.
     sent_content_at: Time,
     /// The bytes that had been sent before its oldest content that is not known to have arrived.
@@ -72,6 +74,7 @@ impl Player {
             pause: Pause::Done,
             in_line_notice_at: None,
             is_owed_notices: true,
+            has_had_news: false,
             sent_content_at: now,
             unconfirmed_from: None,
             content_end: 0,
@@ -149,6 +152,7 @@ impl Player {
 
     fn send_notices(&mut self, now: Time, output: &mut Output) {
         self.is_owed_notices = false;
+        self.has_had_news |= !self.asks.notices.is_empty();
         let draw = || output.secret.hash_one((self.id, self.route.peer, now)) as u32;
         let challenge = self.challenges.current(now, draw);
         let token = output.tokens.make(self.route.peer);
@@ -166,8 +170,15 @@ impl Player {
         if now - self.heard_at > SESSION_IDLE_MAX {
             return Err(None);
         }
+        let is_lap_over = now - self.reported_at >= LAP_TIME;
+        if !is_lap_over
+            && self.challenges.is_established()
+            && !std::mem::take(&mut self.has_had_news)
+        {
+            return Ok(());
+        }
         let is_kept_waiting = self.asks.len() > 0 && self.pause != Pause::Unconfirmed;
-        if now - self.reported_at >= LAP_TIME {
+        if is_lap_over {
             self.reported_at = now;
             self.asks.report(&self.session);
         }
@@ -199,7 +210,7 @@ impl Player {
             }
             _ if is_kept_waiting => Progress::UnderWay,
             Some(_) if now - self.sent_content_at < LAP_TIME => Progress::UnderWay,
-            _ if confirmed >= ESTABLISHED_AFTER_BYTES => Progress::Paused,
+            _ if self.challenges.is_established() => Progress::Paused,
             _ => {
                 if self.pause == Pause::Unconfirmed {
                     self.session.asker.suspect(|suspicion| suspicion.note_unread(now));

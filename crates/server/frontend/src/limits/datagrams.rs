@@ -35,6 +35,9 @@ pub const UNCONFIRMED_BYTES_MAX: u64 = 64 << 20;
 /// The challenges of one session that can still be returned. A further one pushes the oldest out.
 pub const CHALLENGES_MAX: usize = 16;
 
+/// An established session is challenged this often. A new one is each lap.
+pub const CHALLENGE_EVERY: Duration = Duration::from_secs(4);
+
 /// A session that waits this long for its payer's turn is told so.
 pub const IN_LINE_AFTER: Duration = Duration::from_millis(10);
 
