@@ -8,8 +8,8 @@ use std::rc::Rc;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use ridgeline_proof::BoundFile;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{BoundFile, Time};
 
 use crate::{FramedRun, Listed, Payload, Reader, Run, Speed};
 
@@ -48,8 +48,8 @@ impl Cursor {
         self.number == number && Arc::ptr_eq(&self.listed.file, file)
     }
 
-    /// The run's ready frames. A popular run that has none may get them now.
-    pub fn framed(&mut self, now: Time) -> Option<Arc<FramedRun>> {
+    /// The run's ready frames. A popular run that has none gets them soon.
+    pub fn framed(&mut self) -> Option<Arc<FramedRun>> {
         if let Some(framed) = self.framed.upgrade() {
             return Some(framed);
         }
@@ -60,7 +60,11 @@ impl Cursor {
         if self.next_look < LOOK_EVERY || bytes < RUN_BYTES as u64 / 2 {
             return None;
         }
-        let framed = self.reader.worker.relay.cache.get_or_frame(now, file, self.number)?;
+        let cache = &self.reader.worker.relay.cache;
+        let Some(framed) = cache.framed(file, self.number) else {
+            cache.want_framed(file, self.number);
+            return None;
+        };
         self.framed = Arc::downgrade(&framed);
         Some(framed)
     }

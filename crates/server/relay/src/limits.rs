@@ -329,5 +329,8 @@ pub const FRAMED_CHUNK_BYTES: usize = 8 * BLOCK_BYTES;
 /// A chunk goes once most of its runs have not been read for this long.
 pub const FRAMED_REVIEW_EVERY: Duration = Duration::from_secs(30);
 
-/// Framing runs takes at most one part in this many of one worker's time.
-pub const FRAMING_TIME_PARTS: u32 = 3;
+/// Framing runs takes at most one part in this many of a core.
+pub const FRAMING_TIME_PARTS: u32 = 2;
+
+/// The runs that may wait to be framed. Readers of others ask again.
+pub const FRAMING_QUEUE_MAX: usize = 32;

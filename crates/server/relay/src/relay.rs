@@ -262,6 +262,9 @@ impl Relay {
     fn run(self) -> io::Result<Arc<Self>> {
         let relay = Arc::new(self);
         relay.spawn("reserve", |relay| relay.cache.keep_reserve())?;
+        if relay.me.role == Role::Edge {
+            relay.spawn("framer", |relay| relay.cache.keep_framing())?;
+        }
         if let Some(disk) = relay.disk.clone() {
             relay.spawn(WRITER, move |relay| disk.run(&*relay))?;
         }

@@ -308,7 +308,7 @@ impl OpenAsks {
         while let Some(job) = self.queue.front() {
             self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
             let new = || Cursor::new(to.session.reader.clone(), job.listed.clone(), job.run);
-            let ready = job.ready_frames(to.now, self.cursor.get_or_insert_with(new));
+            let ready = job.ready_frames(self.cursor.get_or_insert_with(new));
             if let Some(wait) = self.pacing_wait(to, ready.is_some()) {
                 return Pause::Until(to.now + wait);
             }

@@ -85,9 +85,9 @@ impl Job {
     }
 
     /// Its run's ready frames, if they will do.
-    pub fn ready_frames(&self, now: Time, cursor: &mut Cursor) -> Option<Arc<FramedRun>> {
+    pub fn ready_frames(&self, cursor: &mut Cursor) -> Option<Arc<FramedRun>> {
         let will_do = self.label == self.common_label() && !dishonest::alters();
-        if will_do { cursor.framed(now) } else { None }
+        if will_do { cursor.framed() } else { None }
     }
 
     /// Puts up to `most` of its next frames in the outbox: the `ready` ones, for their time of the pacing

@@ -2,8 +2,10 @@
 //!
 //! They are laid end to end in chunks of fresh memory, and leave a chunk at a time. No byte of a chunk
 //! is written twice, so the kernel may go on sending pages that the relay has let go of.
+//!
+//! A thread of its own frames them, since the first touch of memory can take milliseconds.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -11,13 +13,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::RandomState;
 use memmap2::{Advice, MmapOptions, MmapRaw};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Condvar, Mutex, RwLock};
 use ridgeline_proof::{BoundFile, KeyId, Time};
 use ridgeline_wire::datagram::{FRAME_BYTES, Label, RUN_FRAMES_MAX, RunLayout, encode_frames};
 
 use super::index::Index;
 use crate::id::RunId;
-use crate::limits::{BLOCK_BYTES, FRAMED_CHUNK_BYTES, FRAMED_REVIEW_EVERY, FRAMING_TIME_PARTS};
+use crate::limits::{BLOCK_BYTES, FRAMED_CHUNK_BYTES, FRAMED_REVIEW_EVERY, FRAMING_QUEUE_MAX};
 
 const PLACE_BYTES: usize = RUN_FRAMES_MAX as usize * FRAME_BYTES;
 const PLACES: usize = FRAMED_CHUNK_BYTES / PLACE_BYTES;
@@ -57,13 +59,23 @@ pub(super) struct FramedRuns {
     index: RwLock<HashMap<RunId, Arc<FramedRun>, RandomState>>,
     /// Held while a run is framed, so that a purge cannot miss it.
     chunks: Mutex<Chunks>,
+    /// Whether a run has found no room, and no review has made any since.
+    is_full: AtomicBool,
+    wanted: Mutex<Wanted>,
+    has_wanted: Condvar,
+}
+
+/// The runs that wait to be framed, each as its file and number.
+#[derive(Default)]
+struct Wanted {
+    runs: VecDeque<(Arc<BoundFile>, u32)>,
+    is_closed: bool,
 }
 
 #[derive(Default)]
 struct Chunks {
     /// Oldest first. Only the last may have room.
     all: Vec<Chunk>,
-    rests_until: Time,
     reviewed_at: Time,
 }
 
@@ -122,16 +134,41 @@ impl FramedRuns {
         self.index.read().get(id).cloned()
     }
 
-    /// Frames a run, if all of it is verified in `plain` and there is time and room. `make_room` is
+    /// Whether it is worth asking for a run to be framed.
+    pub fn takes_more(&self) -> bool {
+        !self.is_full.load(Relaxed) && self.wanted.lock().runs.len() < FRAMING_QUEUE_MAX
+    }
+
+    pub fn want(&self, file: &Arc<BoundFile>, number: u32) {
+        let runs = &mut self.wanted.lock().runs;
+        if !runs.iter().any(|(other, run)| *run == number && Arc::ptr_eq(other, file)) {
+            runs.push_back((file.clone(), number));
+            self.has_wanted.notify_one();
+        }
+    }
+
+    /// Waits for a run that is wanted. `None` after [`FramedRuns::close`].
+    pub fn next_wanted(&self) -> Option<(Arc<BoundFile>, u32)> {
+        let mut wanted = self.wanted.lock();
+        self.has_wanted
+            .wait_while(&mut wanted, |wanted| wanted.runs.is_empty() && !wanted.is_closed);
+        if wanted.is_closed { None } else { wanted.runs.pop_front() }
+    }
+
+    pub fn close(&self) {
+        self.wanted.lock().is_closed = true;
+        self.has_wanted.notify_all();
+    }
+
+    /// Frames a run, if all of it is verified in `plain` and there is room. `make_room` is
     /// asked whether the chunks may grow to so many bytes.
     pub fn frame(
         &self,
-        now: Time,
         (file, number): (&Arc<BoundFile>, u32),
         plain: &Index,
         make_room: impl FnOnce(usize) -> bool,
     ) -> Option<Arc<FramedRun>> {
-        let mut chunks = self.chunks.try_lock().filter(|chunks| chunks.rests_until <= now)?;
+        let mut chunks = self.chunks.lock();
         let id = RunId::of(file, number);
         if let Some(framed) = self.get(&id) {
             return Some(framed);
@@ -141,6 +178,7 @@ impl FramedRuns {
         let proof = layout.counted_proof(pieces[0].proof()?.encoded());
         if chunks.all.last().is_none_or(|chunk| chunk.runs.len() == PLACES) {
             if !make_room((chunks.all.len() + 1) * FRAMED_CHUNK_BYTES) {
+                self.is_full.store(true, Relaxed);
                 return None;
             }
             chunks.all.push(Chunk::new()?);
@@ -151,9 +189,7 @@ impl FramedRuns {
             let segment = index..index + 1;
             parts.push((layout.frames_of(segment.clone()).start, piece.bytes(&segment)));
         }
-        let began = Time::now();
         let framed = chunks.all.last_mut()?.add(file, number, &parts);
-        chunks.rests_until = now + (Time::now() - began) * FRAMING_TIME_PARTS;
         self.index.write().insert(id, framed.clone());
         Some(framed)
     }
@@ -178,6 +214,9 @@ impl FramedRuns {
         }
         let mut excess = 0..chunks.all.len().saturating_sub(bytes_max / FRAMED_CHUNK_BYTES);
         self.remove(&mut chunks, |_| excess.next().is_some());
+        if chunks.all.len() < bytes_max / FRAMED_CHUNK_BYTES {
+            self.is_full.store(false, Relaxed);
+        }
         note_bytes(chunks.all.len() * FRAMED_CHUNK_BYTES);
     }
 

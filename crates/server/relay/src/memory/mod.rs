@@ -46,8 +46,8 @@ use self::pool::Pool;
 pub use self::run::{Claim, Payload, Run, Speed, Wait};
 use crate::id::{RunId, content_tag};
 use crate::limits::{
-    BLOCK_BYTES, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS, READ_AHEAD_TIME_MAX,
-    READS_MAX, RETIRED_WATCHED_FOR, SHRUNK_PARTS, TRUSTED_BYTES,
+    BLOCK_BYTES, FRAMING_TIME_PARTS, LARGE_BYTES_MIN, MEMORY_BYTES_MIN, READ_AHEAD_PARTS,
+    READ_AHEAD_TIME_MAX, READS_MAX, RETIRED_WATCHED_FOR, SHRUNK_PARTS, TRUSTED_BYTES,
 };
 use crate::recent::Recent;
 
@@ -96,25 +96,36 @@ impl Cache {
         self.framed.get(&RunId::of(file, number))
     }
 
-    /// The same, but a run that is here whole and is popular may be framed now.
-    pub(crate) fn get_or_frame(
-        &self,
-        now: Time,
-        file: &Arc<BoundFile>,
-        number: u32,
-    ) -> Option<Arc<FramedRun>> {
-        self.framed(file, number).or_else(|| {
-            self.get(file, number * RUN_SEGMENTS).filter(|first| first.is_popular())?;
-            let make_room = |bytes| {
-                let mut blocks = self.blocks.lock();
-                let fits = bytes <= blocks.framed_bytes_max();
-                if fits {
-                    blocks.set_framed_bytes(Search { now, index: &self.index }, bytes);
-                }
-                fits
-            };
-            self.framed.frame(now, (file, number), &self.index, make_room)
-        })
+    /// Has run `number` framed soon, if it is popular and all of it is here. Says whether it will be.
+    pub(crate) fn want_framed(&self, file: &Arc<BoundFile>, number: u32) -> bool {
+        let is_worth_it = self.framed.takes_more()
+            && self.get(file, number * RUN_SEGMENTS).is_some_and(|first| first.is_popular())
+            && self.index.whole(&RunId::of(file, number), file.run_indexes(number)).is_some();
+        if is_worth_it {
+            self.framed.want(file, number);
+        }
+        is_worth_it
+    }
+
+    /// Frames the runs that are wanted, until [`Cache::close`].
+    pub(crate) fn keep_framing(&self) {
+        while let Some((file, number)) = self.framed.next_wanted() {
+            let began = pool::processor_time();
+            self.frame(Time::now(), &file, number);
+            std::thread::sleep((pool::processor_time() - began) * (FRAMING_TIME_PARTS - 1));
+        }
+    }
+
+    fn frame(&self, now: Time, file: &Arc<BoundFile>, number: u32) -> Option<Arc<FramedRun>> {
+        let make_room = |bytes| {
+            let mut blocks = self.blocks.lock();
+            let fits = bytes <= blocks.framed_bytes_max();
+            if fits {
+                blocks.set_framed_bytes(Search { now, index: &self.index }, bytes);
+            }
+            fits
+        };
+        self.framed.frame((file, number), &self.index, make_room)
     }
 
     /// Lets go of framed runs that are no longer read, and gives the memory that the rest take.
@@ -297,6 +308,7 @@ impl Cache {
 
     pub(crate) fn close(&self) {
         self.pool.close();
+        self.framed.close();
     }
 }
 

@@ -262,9 +262,10 @@ fn only_popular_runs_are_framed_and_their_frames_go_with_the_key_the_name_or_the
     for ending in endings {
         let cache = cache(64);
         read(&cache, &sample);
-        assert!(cache.get_or_frame(Time::ZERO, &sample.file, 0).is_none());
+        assert!(!cache.want_framed(&sample.file, 0));
         read(&cache, &sample);
-        let framed = Arc::downgrade(&cache.get_or_frame(Time::ZERO, &sample.file, 0).unwrap());
+        assert!(cache.want_framed(&sample.file, 0));
+        let framed = Arc::downgrade(&cache.frame(Time::ZERO, &sample.file, 0).unwrap());
         ending(&cache);
         assert_eq!(framed.strong_count() > 0, !cache.runs().is_empty());
         assert_eq!(cache.review_framed(later(200)), 0);
@@ -275,10 +276,10 @@ fn only_popular_runs_are_framed_and_their_frames_go_with_the_key_the_name_or_the
 #[test]
 fn framed_runs_take_their_memory_from_the_cache_and_at_most_half_of_it() {
     let cache = cache(64);
-    for (second, sample) in (0..).zip(samples(0..80, MIB)) {
+    for sample in samples(0..80, MIB) {
         read(&cache, &sample);
         read(&cache, &sample);
-        cache.get_or_frame(Time::ZERO + Duration::from_secs(1000 * second), &sample.file, 0);
+        cache.frame(Time::ZERO, &sample.file, 0);
         let framed = cache.review_framed(Time::ZERO);
         assert!(cache.pool.in_use() * BLOCK_BYTES + framed <= 64 * MIB);
     }
