@@ -300,9 +300,8 @@ fn an_ask_is_answered_once_and_only_a_true_repair_is_left_out_of_the_usage() {
 }
 
 #[test]
-fn no_frame_leaves_without_a_lease_a_valid_key_and_a_live_name() {
+fn no_frame_leaves_without_a_lease_and_a_live_name() {
     let edge = edge_with_framed_patch();
-    let key = edge.shelf.state().signed(PATCH).file.key;
     let mut player = Player::of(&edge);
     player.start_of_patch().unwrap();
     edge.shelf.state().lease_lapsed = true;
@@ -315,6 +314,17 @@ fn no_frame_leaves_without_a_lease_a_valid_key_and_a_live_name() {
     assert_eq!(player.start_of_patch(), Err(Refusal::Busy));
     edge.shelf.state().is_behind = false;
 
+    player.start_of_patch().unwrap();
+    edge.shelf.state().retire(PATCH);
+    assert_eq!(player.start_of_patch(), Err(Refusal::NotFound));
+}
+
+#[test]
+fn a_revocation_stops_a_paced_ask_even_where_its_bursts_are_paid_for() {
+    let edge = edge_with_framed_patch();
+    let key = edge.shelf.state().signed(PATCH).file.key;
+    edge.publish("/other/file", 1);
+    let mut player = Player::of(&edge);
     // This ask would last 50 s.
     let pacing = Pacing { burst: 1, micros_per_frame: u16::MAX };
     let slow = FramesAsk { pacing, ..player.ask(PATCH, 0, 0..RUN_FRAMES_MAX) };
@@ -323,11 +333,11 @@ fn no_frame_leaves_without_a_lease_a_valid_key_and_a_live_name() {
     edge.shelf.state().revoked.insert(key);
     let refusal = player.until(|answer| answer.refusal().is_some()).refusal();
     assert_eq!(refusal, Some(Refusal::Revoked));
-    edge.shelf.state().revoked.clear();
 
-    player.start_of_patch().unwrap();
-    edge.shelf.state().retire(PATCH);
-    assert_eq!(player.start_of_patch(), Err(Refusal::NotFound));
+    // The session's pace puts this behind all that was paid for.
+    let other = player.ask("/other/file", 0, 2..3);
+    assert_eq!(player.get(other).unwrap().frames[0].0, 2);
+    assert_eq!(player.start_of_patch(), Err(Refusal::Revoked));
 }
 
 #[test]
