@@ -67,6 +67,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | Decision | Today |
 |---|---|
 | [Erasing one file from a shared tree](erasing-leaves.md) | Stands |
+| [Several origin groups for a publisher](several-groups.md) | Stands |
 | [Who gets the last room in a quota](quota-races.md) | Stands |
 | [The tree store: packs, an index, and the page cache](tree-store.md) | Stands |
 | [Replication: receipts from a majority, then one commit](replication.md) | Stands in part |

@@ -68,7 +68,11 @@ impl Fleet {
         let registry =
             crate::registry::as_operator(&self.config).ok()?.with_patience(LEARN_TIME_MAX);
         let tables = registry.tables().await.ok()?;
-        for account in tables.publishers.rows().filter(|it| emptied.contains(&it.group)) {
+        for account in tables
+            .publishers
+            .rows()
+            .filter(|it| emptied.iter().any(|group| it.groups().contains(group)))
+        {
             if registry.usage(account.name.clone()).await.ok()?.names > 0 {
                 return Some(account.clone());
             }

@@ -29,6 +29,7 @@ mod restore;
 mod retire;
 mod revoke;
 mod secret;
+mod spread;
 mod status;
 mod ticket;
 mod undo;

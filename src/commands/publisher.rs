@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::key;
 use super::paywall::{PaywallArgs, check_nodes_upgraded};
+use super::spread::SpreadArgs;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, table};
@@ -39,6 +40,8 @@ enum Action {
         account: Account,
         #[command(flatten)]
         paywall: PaywallArgs,
+        #[command(flatten)]
+        spread: SpreadArgs,
     },
     /// List publishers, with their quotas and how much of them is used
     List,
@@ -71,7 +74,7 @@ struct Account {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Add(account) => add(account, context),
-        Action::Set { account, paywall } => set(account, paywall, context),
+        Action::Set { account, paywall, spread } => set(account, paywall, spread, context),
         Action::List => context.block_on(list(context)),
         Action::AbortUploads { name, spared } => {
             context.block_on(abort_uploads(name, spared, context))
@@ -93,6 +96,11 @@ fn add(args: Account, context: &Context) -> Result<Report> {
         group: choose_group(context, tables.as_ref(), group)?,
         quota_bytes: quota_bytes.unwrap_or(QUOTA_BYTES_DEFAULT),
         quota_names: quota_names.unwrap_or(QUOTA_NAMES_DEFAULT),
+        spread: tables
+            .iter()
+            .filter_map(|tables| tables.publishers.get(&name))
+            .flat_map(|old| old.spread.clone())
+            .collect(),
         paywall: tables.as_ref().and_then(|tables| tables.publishers.get(&name)?.paywall.clone()),
         serial: tables
             .and_then(|tables| tables.publishers.get(&name).map(next_serial))
@@ -107,7 +115,12 @@ fn add(args: Account, context: &Context) -> Result<Report> {
     )
 }
 
-fn set(args: Account, paywall: PaywallArgs, context: &Context) -> Result<Report> {
+fn set(
+    args: Account,
+    paywall: PaywallArgs,
+    spread: SpreadArgs,
+    context: &Context,
+) -> Result<Report> {
     let Account { name, group, quota_bytes, quota_names } = args;
     let tables = read_tables(context)?;
     let unknown = || failed(Refusal::UnknownPublisher(name.clone()));
@@ -118,7 +131,13 @@ fn set(args: Account, paywall: PaywallArgs, context: &Context) -> Result<Report>
     let old_paywall = old.and_then(|old| old.paywall.as_deref());
     let paywall = paywall.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
     let changes_paywall = paywall.as_ref() != old_paywall;
-    if let Some(tables) = tables.as_ref().filter(|_| changes_paywall && old_paywall.is_none()) {
+    for group in spread.groups() {
+        choose_group(context, tables.as_ref(), Some(group.clone()))?;
+    }
+    let spread = spread.apply(&name, old.map(|old| old.spread.clone()).unwrap_or_default())?;
+    let stops_being_plain =
+        old.is_some_and(Publisher::is_plain) && (paywall.is_some() || !spread.is_empty());
+    if let Some(tables) = tables.as_ref().filter(|_| stops_being_plain) {
         check_nodes_upgraded(tables)?;
     }
     let date = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
@@ -128,6 +147,7 @@ fn set(args: Account, paywall: PaywallArgs, context: &Context) -> Result<Report>
         quota_bytes: quota_bytes.or(old.map(|old| old.quota_bytes)).context(offline)?,
         quota_names: quota_names.or(old.map(|old| old.quota_names)).context(offline)?,
         paywall: paywall.map(Into::into),
+        spread,
         // Offline the last serial is unknown. The date is higher, unless it has gone back.
         serial: old
             .map_or(date.max(submit::last_serial(context.config()?, &name)? + 1), next_serial),
@@ -144,9 +164,10 @@ fn set(args: Account, paywall: PaywallArgs, context: &Context) -> Result<Report>
     let paid = String::from_iter(
         paid_folders(&account).iter().map(|folder| format!("{folder} needs a ticket.\n")),
     );
+    let spread = String::from_iter(account.spread.iter().map(super::spread::describe));
     Ok(Report::new(
         format!(
-            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{paid}{delivery}"
+            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{spread}{paid}{delivery}"
         ),
         json!({"publisher": account, "parcel": delivery.parcel}),
     ))
@@ -176,19 +197,22 @@ async fn list(context: &Context) -> Result<Report> {
         let channels = tables.channels.rows().filter(|it| it.channel.publisher() == *name).count();
         let Quota { held_bytes: held_max, history_bytes: history_max, .. } = Quota::of(account);
         let share = |used, most| format!("{} of {}", DecimalBytes(used), DecimalBytes(most));
+        let groups = account.groups();
+        let in_all = |quota: u64| quota.saturating_mul(groups.len() as u64);
         rows.push([
             name.to_string(),
-            group.to_string(),
+            Vec::from_iter(groups.iter().map(|group| group.as_str())).join(","),
             format!("{} of {quota_names}", live.names),
-            share(bytes, *quota_bytes),
+            share(bytes, in_all(*quota_bytes)),
             unfinished.map_or("?".to_owned(), |bytes| DecimalBytes(bytes).to_string()),
-            share(held_bytes, held_max),
+            share(held_bytes, in_all(held_max)),
             share(history_bytes, history_max),
             format!("{channels} of {CHANNELS_PER_PUBLISHER_MAX}"),
             paid_folders(account).join(" "),
         ]);
         publishers.push(json!({
-            "name": name, "group": group, "names": live.names, "bytes": bytes,
+            "name": name, "group": group, "spread": account.spread,
+            "names": live.names, "bytes": bytes,
             "unfinished_bytes": unfinished, "published_bytes": live.bytes,
             "quota_names": quota_names, "quota_bytes": quota_bytes,
             "held_names": held.names, "held_bytes": held_bytes, "quota_held_bytes": held_max,
@@ -266,6 +290,6 @@ fn choose_group(context: &Context, tables: Option<&Tables>, asked: Option<Label>
         (_, []) => Err(anyhow!("the overlay has no origins")),
         (Some(asked), _) if groups.contains(&asked) => Ok(asked),
         (None, [only]) => Ok(only.clone()),
-        _ => Err(Exit::Usage.because(anyhow!("--group must name one of: {known}"))),
+        _ => Err(Exit::Usage.because(anyhow!("the group must be one of: {known}"))),
     }
 }

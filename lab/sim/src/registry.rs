@@ -68,6 +68,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
             quota_names: 9,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         tables.publishers = tables.publishers.with(account).expect("a few rows");
         tables.keys = tables.keys.with(first.key.row.clone()).expect("a few rows");

@@ -37,8 +37,10 @@ impl Held {
         let (leaving, staying): (Vec<_>, Vec<_>) = admitted.partition(is_leaving);
         let (mut held, mut hazards) = (Vec::new(), HashMap::new());
         for origin in leaving {
-            let is_used =
-                tables.publishers.rows().any(|it| origin.group.as_ref() == Some(&it.group));
+            let is_used = tables
+                .publishers
+                .rows()
+                .any(|it| origin.group.iter().any(|group| it.groups().contains(group)));
             // One hazard holds back a whole group, so that it is waited for only once.
             if is_used && !hazards.contains_key(&origin.group) {
                 let found = look(Departure::Expel, &origin, &staying, context)?;

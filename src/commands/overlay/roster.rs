@@ -99,7 +99,7 @@ impl Roster {
     /// Whether `node` is an origin of a group that no publisher uses.
     pub fn stores_nothing(&self, node: &Member) -> bool {
         let (Some(tables), Some(group)) = (&self.tables, &node.group) else { return false };
-        tables.publishers.rows().all(|account| account.group != *group)
+        tables.publishers.rows().all(|account| !account.groups().contains(group))
     }
 
     /// A node's latest record or row.

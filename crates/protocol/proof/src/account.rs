@@ -1,11 +1,13 @@
 //! A publisher's account, which the operator signs.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::hash::Domain;
 use crate::limits::PUBLISHERS_MAX;
 use crate::{Label, Name, Record, Row};
 
@@ -15,7 +17,7 @@ use crate::{Label, Name, Record, Row};
 pub struct Publisher {
     /// The first part of its names.
     pub name: Label,
-    /// The origin group that stores its trees.
+    /// The origin group that stores its trees, but for those of `spread`.
     pub group: Label,
     /// The most bytes that its live names may add up to.
     pub quota_bytes: u64,
@@ -27,6 +29,28 @@ pub struct Publisher {
     /// has it, and so serves nothing sooner than serve those names to all.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub paywall: Option<Arc<Paywall>>,
+    /// The folders that other origin groups store. Nor can an older node decode an account that has any.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub spread: Vec<SpreadFolder>,
+}
+
+/// A folder whose names are dealt out over origin groups.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpreadFolder {
+    /// The folder.
+    pub folder: Name,
+    /// Each has an equal share, and one that is listed twice has two.
+    pub groups: Vec<Label>,
+}
+
+impl SpreadFolder {
+    /// For a name under the folder. Only its next part counts, so that a release stays together.
+    fn group_of(&self, name: &Name) -> Option<&Label> {
+        const SPREAD: Domain = Domain::new("ridgeline/1 spread");
+        let part = name.as_str()[self.folder.as_str().len() + 1..].split('/').next()?;
+        let draw = u64::from_le_bytes(*SPREAD.hash(part.as_bytes()).0.first_chunk()?);
+        self.groups.get(draw.checked_rem(self.groups.len() as u64)? as usize)
+    }
 }
 
 /// The folders that need a ticket, and whose tickets count.
@@ -48,6 +72,23 @@ impl Paywall {
 }
 
 impl Publisher {
+    /// The origin group that stores one of its names. That never changes while the name is live or held.
+    pub fn group_of(&self, name: &Name) -> &Label {
+        let above = self.spread.iter().filter(|spread| name.is_under(&spread.folder));
+        let nearest = above.max_by_key(|spread| spread.folder.as_str().len());
+        nearest.and_then(|spread| spread.group_of(name)).unwrap_or(&self.group)
+    }
+
+    /// Every group that may store its names.
+    pub fn groups(&self) -> BTreeSet<&Label> {
+        self.spread.iter().flat_map(|spread| &spread.groups).chain([&self.group]).collect()
+    }
+
+    /// Whether version 0.3.1 can decode it.
+    pub fn is_plain(&self) -> bool {
+        self.paywall.is_none() && self.spread.is_empty()
+    }
+
     /// A folder that needs a ticket under `old`, and that this record leaves out without saying so.
     pub fn forgotten_folder<'a>(&self, old: &'a Self) -> Option<&'a String> {
         let new = self.paywall.clone().unwrap_or_default();
@@ -70,17 +111,17 @@ impl Row for Publisher {
     }
 }
 
-/// Rows follow each other in lists, so the paywall cannot be an optional last field. It comes first, after
-/// an empty text, which no publisher's name is. An account without one is encoded as it always was.
+/// Rows follow each other in lists, so the last two fields cannot simply be left off. They come first, after
+/// an empty text, which no publisher's name is. An account with neither is encoded as it always was.
 impl Serialize for Publisher {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
             return Self::serialize(self, to);
         }
         let fields = (&self.name, &self.group, self.quota_bytes, self.quota_names, self.serial);
-        match &self.paywall {
-            Some(paywall) => ("", paywall, fields).serialize(to),
-            None => fields.serialize(to),
+        match self.is_plain() {
+            true => fields.serialize(to),
+            false => ("", &self.paywall, &self.spread, fields).serialize(to),
         }
     }
 }
@@ -106,14 +147,13 @@ impl<'de> Visitor<'de> for BinaryAccount {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Publisher, A::Error> {
         let short = || A::Error::custom("the account is cut short");
         let first: String = fields.next_element()?.ok_or_else(short)?;
-        let (paywall, name) = if first.is_empty() {
-            let (paywall, name) = fields.next_element()?.ok_or_else(short)?;
-            (Some(paywall), name)
+        let (paywall, spread, name) = if first.is_empty() {
+            fields.next_element()?.ok_or_else(short)?
         } else {
-            (None, first.parse().map_err(A::Error::custom)?)
+            (None, Vec::new(), first.parse().map_err(A::Error::custom)?)
         };
         let (group, quota_bytes, quota_names, serial) = fields.next_element()?.ok_or_else(short)?;
-        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall })
+        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall, spread })
     }
 }
 
@@ -133,6 +173,33 @@ mod tests {
 
     fn free() -> Publisher {
         codec::decode(&codec::encode(&("studio", "main", 1u64, 2u64, 3u64))).unwrap()
+    }
+
+    /// Stored names depend on these answers, so they must never change.
+    #[test]
+    fn a_name_goes_by_the_nearest_spread_folder_and_its_next_part() {
+        let spread = |folder: &str, groups: &str| SpreadFolder {
+            folder: folder.parse().unwrap(),
+            groups: groups.chars().map(|group| group.to_string().parse().unwrap()).collect(),
+        };
+        let spread = vec![
+            spread("/studio/r", "abc"),
+            spread("/studio/r/finals", "d"),
+            spread("/studio/x", ""),
+        ];
+        let account = Publisher { spread, ..free() };
+        let group = |path: String| {
+            account.group_of(&format!("/studio/{path}").parse().unwrap()).to_string()
+        };
+        for rest in ["", "/a", "/.ridgeline/block-0"] {
+            let dealt = String::from_iter((0..12).map(|number| group(format!("r/{number}{rest}"))));
+            assert_eq!(dealt, "DEALT");
+        }
+        assert_eq!(
+            ["r", "replay", "r/finals/1", "x/1"].map(|path| group(path.into())),
+            ["main", "main", "d", "main"]
+        );
+        assert_eq!(codec::decode(&codec::encode(&account)).as_ref(), Ok(&account));
     }
 
     #[test]

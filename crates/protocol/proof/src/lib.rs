@@ -35,7 +35,7 @@ mod tables;
 pub mod testing;
 mod time;
 
-pub use account::{Paywall, Publisher};
+pub use account::{Paywall, Publisher, SpreadFolder};
 pub use addresses::Addresses;
 pub use binding::{
     Binding, BoundFile, FileId, Kind, Place, SignedRoot, Stretch, payload_bytes, segment_count,

@@ -67,7 +67,7 @@ pub const SEATS_MAX: usize = 32;
 /// Publishers in the overlay. The registry refuses a new one past it.
 pub const PUBLISHERS_MAX: usize = 4096;
 
-/// The longest encoding of one publisher's paywall. The registry refuses a longer one.
+/// The longest encoding of one publisher's paywall and spread folders. The registry refuses a longer one.
 pub const PAYWALL_BYTES_MAX: usize = 12 << 10;
 
 /// The same for all publishers together, so that the tables still fit one frame.

@@ -193,6 +193,13 @@ pub enum Refusal {
          --require-ticket, or with --no-ticket"
     )]
     PaidFolderLeftOut(String),
+    #[error("{0} has live or held names, so its origin groups cannot change; spread a new folder")]
+    FolderInUse(Name),
+    #[error(
+        "these names belong to several origin groups, and a release must be in one; publish it under \
+         the spread folder, or beside it"
+    )]
+    SeveralGroups,
 }
 
 impl Refusal {

@@ -217,8 +217,8 @@ impl Batch {
             Entry::Bind(binding) => {
                 let place = NamePlace { binding: position, hold: None };
                 let account = view.tables.publishers.get(&binding.name.publisher());
-                if account.is_none_or(|account| account.group != replica.group) {
-                    // If it was made in this group, it has ended, or the publisher could not have left.
+                if account.is_none_or(|account| *account.group_of(&binding.name) != replica.group) {
+                    // If it was made in this group, it has ended, or its group could not have changed.
                     self.count(position, &binding, place, 0);
                     return Ok(Some(0));
                 }

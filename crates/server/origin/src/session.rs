@@ -290,7 +290,10 @@ impl Session<'_> {
     }
 
     async fn allow_put(&self, put: &Put) -> Result<(Pin, Charge), Refused> {
-        if !put.layout.runs().iter().all(|run| self.key.may_sign(&run.name)) {
+        let account = self.authorize().await?;
+        let belongs_here =
+            |name| self.key.may_sign(name) && *account.group_of(name) == self.replica.group;
+        if !put.layout.runs().iter().all(|run| belongs_here(&run.name)) {
             return Err(Refused::NotAllowed);
         }
         let charge = self.admit(put.root, put.sent.ranges.bytes().into()).await?;
@@ -412,7 +415,10 @@ impl Session<'_> {
         })?;
         let view = follower.view().ok_or(Refused::Unavailable)?;
         let account = view.tables.publishers.get(self.key.publisher());
-        account.filter(|it| it.group == self.replica.group).cloned().ok_or(Refused::NotAllowed)
+        account
+            .filter(|it| it.groups().contains(&self.replica.group))
+            .cloned()
+            .ok_or(Refused::NotAllowed)
     }
 }
 

@@ -114,10 +114,10 @@ impl Metrics {
         self.catalogue_entries.set(ledger.catalogue.size as i64);
         let origins = ledger.tables.serving_as(Role::Origin);
         let groups = HashSet::<_>::from_iter(origins.flat_map(|it| &it.group));
-        let stranded =
-            ledger.tables.publishers.rows().filter(|it| {
-                ledger.balance(&it.name).live.names > 0 && !groups.contains(&it.group)
-            });
+        let stranded = ledger.tables.publishers.rows().filter(|it| {
+            ledger.balance(&it.name).live.names > 0
+                && it.groups().iter().any(|group| !groups.contains(group))
+        });
         self.stranded_publishers.set(stranded.count() as i64);
     }
 }

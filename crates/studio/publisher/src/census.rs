@@ -18,6 +18,7 @@ use ridgeline_upload::{
 };
 use tokio::time::sleep;
 
+use crate::groups::by_group;
 use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
 use crate::publisher::Mode;
 use crate::{Error, Fault, Origins};
@@ -59,7 +60,13 @@ impl Origins {
     /// Has the origins read back the trees of these live or held names. Fails with
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
     pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
-        self.await_repair(parts_of(bindings)).await?.check(bindings)
+        let mut scarce = Scarce::default();
+        for together in by_group(&self.account, bindings, |binding| &binding.name) {
+            let found = self.storing(&together[0].name)?.await_repair(parts_of(together)).await?;
+            scarce.parts.extend(found.parts);
+            scarce.is_lost |= found.is_lost;
+        }
+        scarce.check(bindings)
     }
 
     /// Gives the origins the patience in which to copy these parts from each other.
@@ -78,7 +85,7 @@ impl Origins {
         Ok(scarce)
     }
 
-    /// Asks every origin once. They read the bytes back, but in a dry run, and to the operator, their
+    /// Asks every origin of [one group](Self::storing) once. They read the bytes back, but in a dry run, and to the operator, their
     /// indexes answer.
     pub(crate) async fn census(&self, parts: HashSet<Part>, mode: Mode) -> Result<Scarce, Error> {
         if parts.is_empty() {

@@ -48,7 +48,7 @@ impl Publisher {
                 allow_kind_change: *allow_kind_change,
             });
         }
-        self.call_ahead();
+        self.call_ahead(name);
         if names.len() == 1 {
             checks.push(Query::CheckNames(names.clone()));
         } else {

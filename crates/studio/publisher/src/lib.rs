@@ -21,6 +21,7 @@ mod each;
 mod error;
 mod foresee;
 mod game;
+mod groups;
 mod item;
 mod ledger;
 mod limits;

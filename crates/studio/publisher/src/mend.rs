@@ -56,7 +56,8 @@ impl Publisher {
         if parts.is_empty() {
             return Ok(Vec::new());
         }
-        let mut scarce = self.origins().await?.census(parts, mode).await?;
+        let origins = self.origins().await?.storing(&kept[0].name)?;
+        let mut scarce = origins.census(parts, mode).await?;
         if scarce.parts.is_empty() {
             return Ok(Vec::new());
         }
@@ -74,7 +75,6 @@ impl Publisher {
         if !plan.trees.is_empty() {
             sent = self.send(plan, sources.clone(), self.own_tables().await?, mode).await?;
         }
-        let origins = self.origins().await?;
         let scarce = match mode {
             Mode::Real => origins.await_repair(scarce.parts).await?,
             Mode::Dry => origins.census(scarce.parts, mode).await?,

@@ -7,17 +7,21 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
-use ridgeline_proof::{Binding, Hash, KeyId, Label, Member, Name, Role, Tables};
+use ridgeline_proof::{
+    Binding, Hash, KeyId, Label, Member, Name, Publisher as Account, Role, Tables,
+};
 use ridgeline_release::Manifest;
 use ridgeline_upload::{Request, Success};
 
 use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
 use crate::line::Lines;
-use crate::stored::origins_of;
+use crate::stored::account_of;
 use crate::{Error, Fault, Publisher};
 
-/// The origins of one publisher's group.
+/// The origins of one publisher's groups.
+#[derive(Clone)]
 pub struct Origins {
+    pub(crate) account: Account,
     pub(crate) members: Vec<Member>,
     pub(crate) identity: Identity,
     /// `None` for the operator.
@@ -38,8 +42,15 @@ impl Origins {
     /// `identity` is the operator's or one of that publisher's keys.
     pub fn new(identity: &Identity, tables: &Tables, publisher: &Label) -> Result<Self, Error> {
         let key = identity.secret().public();
+        let account = account_of(tables, publisher)?;
+        let members = account.groups().into_iter().flat_map(|group| tables.origins(group));
+        let members = Vec::from_iter(members.cloned());
+        if members.is_empty() {
+            return Err(Error::NoOrigins(account.group.clone()));
+        }
         Ok(Self {
-            members: origins_of(tables, publisher)?,
+            account: account.clone(),
+            members,
             identity: identity.clone(),
             key: (key != *identity.anchor()).then(|| key.id()),
             lines: Lines::default(),
@@ -58,20 +69,29 @@ impl Origins {
         Ok(origins)
     }
 
+    /// Those of the group that stores `name`: at least one.
+    pub(crate) fn storing(&self, name: &Name) -> Result<Self, Error> {
+        let group = self.account.group_of(name);
+        let mut origins = self.clone();
+        origins.members.retain(|origin| origin.group.as_ref() == Some(group));
+        if origins.members.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
+    }
+
     /// A release's manifest, from the first origin to give it. They keep it while it is held or
     /// under a revoked key.
     pub async fn manifest(&self, release: &Binding) -> Result<Vec<u8>, Error> {
+        let members = self.storing(&release.name)?.members;
         // One that hangs must not hold up a command that reads thousands.
-        let ask = async |at: usize| (at, self.manifest_from(&self.members[at], release).await);
-        let mut answers: FuturesUnordered<_> = (0..self.members.len()).map(ask).collect();
+        let ask = async |at: usize| (at, self.manifest_from(&members[at], release).await);
+        let mut answers: FuturesUnordered<_> = (0..members.len()).map(ask).collect();
         let mut faults = Vec::new();
         while let Some((at, answer)) = answers.next().await {
             match answer {
                 Ok(bytes) => return Ok(bytes),
-                Err(fault) => faults.push((self.members[at].id.clone(), fault)),
+                Err(fault) => faults.push((members[at].id.clone(), fault)),
             }
         }
-        Err(Error::NoMajority { needed: 1, origins: self.members.len(), faults })
+        Err(Error::NoMajority { needed: 1, origins: members.len(), faults })
     }
 
     /// The names of the files in that manifest.

@@ -3,16 +3,15 @@
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Challenge, Member, Name, Tables};
+use ridgeline_proof::{Challenge, Name, Tables};
 use ridgeline_registry_client::{Outlook, Query};
 
 use crate::limits::CHALLENGE_AGE_MAX;
-use crate::stored::origins_of;
 use crate::{Error, Publisher};
 
 #[derive(Default)]
 pub(crate) struct Heard {
-    origins: Mutex<Vec<Member>>,
+    pub(crate) tables: Mutex<Tables>,
     /// With the time at which it was asked for. Locked while a newer one is fetched.
     challenge: tokio::sync::Mutex<Option<(Challenge, Instant)>>,
 }
@@ -26,7 +25,7 @@ impl Publisher {
     ) -> Result<Outlook, Error> {
         let asked = Instant::now();
         let outlook = self.registry().outlook(self.label(), checks, names).await?;
-        *self.heard.origins.lock() = origins_of(&outlook.tables, self.label()).unwrap_or_default();
+        *self.heard.tables.lock() = outlook.tables.clone();
         if let Ok(mut last) = self.heard.challenge.try_lock() {
             *last = Some((outlook.challenge, asked));
         }
@@ -38,9 +37,11 @@ impl Publisher {
         Ok(self.outlook(Vec::new(), &[]).await?.tables)
     }
 
-    /// Begins to open links to its origins, for an upload that is about to start.
-    pub(crate) fn call_ahead(&self) {
-        for origin in self.heard.origins.lock().iter() {
+    /// Begins to open links to the origins of `name`, for an upload that is about to start.
+    pub(crate) fn call_ahead(&self, name: &Name) {
+        let tables = self.heard.tables.lock().clone();
+        let Ok(account) = self.account(&tables) else { return };
+        for origin in tables.origins(account.group_of(name)) {
             self.lines.call_ahead(&self.identity, origin);
         }
     }

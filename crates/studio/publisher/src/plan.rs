@@ -74,6 +74,12 @@ impl Plan {
         }
     }
 
+    /// All of its names belong to the origin group of this one.
+    pub(crate) fn first_name(&self) -> Option<&Name> {
+        let of_trees = self.trees.iter().map(|tree| &tree.layout.runs()[0].name);
+        self.bindings.iter().map(|binding| &binding.name).chain(of_trees).next()
+    }
+
     /// The length of all payloads.
     pub(crate) fn bytes(&self) -> u64 {
         self.trees.iter().map(|tree| tree.layout.bytes() as u64).sum()

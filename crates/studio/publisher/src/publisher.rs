@@ -15,6 +15,7 @@ use ridgeline_registry_client::{
 use tokio::sync::Semaphore;
 
 use crate::batch::{self, Batcher};
+use crate::groups::by_group;
 use crate::item::Source;
 use crate::ledger::{Ledger, machine_mark};
 use crate::limits::{ATTEMPTS_MAX, PATIENCE, UPLOADS_MAX};
@@ -22,11 +23,12 @@ use crate::line::Lines;
 use crate::outlook::Heard;
 use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
+use crate::stored::account_of;
 use crate::upload::Upload;
 use crate::{Error, Item, Progress};
 
 /// What a publish did, or would do.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Published {
     /// The binding of each item, in order.
     pub bindings: Vec<Binding>,
@@ -198,7 +200,8 @@ impl Publisher {
     /// disk, and the registry has committed every name.
     ///
     /// No name is committed until all are known to be free and all bytes are stored. They are then
-    /// committed in order, a few thousand at a time, so the last name implies the rest.
+    /// committed in order, a few thousand at a time, so the last name implies the rest. If the items are
+    /// spread over several origin groups, that holds for those of each group.
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, mut attempts) = (self.open(items).await?, 1);
         loop {
@@ -254,18 +257,23 @@ impl Publisher {
     }
 
     /// Also says of each source whether its name is new.
-    pub(crate) async fn publish_sources(
+    pub(crate) async fn publish_in_one_group(
         &self,
         sources: Sources,
         mode: Mode,
     ) -> Result<(Published, Vec<bool>), Error> {
-        self.call_ahead();
+        if let Some(first) = sources.first() {
+            self.call_ahead(&first.item.name);
+        }
         self.learn_hashes(&sources).await?;
         let (Self { identity, packing, listener, .. }, hashed) = (self.clone(), sources.clone());
         let build = move || plan::build(&hashed, identity.secret(), packing, &*listener);
         let Plan { bindings: ours, mut trees, .. } = blocking(build).await?;
         let names: Vec<_> = ours.iter().map(|binding| binding.name.clone()).collect();
         let Outlook { tables, balance, states, .. } = self.outlook(Vec::new(), &names).await?;
+        if by_group(self.account(&tables)?, &names, |name| name).len() > 1 {
+            return Err(Refusal::SeveralGroups.into());
+        }
         self.check_revival(&ours, &states).await?;
 
         // The registry gives a held name its old trees back, unless their key is revoked.
@@ -360,8 +368,7 @@ impl Publisher {
     }
 
     pub(crate) fn account<'a>(&self, tables: &'a Tables) -> Result<&'a Account, Refusal> {
-        let account = tables.publishers.get(&self.label);
-        account.ok_or_else(|| Refusal::UnknownPublisher(self.label.clone()))
+        account_of(tables, &self.label)
     }
 
     /// How far this key may fill the account.

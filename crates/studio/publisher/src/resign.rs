@@ -9,6 +9,7 @@ use ridgeline_registry_client::{Known, Life, Membership, Refusal, Span};
 use ridgeline_release::is_short_cut;
 
 use crate::census::parts_of;
+use crate::groups::by_group;
 use crate::item::unreadable;
 use crate::ledger::{Grounds, Vouched};
 use crate::mend::releases_among;
@@ -234,12 +235,32 @@ impl Publisher {
     /// Signs these bindings under this key, in order, on the caller's word that they are the
     /// owner's. Names that are not live are passed over. [`Error::Unstored`] says that all but its
     /// names have been signed.
-    pub async fn take_over(&self, mut bindings: Vec<Binding>) -> Result<(), Error> {
+    pub async fn take_over(&self, bindings: Vec<Binding>) -> Result<(), Error> {
+        let tables = self.own_tables().await?;
+        let mut unstored = Vec::new();
+        let mut is_any_lost = false;
+        for together in by_group(self.account(&tables)?, bindings, |binding| &binding.name) {
+            match self.take_over_in_one_group(together).await {
+                Err(Error::Unstored { names, is_lost }) => {
+                    unstored.extend(names);
+                    is_any_lost |= is_lost;
+                }
+                signed => signed?,
+            }
+        }
+        if unstored.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Unstored { names: unstored, is_lost: is_any_lost })
+    }
+
+    async fn take_over_in_one_group(&self, mut bindings: Vec<Binding>) -> Result<(), Error> {
         match self.commit_again(bindings.clone()).await {
             Err(error) if error.is_for_lack_of_bytes() => {}
             signed => return signed,
         }
-        let scarce = self.origins().await?.census(parts_of(&bindings), Mode::Real).await?;
+        let origins = self.origins().await?.storing(&bindings[0].name)?;
+        let scarce = origins.census(parts_of(&bindings), Mode::Real).await?;
         let mut verdict = scarce.check(&bindings);
         bindings.retain(|it| !scarce.hits(it));
         if let Err(Error::Unstored { names, .. }) = &mut verdict {

@@ -28,7 +28,8 @@ impl Publisher {
         let balance = self.registry().balance(self.label().clone()).await?;
         let quota = self.quota(&self.own_tables().await?)?;
         let roots = Vec::from_iter(BTreeSet::from_iter(roots_of(bindings)));
-        let Some(weight) = self.origins().await?.weight_of(&roots).await? else { return Ok(None) };
+        let origins = self.origins().await?.storing(&bindings[0].name)?;
+        let Some(weight) = origins.weight_of(&roots).await? else { return Ok(None) };
         let lengths = bindings.iter().map(|binding| binding.length).sum();
         Ok(lengths_max(&quota, &balance, weight, lengths)?)
     }
@@ -132,6 +133,7 @@ mod tests {
             quota_names: 9,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
         let bound =

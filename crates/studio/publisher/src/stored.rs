@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
-use ridgeline_proof::{Hash, Label, Member, PayloadHash, Tables};
+use ridgeline_proof::{Hash, Label, Member, PayloadHash, Publisher as Account, Tables};
 use ridgeline_registry_client::limits::QUOTA_WARNING_PERCENT;
 use ridgeline_registry_client::{Outlook, Refusal};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
@@ -17,15 +17,41 @@ use crate::limits::QUESTION_TIME_MAX;
 use crate::line::Lines;
 use crate::{Error, Fault, Origins, Publisher};
 
-/// What a publisher's trees take: for each figure, the most that any origin of its group reports.
+/// What a publisher's trees take: for each figure, the sum of the most that any origin of each group reports.
 /// `identity` is the operator's or one of that publisher's keys.
 pub async fn stored(
     identity: &Identity,
     tables: &Tables,
     publisher: &Label,
 ) -> Result<Stored, Error> {
-    let origins = origins_of(tables, publisher)?;
-    ask_all(identity, &origins, Request::Stored(publisher.clone()), 1).await
+    let request = Request::Stored(publisher.clone());
+    ask_each_group(identity, tables, publisher, &request, |_| 1).await.map(sum)
+}
+
+/// `needed` gives the number of answers that a group of some size must give.
+async fn ask_each_group(
+    identity: &Identity,
+    tables: &Tables,
+    publisher: &Label,
+    request: &Request,
+    needed: fn(usize) -> usize,
+) -> Result<Vec<Stored>, Error> {
+    let ask = async |group| {
+        let origins = origins_in(tables, group)?;
+        ask_all(identity, &origins, request.clone(), needed(origins.len())).await
+    };
+    join_all(account_of(tables, publisher)?.groups().into_iter().map(ask))
+        .await
+        .into_iter()
+        .collect()
+}
+
+fn sum(groups: Vec<Stored>) -> Stored {
+    Stored {
+        live_bytes: groups.iter().map(|group| group.live_bytes).sum(),
+        unfinished_bytes: groups.iter().map(|group| group.unfinished_bytes).sum(),
+        held_bytes: groups.iter().map(|group| group.held_bytes).sum(),
+    }
 }
 
 /// Aborts and deletes all of a publisher's unfinished uploads, which frees their quota at once. One
@@ -57,21 +83,28 @@ async fn free(
     publisher: &Label,
     request: Request,
 ) -> Result<Stored, Error> {
-    let origins = origins_of(tables, publisher)?;
-    let abandon = || request.clone();
-    let mut before = ask_all(identity, &origins, abandon(), origins.len() / 2 + 1).await?;
-    let Origins { members: mut others, key, .. } = Origins::ever_of(identity, tables, publisher)?;
-    others.retain(|it| key.is_none() && !origins.contains(it));
-    before.unfinished_bytes += ask_all(identity, &others, abandon(), 0).await?.unfinished_bytes;
+    let majority = |origins| origins / 2 + 1;
+    let mut before = sum(ask_each_group(identity, tables, publisher, &request, majority).await?);
+    let Origins { members: mut others, key, account, .. } =
+        Origins::ever_of(identity, tables, publisher)?;
+    let groups = account.groups();
+    others
+        .retain(|origin| key.is_none() && !origin.group.iter().any(|group| groups.contains(group)));
+    before.unfinished_bytes += ask_all(identity, &others, request, 0).await?.unfinished_bytes;
     Ok(before)
 }
 
-/// The origins of a publisher's group: at least one.
-pub(crate) fn origins_of(tables: &Tables, publisher: &Label) -> Result<Vec<Member>, Error> {
-    let account = tables.publishers.get(publisher);
-    let group = &account.ok_or_else(|| Refusal::UnknownPublisher(publisher.clone()))?.group;
+/// The origins of a group: at least one.
+pub(crate) fn origins_in(tables: &Tables, group: &Label) -> Result<Vec<Member>, Error> {
     let origins: Vec<_> = tables.origins(group).cloned().collect();
     if origins.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
+}
+
+pub(crate) fn account_of<'a>(
+    tables: &'a Tables,
+    publisher: &Label,
+) -> Result<&'a Account, Refusal> {
+    tables.publishers.get(publisher).ok_or_else(|| Refusal::UnknownPublisher(publisher.clone()))
 }
 
 /// If no answer is `needed`, it warns of each that is missing.
@@ -128,8 +161,12 @@ impl Publisher {
         let mut used = quota.used_in_registry(balance, *channels).to_vec();
         // Origins store shared bytes once, so the names' lengths say only whether to ask them.
         if quota.used_in_origins(balance.live.bytes, balance.held.bytes).iter().any(is_high) {
-            let it = stored(&self.identity, tables, self.label()).await?;
-            used.extend(quota.used_in_origins(it.live_bytes + it.unfinished_bytes, it.held_bytes));
+            let request = Request::Stored(self.label().clone());
+            let groups =
+                ask_each_group(&self.identity, tables, self.label(), &request, |_| 1).await?;
+            let stored = groups.iter().map(|group| group.live_bytes + group.unfinished_bytes).max();
+            let held = groups.iter().map(|group| group.held_bytes).max();
+            used.extend(quota.used_in_origins(stored.unwrap_or(0), held.unwrap_or(0)));
         }
         Ok(used.into_iter().filter(is_high).collect())
     }
@@ -143,7 +180,7 @@ impl Publisher {
         if roots.is_empty() {
             return Ok(());
         }
-        let mut origins = origins_of(&self.own_tables().await?, self.label())?;
+        let mut origins = self.origins().await?.storing(&sources[0].item.name)?.members;
         let mut trees = HashMap::new();
         for roots in roots.chunks(REQUEST_TREES_MAX) {
             trees.extend(roots.iter().zip(self.hashes_of(&mut origins, roots).await?));

@@ -16,7 +16,7 @@ use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
 use crate::replica::{Event, Job, Replica, Vouch};
-use crate::stored::origins_of;
+use crate::stored::origins_in;
 use crate::{Error, Fault, Progress, Publisher, Stage};
 
 /// What is known of one origin.
@@ -67,8 +67,10 @@ impl Upload {
         if mode == Mode::Real {
             publisher.registry().check_may_change()?;
         }
-        let serial = publisher.account(tables)?.serial;
-        let mut origins = origins_of(tables, publisher.label())?;
+        let account = publisher.account(tables)?;
+        let serial = account.serial;
+        let group = plan.first_name().map_or(&account.group, |name| account.group_of(name));
+        let mut origins = origins_in(tables, group)?;
         if lab::planted("ack-one-replica") {
             origins.truncate(1);
         }

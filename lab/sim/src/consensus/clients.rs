@@ -89,6 +89,7 @@ impl Clients {
             quota_names: u64::MAX,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         while self.operator.set_publisher(operator().sign(&account)).await.is_err()
             || self.operator.grant(self.key.row.grant.clone()).await.is_err()

@@ -35,8 +35,13 @@ fn accounts() -> Vec<Vec<u8>> {
         quota_names: 8,
         serial: 7,
         paywall,
+        spread: Vec::new(),
     };
-    encode_each([None, Some(paywall.into())].map(account))
+    let plain = account(None);
+    let folder = "/studio/replays".parse().expect("that is a name");
+    let spread =
+        vec![ridgeline_proof::SpreadFolder { folder, groups: vec![plain.group.clone(); 2] }];
+    encode_each([plain.clone(), account(Some(paywall.into())), Publisher { spread, ..plain }])
 }
 
 /// As a launcher sends it, whole, and as a cache has it on loan. No signature is checked this early.

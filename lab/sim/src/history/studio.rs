@@ -36,6 +36,7 @@ impl Studio {
             quota_names: 1 << 20,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         let (mut key, mut nightlies) = (self.new_key().await?, Vec::new());

@@ -72,6 +72,7 @@ impl Studio {
             quota_names: 1 << 20,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         self.grant(&self.key).await

@@ -137,7 +137,7 @@ impl Checker<'_> {
                 self.open(&member).map(|_| Action::SetSignedMember(member))
             }
             Change::SetPublisher(account) => match self.open(&account)? {
-                account if account.paywall.is_some() => Err(Refusal::NotUpgraded),
+                account if !account.is_plain() => Err(Refusal::NotUpgraded),
                 account => Ok(Action::SetPublisher(account)),
             },
             Change::SetMember(member) => self.open(&member).map(Action::SetMember),

@@ -31,7 +31,11 @@ impl Desk {
             }
         }
         let all = &ledger.tables;
-        let origins = all.origins(&account.group).map(|origin| origin.id.clone());
+        let origins = account
+            .groups()
+            .into_iter()
+            .flat_map(|group| all.origins(group))
+            .map(|origin| origin.id.clone());
         let prefix = format!("/{}/", account.name);
         Ok(Outlook {
             tables: TablesChanges {

@@ -229,8 +229,8 @@ impl Desk {
             return Err(Refusal::NotUpgraded.into());
         }
         Ok(encode(match query {
-            Query::Tables if asker.level < 3 && has_paywall(&ledger.tables) => {
-                Answer::Tables(without_paywalls(&ledger.tables))
+            Query::Tables if asker.level < 3 && has_newer_accounts(&ledger.tables) => {
+                Answer::Tables(with_plain_accounts(&ledger.tables))
             }
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
@@ -329,15 +329,16 @@ fn open_request(
     }
 }
 
-fn has_paywall(tables: &Tables) -> bool {
-    tables.publishers.rows().any(|account| account.paywall.is_some())
+fn has_newer_accounts(tables: &Tables) -> bool {
+    tables.publishers.rows().any(|account| !account.is_plain())
 }
 
 /// A command of 0.3.1 could not read them.
-fn without_paywalls(tables: &Tables) -> ridgeline_proof::TablesChanges {
+fn with_plain_accounts(tables: &Tables) -> ridgeline_proof::TablesChanges {
     let mut rows = tables.all_rows();
     for (_, account) in &mut rows.publishers {
         account.paywall = None;
+        account.spread.clear();
     }
     rows
 }

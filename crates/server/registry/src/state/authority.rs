@@ -140,6 +140,7 @@ pub(super) mod tests {
             quota_names: 9,
             serial,
             paywall: None,
+            spread: Vec::new(),
         }
     }
 

@@ -219,14 +219,16 @@ impl Ledger {
                 if let Some(folder) = old.and_then(|old| account.forgotten_folder(old)) {
                     return Err(Refusal::PaidFolderLeftOut(folder.clone()));
                 }
-                self.check_room_for_paywall(&account)?;
+                self.check_room_for_account(&account)?;
                 put(&mut self.tables.publishers, account)
             }
         }
     }
 
-    fn check_room_for_paywall(&self, account: &Publisher) -> Result<(), Refusal> {
-        let length = |row: &Publisher| Some(codec::encode(row.paywall.as_ref()?).len());
+    fn check_room_for_account(&self, account: &Publisher) -> Result<(), Refusal> {
+        let length = |row: &Publisher| {
+            Some(codec::encode(&(&row.paywall, &row.spread)).len()).filter(|_| !row.is_plain())
+        };
         let Some(own) = length(account) else { return Ok(()) };
         let others = self.tables.publishers.rows().filter(|row| row.name != account.name);
         let all = own + others.filter_map(length).sum::<usize>();

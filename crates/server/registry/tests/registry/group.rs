@@ -396,6 +396,7 @@ pub fn account(name: &str, serial: u64, quota: u64) -> Signed<Publisher> {
         quota_names: quota,
         serial,
         paywall: None,
+        spread: Vec::new(),
     })
 }
 

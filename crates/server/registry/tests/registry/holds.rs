@@ -120,6 +120,7 @@ async fn publishing_and_retiring_in_a_loop_runs_into_the_quota_and_can_be_undone
         quota_names: 10_000_000,
         serial: 2,
         paywall: None,
+        spread: Vec::new(),
     };
     group.operator().set_publisher(operator().sign(&small)).await.unwrap();
     let (thief, ours) = (group.publisher(&group.key), [group.publish("/studio/ours").await.name]);

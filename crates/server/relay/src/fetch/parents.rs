@@ -182,8 +182,12 @@ impl Parents {
     ) -> Option<ParentId> {
         let (key, mut group) = (routing_key(file, number), None);
         let mut holds_it = |member: &Member| {
-            let of_file =
-                || self.tables.publishers.get(&file.name.publisher()).map(|row| &row.group);
+            let of_file = || {
+                self.tables
+                    .publishers
+                    .get(&file.name.publisher())
+                    .map(|row| row.group_of(&file.name))
+            };
             member.role == Role::Core || member.group.as_ref() == *group.get_or_insert_with(of_file)
         };
         let numbered = self.all.iter().enumerate().map(|(at, parent)| (ParentId(at), parent));

@@ -224,6 +224,7 @@ mod tests {
             quota_names: 1,
             serial: 1,
             paywall: None,
+            spread: Vec::new(),
         };
         ledger.set_publisher(account).unwrap();
         let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };

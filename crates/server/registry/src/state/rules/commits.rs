@@ -16,7 +16,7 @@ impl Draft<'_> {
     /// and must not undo a retire that has come since.
     pub(super) fn commit(&mut self, stored: Stored, only_live: bool) -> Result<(), Failure> {
         let Stored { publisher, upload, bindings, origins } = stored;
-        self.check_receipts(&publisher, upload, &origins)?;
+        self.check_receipts(self.group_for(&publisher, &bindings)?, upload, &origins)?;
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
         let mut is_dated = self.ledger.level() != 1;
@@ -80,7 +80,7 @@ impl Draft<'_> {
     /// An origin that has started again since it gave its receipt may have another disk.
     fn check_receipts(
         &self,
-        publisher: &Label,
+        group: &Label,
         upload: UploadId,
         receipts: &[(Label, u64)],
     ) -> Result<(), Failure> {
@@ -88,7 +88,7 @@ impl Draft<'_> {
             *incarnation == self.ledger.incarnation(origin) || lab::planted("receipts-outlive-disk")
         };
         let current: Vec<_> = receipts.iter().filter(is_current).map(|it| it.0.clone()).collect();
-        self.check_stored(publisher, upload, &current).map_err(|failure| match failure {
+        self.check_stored(group, upload, &current).map_err(|failure| match failure {
             Failure::Refused(Refusal::TooFewReceipts { .. }) if current.len() < receipts.len() => {
                 Refusal::StaleReceipts.into()
             }
@@ -99,14 +99,13 @@ impl Draft<'_> {
     /// Promise P2: the trees are on a majority of the group as it is now.
     pub(super) fn check_stored(
         &self,
-        publisher: &Label,
+        group: &Label,
         upload: UploadId,
         origins: &[Label],
     ) -> Result<(), Failure> {
         if self.names.rows.is_aborted(upload)? {
             return Err(Refusal::Aborted.into());
         }
-        let group = &self.ledger.account(publisher)?.group;
         let replicas: Vec<_> = self.ledger.tables.origins(group).collect();
         let valid = replicas.iter().filter(|origin| origins.contains(&origin.id)).count();
         let needed = if lab::planted("ack-one-replica") { 1 } else { replicas.len() / 2 + 1 };

@@ -12,6 +12,7 @@ mod commits;
 mod dates;
 mod expiry;
 mod first_version;
+mod groups;
 mod holds;
 pub(crate) mod overtaken;
 pub(crate) mod parts;
@@ -115,7 +116,10 @@ impl<'a> Draft<'a> {
 
     fn act(&mut self, action: Action) -> Result<(), Failure> {
         match action {
-            Action::SetPublisher(account) => Ok(self.ledger.set_publisher(account)?),
+            Action::SetPublisher(account) => {
+                self.check_no_name_moves(&account)?;
+                Ok(self.ledger.set_publisher(account)?)
+            }
             Action::Grant(row, publisher) => Ok(self.ledger.grant(row, &publisher)?),
             Action::GrantAddOnly(row, publisher) => {
                 Arc::make_mut(&mut self.ledger.sections.add_only_keys).insert(row.id);
@@ -124,7 +128,10 @@ impl<'a> Draft<'a> {
             Action::Revoke(key, proof) => Ok(self.ledger.revoke(key, proof)?),
             Action::SetMember(member) => Ok(self.ledger.set_member(member)?),
             Action::SetSignedMember(signed) => Ok(self.ledger.set_signed_member(signed)?),
-            Action::SetSignedPublisher(signed) => Ok(self.ledger.set_signed_publisher(signed)?),
+            Action::SetSignedPublisher(signed) => {
+                self.check_no_name_moves(&signed.peek_unverified().or(Err(Refusal::Malformed))?)?;
+                Ok(self.ledger.set_signed_publisher(signed)?)
+            }
             Action::OfferSeating(seating) => Ok(self.ledger.offer_seating(seating)?),
             Action::CommitV1(stored) => self.commit_v1(stored, false),
             Action::SignAgainV1(stored) => self.commit_v1(stored, true),

@@ -212,7 +212,7 @@ pub(crate) fn holds_of(
     let mut own = Vec::new();
     for &position in positions.iter().filter(|it| **it < ledger.catalogue.size) {
         if let Entry::Hold { name, .. } = names.catalogue.entry(position)?
-            && ledger.account(&name.publisher()).is_ok_and(|it| Some(&it.group) == group)
+            && ledger.account(&name.publisher()).is_ok_and(|it| Some(it.group_of(&name)) == group)
         {
             own.push(position);
         }
