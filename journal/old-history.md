@@ -46,6 +46,19 @@ otherwise retire every replay.
 
 ## What is left
 
-A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bugs/replica-memory-grows.md). A new one copies and indexes all of it. A catalogue whose live entries lie in
-over 262,144 islands is compacted no further, as when one publisher's lasting replays alternate with another's
-live video for days. Figures are in [the manual](../docs/performance/scale.md#history).
+A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bugs/replica-memory-grows.md). A new one copies and indexes all of it. Figures are in [the manual](../docs/performance/scale.md#history).
+
+## More gaps than fit a reply
+
+A compaction was one reply of at most 262,144 gaps, and past that none was issued. Two retentions reach that in weeks, since each lasting
+name is then an island, and every relay then grew for good.
+
+| Option | Why not |
+|---|---|
+| Sign only the longest gaps | An overtaken binding that stays needs the entry that overtook it, which splits another gap |
+| A shorter encoding | It only moves the limit, to about 3 million |
+| **Send the gaps in pages** | Chosen. The signature is over their Merkle root and their number, so no signed or stored format changes |
+
+A child asks for further pages only if it believes the signers. **Left:** every node keeps the gaps in memory, with their whole tree, at
+about 140 bytes each, and up to three compactions at a time. Ten million islands would take gigabytes. Keeping only the tree's upper levels
+would halve that.

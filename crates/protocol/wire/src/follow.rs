@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::EntryProof;
-use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction, SparsePage};
+use ridgeline_proof::catalogue::compaction::{
+    Compaction, Gap, REPLY_GAPS_MAX, SignedCompaction, SparsePage,
+};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{
     Attestation, Certificate, Hash, Label, NameId, SignedSeating, TablesChanges, TablesHead, codec,
@@ -105,9 +107,16 @@ pub type CompactionReply = Option<SignedCompaction>;
 /// Encodes a [`CompactionReply`] for a child of this level.
 pub fn encode_compaction(reply: Option<&SignedCompaction>, level: u8) -> Vec<u8> {
     if level < SEATS_LEVEL {
-        return codec::encode(&reply.map(|signed| signed.clone().with(None)));
+        let whole = reply.filter(|signed| signed.peek_unverified().1.len() <= REPLY_GAPS_MAX);
+        return codec::encode(&whole.map(|signed| signed.clone().with(None)));
     }
-    codec::encode(&reply)
+    codec::encode(&reply.map(SignedCompaction::first_page))
+}
+
+/// Encodes the reply to [`CatalogueRequest::Gaps`].
+pub fn encode_gaps(latest: Option<&Compaction>, size: u64, skipped: usize) -> Vec<u8> {
+    let same = latest.filter(|latest| latest.size() == size);
+    codec::encode(same.map_or(&[][..], |same| same.signed().page_from(skipped)))
 }
 
 /// The names that the first of the wanted entries withdraw, if a replica in reach has those.
@@ -171,4 +180,12 @@ pub enum CatalogueRequest {
     Replicas,
     /// From level 3 on: asks for a [`SeatingReply`].
     Seating(SeatingReport),
+    /// From level 3 on: asks for the next gaps of a compaction whose reply had only the first. It gets
+    /// none if that is no longer the parent's latest.
+    Gaps {
+        /// The compaction's size.
+        size: u64,
+        /// How many of its gaps the child has.
+        skipped: usize,
+    },
 }

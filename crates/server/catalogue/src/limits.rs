@@ -49,3 +49,6 @@ pub(crate) const WITHDRAWALS_NAMES: usize = 4096;
 
 /// For the same reason, an answer on bindings ends with the one that takes it to this many bytes.
 pub(crate) const BINDINGS_BYTES: usize = 32 << 10;
+
+/// One step of a scan passes at least so many entries, since each step costs its caller a change of threads.
+pub const SCAN_STEP_ENTRIES_MIN: u64 = 1024;

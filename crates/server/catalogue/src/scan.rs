@@ -11,7 +11,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::Gap;
 
 use crate::Catalogue;
-use crate::limits::GAP_ENTRIES_MIN;
+use crate::limits::{GAP_ENTRIES_MIN, SCAN_STEP_ENTRIES_MIN};
 
 /// Where a name's entries that still count are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,22 @@ impl Scan {
     ///
     /// `fate` gives that of a name, as it was when the catalogue had a given size.
     pub fn step(
+        &mut self,
+        catalogue: &Catalogue,
+        fate: impl Fn(&Name, u64) -> io::Result<Fate>,
+    ) -> io::Result<Option<(u64, Vec<Gap>)>> {
+        // Between two earlier gaps there may be a single entry.
+        let began_at = self.next;
+        loop {
+            let found = self.read_stretch(catalogue, &fate)?;
+            if found.is_some() || self.next - began_at >= SCAN_STEP_ENTRIES_MIN {
+                return Ok(found);
+            }
+        }
+    }
+
+    /// Reads up to the next of the earlier gaps, or else a page.
+    fn read_stretch(
         &mut self,
         catalogue: &Catalogue,
         fate: impl Fn(&Name, u64) -> io::Result<Fate>,

@@ -9,7 +9,7 @@ use ridgeline_catalogue::Catalogue;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
 use ridgeline_control::{LinkError, Purpose, dial, patience};
 use ridgeline_durable::blocking;
-use ridgeline_proof::catalogue::compaction::{Compaction, SparsePage};
+use ridgeline_proof::catalogue::compaction::{Compaction, Gap, REPLY_GAPS_MAX, SparsePage};
 use ridgeline_proof::{Bulletin, Hash, Nonce, Time, random_bytes};
 use ridgeline_wire::follow::{CatalogueRequest, CompactionReply, Round, RoundReply, RoundRequest};
 use tokio::time::sleep;
@@ -65,12 +65,27 @@ pub(crate) async fn ask(shared: &Arc<Shared>, caller: &mut Caller) {
     }
     let after = latest(shared, &view).map_or(0, |it| it.size());
     let request = CatalogueRequest::Compaction { after };
-    let signed = match caller.ask_at::<CompactionReply>(&shared.upstream, parent, &request).await {
-        Ok(Some(signed)) => signed,
-        Ok(None) => return,
-        Err(error) => return tracing::debug!("no compaction from {parent}: {error}"),
-    };
+    let mut signed =
+        match caller.ask_at::<CompactionReply>(&shared.upstream, parent, &request).await {
+            Ok(Some(signed)) => signed,
+            Ok(None) => return,
+            Err(error) => return tracing::debug!("no compaction from {parent}: {error}"),
+        };
     let anchor = *shared.identity.anchor();
+    // Only signers who are believed can make this node hold more than one reply.
+    let count = signed.gap_count(&anchor).ok().filter(|(_, signers)| view.believes(signers));
+    let count = count.map_or(0, |(count, _)| count.min(view.bulletin.catalogue.size));
+    while let (size, gaps) = signed.peek_unverified()
+        && (gaps.len() as u64) < count
+    {
+        let request = CatalogueRequest::Gaps { size, skipped: gaps.len() };
+        let expected = (count as usize - gaps.len()).min(REPLY_GAPS_MAX);
+        match caller.ask_at::<Vec<Gap>>(&shared.upstream, parent, &request).await {
+            Ok(page) if page.len() == expected => signed.add_page(&page),
+            Ok(_) => return tracing::debug!("{parent} has replaced its compaction"),
+            Err(error) => return tracing::debug!("no further gaps from {parent}: {error}"),
+        }
+    }
     let checked = blocking(move || signed.check(&anchor)).await;
     if let Ok(new) = checked
         && is_valid(&new, &view)

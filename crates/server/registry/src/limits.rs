@@ -243,7 +243,7 @@ pub const SCAN_PAUSE: Duration = Duration::from_millis(500);
 /// so each new entry costs at most this many reads.
 pub const SCAN_GROWTH: u64 = 8;
 
-/// Scans whose gaps a replica keeps in memory, at up to 4 MiB each. Another seat may ask for a size that
+/// Scans whose gaps a replica keeps in memory, at 16 bytes a gap. Another seat may ask for a size that
 /// is a little below its own, and a scan with no earlier one reads every entry.
 pub const SCANS_KEPT: usize = 8;
 

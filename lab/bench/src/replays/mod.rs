@@ -1,5 +1,7 @@
-//! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back.
+//! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back, but for
+//! the millions of files of `churn`, of which a sample is.
 
+mod churn;
 mod far;
 mod live;
 mod neighbour;
@@ -41,6 +43,8 @@ enum Case {
     Tables(tables::Args),
     /// A small publish, alone and beside another publisher's bulk
     Neighbour,
+    /// An edge's disk when every fourth name stays, and the rest are deleted
+    Churn(churn::Args),
 }
 
 /// Runs it on three replicas, three origins, a core and an edge, in the system's temporary folder.
@@ -56,6 +60,7 @@ pub fn run(args: &Args, steps: Steps) -> Result<Report> {
         Case::Servers(args) => servers::run(args, &start(plan)?, &mut report)?,
         Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
         Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
+        Case::Churn(args) => churn::run(args, plan, &mut report)?,
         Case::Neighbour => neighbour::run(&start(plan)?, &mut report)?,
     }
     Ok(report)

@@ -96,6 +96,7 @@ fn catalogue_requests() -> Vec<Vec<u8>> {
     let page = SparseRequest { positions: 3..900, gaps: vec![3..70, 71..800], size: 900 };
     encode_each([
         CatalogueRequest::Page(page),
+        CatalogueRequest::Gaps { size: 900_000, skipped: 1 << 18 },
         CatalogueRequest::Compaction { after: 900 },
         CatalogueRequest::Withdrawals(PageRequest { from: 3, size: 900 }),
         CatalogueRequest::Bindings(BindingsRequest {

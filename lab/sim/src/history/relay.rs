@@ -62,6 +62,9 @@ async fn lie(follower: Follower, mut link: Link) -> Result<(), LinkError> {
     loop {
         let reply = match link.recv().await? {
             CatalogueRequest::Page(request) => codec::encode(&false_page(&follower, request)),
+            CatalogueRequest::Gaps { .. } => {
+                unreachable!("every simulated compaction fits a reply")
+            }
             CatalogueRequest::Compaction { .. } => false_compaction(&follower),
             CatalogueRequest::Withdrawals(_) => codec::encode::<WithdrawalsReply>(&None),
             CatalogueRequest::Bindings(_) => codec::encode(&BindingsReply::default()),

@@ -15,8 +15,8 @@ use crate::{Hash, Invalid, Member, PublicKey, Record, Seating, Signed, codec};
 
 const GAP: Domain = Domain::new("ridgeline/1 catalogue gap");
 
-/// The most gaps in a compaction. A catalogue that would need more is compacted no further.
-pub const GAPS_MAX: usize = 1 << 18;
+/// The most gaps in one reply. The rest of a compaction's are asked for in further pages.
+pub const REPLY_GAPS_MAX: usize = 1 << 18;
 
 /// Consecutive positions of the catalogue.
 pub type Gap = Range<u64>;
@@ -47,7 +47,6 @@ impl Record for Statement {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SignedCompaction {
     sworn: Sworn<Statement>,
-    #[serde(deserialize_with = "codec::at_most::<GAPS_MAX, _, _>")]
     gaps: Vec<Gap>,
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
     cosignatures: Option<Cosignatures>,
@@ -75,10 +74,37 @@ impl SignedCompaction {
         (self.sworn.statement.peek_unverified().map_or(u64::MAX, |it| it.size), &self.gaps)
     }
 
+    /// The same with only the gaps that fit a reply.
+    pub fn first_page(&self) -> Self {
+        Self {
+            sworn: self.sworn.clone(),
+            gaps: self.page_from(0).to_vec(),
+            cosignatures: self.cosignatures.clone(),
+        }
+    }
+
+    /// The gaps of a reply that leaves out the first `skipped`.
+    pub fn page_from(&self, skipped: usize) -> &[Gap] {
+        let rest = self.gaps.get(skipped..).unwrap_or_default();
+        &rest[..rest.len().min(REPLY_GAPS_MAX)]
+    }
+
+    /// How many gaps it has when it is whole, and who says so.
+    pub fn gap_count(&self, anchor: &PublicKey) -> Result<(u64, Signers), Invalid> {
+        let (statement, signers) = self.sworn.check(anchor, self.cosignatures.as_ref())?;
+        Ok((statement.gaps, signers))
+    }
+
+    /// Adds the next page of gaps.
+    pub fn add_page(&mut self, gaps: &[Gap]) {
+        self.gaps.reserve_exact(gaps.len());
+        self.gaps.extend_from_slice(gaps);
+    }
+
     /// Checks that its signers signed exactly these gaps. The caller must see whether they suffice.
     pub fn check(self, anchor: &PublicKey) -> Result<Compaction, Invalid> {
         let (statement, signers) = self.sworn.check(anchor, self.cosignatures.as_ref())?;
-        if self.gaps.len() > GAPS_MAX || !are_ordered(&self.gaps, 0..statement.size) {
+        if !are_ordered(&self.gaps, 0..statement.size) {
             return Err(Invalid::Malformed);
         }
         let tree = tree(&self.gaps);

@@ -1,6 +1,6 @@
 //! Whose compactions a node takes.
 
-use ridgeline_proof::catalogue::compaction::{SignedCompaction, Statement};
+use ridgeline_proof::catalogue::compaction::{REPLY_GAPS_MAX, SignedCompaction, Statement};
 use ridgeline_proof::testing::{member, operator, seating, secret};
 use ridgeline_proof::{Member, Role, Standing, Time};
 
@@ -134,4 +134,27 @@ async fn one_seat_cannot_hide_a_live_name_in_a_gap() {
     registry.change().cosigners = vec![2];
     compact(&registry);
     assert!(within(40, || !edge.catalogue().keeps(0)).await);
+}
+
+#[tokio::test]
+async fn a_compaction_with_more_gaps_than_fit_a_reply_reaches_an_edge() {
+    let registry = Registry::new();
+    let replica = Parent::start("registry-0", Role::Registry, &registry).await;
+    let count = REPLY_GAPS_MAX as u64 + 10;
+    let size = registry.publish(0..2 * count);
+    {
+        let mut state = registry.change();
+        let signer = (&secret(state.signer.id.as_str()), operator().sign(&state.signer));
+        let gaps = (0..count).map(|gap| 2 * gap..2 * gap + 1).collect();
+        state.compaction = Some(SignedCompaction::sign(signer, state.era, size, gaps));
+    }
+    let (core, record) = Child::core(&registry, &replica).await;
+    assert!(
+        within(300, || core.caught_up() && core.catalogue().current().kept(size) == count).await
+    );
+    let edge = Child::empty(&edge(), [&record]);
+    assert!(
+        within(300, || edge.caught_up() && edge.catalogue().current().kept(size) == count).await
+    );
+    assert!(edge.prove_gap(size - 2).is_some() && edge.prove_gap(size - 1).is_none());
 }

@@ -270,9 +270,12 @@ impl Parent {
                         let page = page.ok().filter(|_| is_given);
                         codec::encode::<SparseReply>(&page.ok_or_else(Elsewhere::default))
                     }
-                    CatalogueRequest::Compaction { .. } => {
-                        codec::encode(&registry.0.lock().compaction)
-                    }
+                    CatalogueRequest::Compaction { .. } => codec::encode(
+                        &registry.0.lock().compaction.as_ref().map(SignedCompaction::first_page),
+                    ),
+                    CatalogueRequest::Gaps { skipped, .. } => codec::encode(
+                        registry.0.lock().compaction.as_ref().unwrap().page_from(skipped),
+                    ),
                     CatalogueRequest::Replicas => unreachable!("only version 0.3.1 asks"),
                     CatalogueRequest::Seating(_) => codec::encode::<SeatingReply>(&None),
                     CatalogueRequest::Withdrawals(it) => {

@@ -14,9 +14,7 @@ use ridgeline_catalogue::Scan;
 use ridgeline_catalogue::limits::COMPACTION_ENTRIES_MIN;
 use ridgeline_control::Credential;
 use ridgeline_durable::{blocking, state_file};
-use ridgeline_proof::catalogue::compaction::{
-    Compaction, GAPS_MAX, Gap, SignedCompaction, Statement,
-};
+use ridgeline_proof::catalogue::compaction::{Compaction, Gap, SignedCompaction, Statement};
 use tokio::time::sleep;
 
 use crate::cosign::Subject;
@@ -108,9 +106,6 @@ impl Compactor {
 
     async fn scan_for_itself(&mut self, era: u64, size: u64) -> io::Result<Found> {
         let found = self.scan(era, size).await?;
-        if found.gaps.len() > GAPS_MAX {
-            tracing::warn!("the catalogue's live entries are too scattered to compact it further");
-        }
         let path = self.path();
         let stored = (era, size, found.gaps.clone());
         // Without it, the first scan after a start reads every entry.
@@ -129,7 +124,7 @@ impl Compactor {
             .latest
             .load_full()
             .is_some_and(|latest| latest.size() == own.size && latest.signers().suffice(seating));
-        if is_issued || !(1..=GAPS_MAX).contains(&own.gaps.len()) || node.doubt().is_some() {
+        if is_issued || own.gaps.is_empty() || node.doubt().is_some() {
             return true;
         }
         let mut cosignatures = None;
@@ -140,9 +135,21 @@ impl Compactor {
                 return false;
             }
         }
-        let signer = (node.identity.secret(), replica.clone());
-        let signed = SignedCompaction::sign(signer, ledger.era, own.size, own.gaps.to_vec());
-        if let Ok(compaction) = signed.with(cosignatures).check(node.identity.anchor()) {
+        let identity = node.identity.clone();
+        let replica = replica.clone();
+        let own = own.clone();
+        let era = ledger.era;
+        // Hashing millions of gaps takes seconds.
+        let signed = blocking(move || {
+            let signed = SignedCompaction::sign(
+                (identity.secret(), replica),
+                era,
+                own.size,
+                own.gaps.to_vec(),
+            );
+            signed.with(cosignatures).check(identity.anchor())
+        });
+        if let Ok(compaction) = signed.await {
             self.latest.store(Some(Arc::new(compaction)));
         }
         true
@@ -154,7 +161,8 @@ impl Compactor {
             return Ok(same.clone());
         }
         let scan = Scan::up_to(size, earlier.map_or(&[], |found| &found.gaps));
-        let found = Found::new(era, size, finish(&self.node, scan).await?);
+        let gaps = finish(&self.node, scan).await?;
+        let found = blocking(move || Found::new(era, size, gaps)).await;
         self.scans.insert(size, found.clone());
         if self.scans.len() > SCANS_KEPT {
             self.scans.pop_first();
@@ -172,7 +180,7 @@ async fn recall(path: PathBuf, ledger: &Ledger) -> Option<Found> {
     let (era, size, gaps): (u64, u64, Vec<Gap>) =
         blocking(move || state_file::read(&path, FORMAT)).await.ok()??;
     let is_of_use = era == ledger.era && size <= ledger.catalogue.size && !gaps.is_empty();
-    is_of_use.then(|| Found::new(era, size, gaps))
+    if is_of_use { Some(blocking(move || Found::new(era, size, gaps)).await) } else { None }
 }
 
 /// A page at a time, so that the replica can stop meanwhile.

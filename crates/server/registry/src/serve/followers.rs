@@ -12,7 +12,7 @@ use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
     BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
     RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseReply, SparseRequest,
-    WithdrawalsReply, encode_compaction, encode_withdrawals,
+    WithdrawalsReply, encode_compaction, encode_gaps, encode_withdrawals,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -89,7 +89,7 @@ impl Followers {
             let request = request.or(Err(DropReason::Malformed))?;
             let kind = match request {
                 CatalogueRequest::Page(_) => "page",
-                CatalogueRequest::Compaction { .. } => "compaction",
+                CatalogueRequest::Compaction { .. } | CatalogueRequest::Gaps { .. } => "compaction",
                 CatalogueRequest::Withdrawals(_) => "withdrawals",
                 CatalogueRequest::Bindings(_) => "bindings",
                 CatalogueRequest::Replicas => "replicas",
@@ -99,6 +99,9 @@ impl Followers {
             let _in_memory = allowance.pages.acquire().await;
             let reply = match request {
                 CatalogueRequest::Page(request) => self.page(request).await,
+                CatalogueRequest::Gaps { size, skipped } => {
+                    encode_gaps(self.compaction.load_full().as_deref(), size, skipped)
+                }
                 CatalogueRequest::Compaction { after } => {
                     let latest = self.compaction.load_full().filter(|latest| latest.size() > after);
                     encode_compaction(latest.as_deref().map(Compaction::signed), link.level())
