@@ -111,12 +111,31 @@ fn a_publish_asks_the_registry_little_and_hears_only_of_its_own_rows() {
     overlay.line("publisher add rival").succeeds();
     overlay.write("list", "1");
     overlay.line("publish list /rival/1 --channel /rival/now").succeeds();
-    let requests = || overlay.metrics("registry-0").unwrap().sum("registry_requests_total");
-    let before = requests();
-    overlay.line("publish list /studio/1").succeeds();
-    assert_eq!(requests() - before, 4.0);
-    overlay.line("publish list /studio/2 --channel /studio/now").succeeds();
-    assert_eq!(requests() - before, 4.0 + 8.0);
+    // Origins make requests too, but none of these kinds.
+    let kinds = [
+        "outlook",
+        "publish",
+        "channel",
+        "tables",
+        "look_up",
+        "balance",
+        "challenge",
+        "log_since",
+        "log",
+        "survey",
+    ];
+    let requests = || {
+        let metrics = overlay.metrics("registry-0").unwrap();
+        kinds.map(|kind| metrics.sum_where("registry_requests_total", "kind", kind) as u64)
+    };
+    let mut expected = requests();
+    for (line, looks) in [("/studio/1", 0), ("/studio/2 --channel /studio/now", 1)] {
+        overlay.line(&format!("publish list {line}")).succeeds();
+        expected[0] += 3;
+        expected[1] += 1;
+        expected[2] += looks;
+        assert_eq!(requests(), expected, "{kinds:?}");
+    }
     let tables = block_on(async {
         let publisher = studio(&overlay).await;
         let outlook =

@@ -193,7 +193,7 @@ mod tests {
         };
         for rest in ["", "/a", "/.ridgeline/block-0"] {
             let dealt = String::from_iter((0..12).map(|number| group(format!("r/{number}{rest}"))));
-            assert_eq!(dealt, "DEALT");
+            assert_eq!(dealt, "acacbccabcac");
         }
         assert_eq!(
             ["r", "replay", "r/finals/1", "x/1"].map(|path| group(path.into())),
