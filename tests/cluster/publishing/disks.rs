@@ -110,3 +110,32 @@ fn an_index_that_rots_under_a_running_origin_is_rebuilt_with_no_restart_and_no_p
     assert!(overlay.metric("origin-0", "origin_bytes_repaired") <= 1);
     overlay.assert_serves_alone("/studio/a", &bytes);
 }
+
+#[test]
+#[cfg(feature = "root-tests")]
+fn a_publisher_that_fills_the_disk_leaves_room_for_another() {
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+        plan.tweaks =
+            vec![ridgeline_overlay::local::Tweak::settings("origin", "origin.reserve_mib = 8")];
+    });
+    overlay.kill("origin-0").unwrap();
+    let _disk = crate::common::Mount::tmpfs(overlay.store("origin-0"), 72);
+    overlay.revive("origin-0");
+    overlay.add_publisher("indie").unwrap();
+    let mut number = 0;
+    for bytes in [8 << 20, 1 << 20, 128 << 10] {
+        loop {
+            number += 1;
+            fs::write(overlay.path("file"), noise(number, bytes)).unwrap();
+            let outcome = overlay.line(&format!("publish file /studio/{number}"));
+            if outcome.code != 0 {
+                assert!(outcome.fails_with(5).contains("no room"));
+                break;
+            }
+        }
+    }
+    assert!(overlay.listed("bytes") > 48 << 20);
+    overlay.publish("/indie/patch", &noise(0, 1 << 20));
+    assert!(overlay.get("/indie/patch", &[]).unwrap() == noise(0, 1 << 20));
+}

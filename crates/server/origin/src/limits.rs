@@ -215,3 +215,7 @@ pub const UPGRADE_BATCH: usize = 64;
 
 /// The pause between passes of that upgrade, and after a failure.
 pub const UPGRADE_PAUSE: Duration = Duration::from_secs(1);
+
+/// For so many bytes that a publisher stores, it must leave one free for the others of its group. The
+/// largest is thus refused first, and while 6% of the disk is left.
+pub const OWN_BYTES_PER_BYTE_KEPT: u64 = 16;

@@ -19,7 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::Replica;
 use crate::limits::{
-    DROPPED_QUOTAS_MAX, INDEX_PAUSE, REVIEW_BATCH, UNFINISHED_TREES_MAX, WEIGH_PATIENCE,
+    DROPPED_QUOTAS_MAX, INDEX_PAUSE, OWN_BYTES_PER_BYTE_KEPT, REVIEW_BATCH, UNFINISHED_TREES_MAX,
+    WEIGH_PATIENCE,
 };
 use crate::pins::read_rows;
 use crate::session::invalid;
@@ -172,6 +173,31 @@ impl Replica {
             <= UNFINISHED_TREES_MAX / share
             && usage.bytes(Purpose::Dropped) <= quota.saturating_mul(DROPPED_QUOTAS_MAX);
         if fits { Ok(()) } else { Err(Refused::TooManyUnfinished) }
+    }
+
+    /// Checks that the disk has room for so many more of a publisher's bytes. Blocks.
+    pub fn check_disk(&self, publisher: &Label, bytes: u64) -> io::Result<()> {
+        self.store.check_room(bytes)?;
+        let Some(view) = self.follower.view().filter(|_| bytes > 0) else { return Ok(()) };
+        let summary = self.store.summary();
+        let mut others_may_add = 0_u64;
+        for other in view.tables.publishers.rows() {
+            if other.name != *publisher && other.groups().contains(&self.group) {
+                let live = summary.usage_of(&other.name).bytes(Purpose::Live);
+                others_may_add =
+                    others_may_add.saturating_add(other.quota_bytes.saturating_sub(live));
+            }
+        }
+        let own = summary.usage_of(publisher).stored();
+        drop(summary);
+        let own = (own.live_bytes + own.unfinished_bytes + own.held_bytes).saturating_add(bytes);
+        let kept = others_may_add.min(own / OWN_BYTES_PER_BYTE_KEPT);
+        if kept > 0 && self.store.check_room(bytes.saturating_add(kept)).is_err() {
+            let why =
+                format!("no room for {bytes} bytes: the last {kept} are kept for other publishers");
+            return Err(io::Error::new(io::ErrorKind::StorageFull, why));
+        }
+        Ok(())
     }
 
     /// What all that was committed before the call counts for, and what these trees would add to it.

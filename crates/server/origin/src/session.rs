@@ -230,7 +230,7 @@ impl Session<'_> {
             self.replica.check_room(&account, &self.key, (trees, bytes), &self.offered).await
         };
         self.by_the_latest_quota(weigh).await?;
-        self.replica.store.check_room(bytes).map(|()| Success::Done).map_err(disk)
+        self.replica.check_disk(self.key.publisher(), bytes).map(|()| Success::Done).map_err(disk)
     }
 
     async fn admit(&self, root: Hash, bytes: u64) -> Result<Charge, Refused> {
@@ -271,8 +271,10 @@ impl Session<'_> {
             Ok(charge) => charge,
             Err(refused) => return Ok(ready(Err(refused)).boxed()),
         };
+        let publisher = self.key.publisher().clone();
         let written = self.replica.blocking(move |replica| {
             let _room = room;
+            replica.check_disk(&publisher, bytes as u64).map_err(disk)?;
             let record = replica.assemble(incoming).map_err(disk)?.map_err(|flaw| match flaw {
                 Flaw::Mismatch => Refused::Mismatch(root),
                 Flaw::Gone | Flaw::Suspect(_) => Refused::Lacking(root),

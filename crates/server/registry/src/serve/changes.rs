@@ -80,7 +80,7 @@ impl Desk {
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
-        let _in_log = asker.wait(self.backlog.acquire_many(cost as u32)).await?;
+        let _in_log = asker.wait(self.backlog.enter(&asker.peer, cost)).await?;
         let _room = match matches!(turn, Turn::SentAhead) && is_long(&change) {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,

@@ -11,15 +11,16 @@ use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, 
 use ridgeline_registry_client::{
     Answer, Change, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
 };
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::oneshot;
 use tokio::time::sleep;
 
+use super::backlog::Backlog;
 use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
 use super::secrecy::UnmarkedSecrets;
 use super::{Lines, expiry, outlook, send_image, served};
-use crate::limits::{BACKLOG_NAMES_MAX, MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
+use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
@@ -66,7 +67,7 @@ impl Asker {
 pub(super) struct Desk {
     pub(super) node: Arc<Node>,
     pub(super) stopwatch: Stopwatch,
-    pub(super) backlog: Semaphore,
+    pub(super) backlog: Backlog,
     /// The copies of one change, by its id.
     pub(super) copies: Lines<[u8; 16]>,
     pub(super) unmarked: UnmarkedSecrets,
@@ -76,11 +77,10 @@ pub(super) struct Desk {
 
 impl Desk {
     pub(super) fn new(node: Arc<Node>) -> Self {
-        let (stopwatch, backlog) = (Stopwatch::new(), Semaphore::new(BACKLOG_NAMES_MAX));
         Self {
             node,
-            stopwatch,
-            backlog,
+            stopwatch: Stopwatch::new(),
+            backlog: Backlog::default(),
             copies: Lines::default(),
             unmarked: Mutex::default(),
             tables: Mutex::default(),
