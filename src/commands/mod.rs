@@ -10,6 +10,8 @@ mod completions;
 mod demo;
 mod expire;
 mod get;
+#[cfg(unix)]
+mod ingest;
 mod key;
 mod ls;
 #[cfg(unix)]
@@ -59,6 +61,9 @@ pub enum Command {
     Restore(restore::Args),
     /// Publish a file, or a folder as a release
     Publish(publish::Args),
+    /// Publish what game servers upload over HTTP
+    #[cfg(unix)]
+    Ingest(ingest::Args),
     /// Move, read or delete a channel, or list its moves
     Channel(channel::Args),
     /// List published names
@@ -112,6 +117,8 @@ impl Command {
             Self::Update(args) => update::run(args, context),
             Self::Verify(args) => verify::run(args, context),
             Self::Restore(args) => restore::run(args, context),
+            #[cfg(unix)]
+            Self::Ingest(args) => ingest::run(args, context),
             Self::Publish(args) => publish::run(args, context),
             Self::Channel(args) => channel::run(args, context),
             Self::Ls(args) => ls::run(args, context),

@@ -203,7 +203,7 @@ async fn warn_of_quotas(publisher: &Publisher, outlook: &Outlook) {
     }
 }
 
-async fn until(holds: impl Fn() -> bool) {
+pub async fn until(holds: impl Fn() -> bool) {
     while !holds() {
         tokio::time::sleep(Duration::from_millis(50)).await;
     }

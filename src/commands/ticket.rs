@@ -4,12 +4,12 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, EncodePublicKey, KeypairBytes};
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use ridgeline_durable::folder_of;
-use ridgeline_proof::{PublicKey, SecretKey, random_bytes};
+use ridgeline_proof::{Name, PublicKey, SecretKey, random_bytes};
 use ridgeline_ticket as ticket;
 use serde_json::json;
 
@@ -46,6 +46,9 @@ enum Action {
         /// A paid folder that it opens. May be repeated
         #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
         names: Vec<String>,
+        /// Make a game server's token for `ingest` instead, which can add names under this folder
+        #[arg(long, value_name = "FOLDER", conflicts_with = "names")]
+        upload: Option<Name>,
     },
     /// Say whether an edge would accept a ticket, and if not, why
     Check {
@@ -88,10 +91,16 @@ pub fn run(args: Args) -> Result<Report> {
                 json!({"public_key": key}),
             ))
         }
-        Action::Mint { player, key, minutes, names } => {
+        Action::Mint { player, key, minutes, names, upload } => {
             let expires = ticket::unix_time() + 60 * u64::from(minutes);
             let key = read_key(&key)?;
-            let ticket = if names.is_empty() {
+            let ticket = if let Some(folder) = upload {
+                ensure!(
+                    60 * u64::from(minutes) <= ticket::upload::LIFE_SECONDS_MAX,
+                    ticket::upload::Denied::TooLasting
+                );
+                ticket::upload::mint(&key, &player, &folder, expires)
+            } else if names.is_empty() {
                 ticket::mint(&key, &player, expires)?
             } else {
                 ticket::mint_for_names(&key, &player, &names, expires)?

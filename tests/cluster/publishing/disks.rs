@@ -112,7 +112,7 @@ fn an_index_that_rots_under_a_running_origin_is_rebuilt_with_no_restart_and_no_p
 }
 
 #[test]
-#[cfg(feature = "root-tests")]
+#[cfg(feature = "program-tests")]
 fn a_publisher_that_fills_the_disk_leaves_room_for_another() {
     let mut overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);

@@ -7,6 +7,7 @@ mod erasing;
 mod evidence;
 mod groups;
 mod holds;
+mod ingest;
 mod loose;
 mod mending;
 mod overload;

@@ -10,6 +10,7 @@
 mod held;
 mod keys;
 mod shown;
+pub mod upload;
 
 use std::time::SystemTime;
 
@@ -141,6 +142,10 @@ fn algorithm_named(name: &str) -> Option<Algorithm> {
 
 /// Checks the signature and the audience.
 fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
+    verify_for(AUDIENCE, ticket, keys)
+}
+
+fn verify_for(wanted: &str, ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
     let parts = str::from_utf8(ticket).ok().and_then(|ticket| ticket.rsplit_once('.'));
     let (signed, signature) = parts.ok_or(TicketError::Malformed)?;
     let (header, claims) = signed.split_once('.').ok_or(TicketError::Malformed)?;
@@ -158,8 +163,8 @@ fn verify(ticket: &[u8], keys: &Keys) -> Result<Claims, TicketError> {
     }
     let claims: Claims = decode(claims)?;
     let is_ours = match &claims.aud {
-        Value::String(audience) => audience == AUDIENCE,
-        Value::Array(audiences) => audiences.iter().any(|audience| audience == AUDIENCE),
+        Value::String(audience) => audience == wanted,
+        Value::Array(audiences) => audiences.iter().any(|audience| audience == wanted),
         _ => return Err(TicketError::Malformed),
     };
     is_ours.then_some(claims).ok_or(TicketError::WrongAudience)

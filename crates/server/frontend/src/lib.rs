@@ -46,3 +46,4 @@ pub use frontend::{Frontend, Parts, Ports, StartError};
 #[doc(hidden)]
 pub use http::select_ranges;
 pub use settings::{HttpSettings, ServeSettings};
+pub use tls::Certificate;

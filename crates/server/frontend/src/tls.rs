@@ -18,13 +18,14 @@ use crate::{HttpSettings, StartError};
 
 /// What new connections are shown.
 #[derive(Debug)]
-pub(crate) struct Certificate {
+pub struct Certificate {
     settings: HttpSettings,
     current: ArcSwap<CertifiedKey>,
     expiry: Gauge,
 }
 
 impl Certificate {
+    /// Reads the files, and keeps `expiry` at the time when the certificate ends.
     pub fn load(settings: &HttpSettings, expiry: Gauge) -> Result<Arc<Self>, StartError> {
         let (key, expires) = read(settings)?;
         expiry.set(expires);
@@ -43,6 +44,7 @@ impl Certificate {
         Ok(())
     }
 
+    /// Shows each new connection the latest certificate.
     pub fn acceptor(self: Arc<Self>) -> Result<TlsAcceptor, StartError> {
         let mut config = rustls::ServerConfig::builder_with_provider(Arc::new(default_provider()))
             // The TLS that is built into Windows 10 stops at 1.2.

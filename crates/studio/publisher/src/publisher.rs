@@ -206,7 +206,8 @@ impl Publisher {
         let (sources, mut attempts) = (self.open(items).await?, 1);
         loop {
             let checked = async {
-                let published = self.publish_once(sources.clone()).await?;
+                // Boxed, or a caller's future could be nested past the compiler's limit.
+                let published = Box::pin(self.publish_once(sources.clone())).await?;
                 let lost = self.lost_file(&published).await?;
                 lost.map_or(Ok(published), |name| Err(Error::Withdrawn(name)))
             };

@@ -1,0 +1,94 @@
+//! A gateway that holds a publisher's key, and publishes what game servers `PUT` to it.
+//!
+//! It answers with success only once the publish is acknowledged, and keeps no state. So any number can
+//! run at once, and one that dies loses nothing. It trusts the keys that sign tokens, and no client.
+
+mod limits;
+mod put;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use ridgeline_proof::Name;
+use ridgeline_publisher::Publisher;
+use ridgeline_ticket::Keys;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::limits::{ACCEPT_RETRY_PAUSE, BUFFER_BYTES_MAX, CONNECTIONS_MAX, HEAD_TIME_MAX};
+
+/// What a gateway publishes with, and for whom.
+pub struct Gateway {
+    /// Overlapping small uploads share its commits.
+    pub publisher: Publisher,
+    /// No token reaches outside this.
+    pub folder: Name,
+    /// Whose tokens count.
+    pub keys: Keys,
+    /// The longest body.
+    pub bytes_max: u64,
+}
+
+/// A connection locks this while it carries a request with a valid token.
+type Busy = Arc<Mutex<()>>;
+
+impl Gateway {
+    /// Takes uploads for ever, by HTTPS if there is `tls`.
+    pub async fn serve(self, listener: TcpListener, tls: Option<TlsAcceptor>) -> Infallible {
+        let gateway = Arc::new(self);
+        let mut open = Vec::<(AbortHandle, Busy)>::new();
+        loop {
+            let tcp = match listener.accept().await {
+                Ok((tcp, _)) => tcp,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    sleep(ACCEPT_RETRY_PAUSE).await;
+                    continue;
+                }
+            };
+            open.retain(|(task, _)| !task.is_finished());
+            if open.len() >= CONNECTIONS_MAX {
+                let Some(idle) = open.iter().position(|(_, busy)| busy.try_lock().is_ok()) else {
+                    continue;
+                };
+                open.remove(idle).0.abort();
+            }
+            let busy = Busy::default();
+            let task = tokio::spawn(gateway.clone().greet(tcp, tls.clone(), busy.clone()));
+            open.push((task.abort_handle(), busy));
+        }
+    }
+
+    async fn greet(self: Arc<Self>, tcp: TcpStream, tls: Option<TlsAcceptor>, busy: Busy) {
+        let _ = tcp.set_nodelay(true);
+        let Some(tls) = tls else { return self.converse(tcp, busy).await };
+        match timeout(HEAD_TIME_MAX, tls.accept(tcp)).await {
+            Ok(Ok(stream)) => self.converse(stream, busy).await,
+            Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
+            Err(_) => tracing::debug!("a TLS handshake stalled"),
+        }
+    }
+
+    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, busy: Busy) {
+        let busy = &busy;
+        let service =
+            service_fn(
+                |request| async move { Ok::<_, Infallible>(self.answer(request, busy).await) },
+            );
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new())
+            .header_read_timeout(HEAD_TIME_MAX)
+            .max_buf_size(BUFFER_BYTES_MAX)
+            .half_close(true);
+        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+            tracing::debug!(%error, "a connection ended");
+        }
+    }
+}
