@@ -44,7 +44,7 @@ pub struct PlayerArgs {
     #[arg(long, value_name = "ID")]
     edge: Option<Label>,
     /// Use this transport only [default: direct, and http where that is blocked]
-    #[arg(long, value_name = "direct|http", value_parser = parse_via)]
+    #[arg(long, value_name = "direct|tcp|http", value_parser = parse_via)]
     via: Option<Via>,
     /// Give up after this long without progress [default: 20]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
@@ -196,7 +196,22 @@ fn report(args: &Args, client: &Client, (bytes, began): (u64, Instant), mut json
     (json["name"], json["path"], json["bytes"]) = (json!(args.name), json!(path), json!(bytes));
     (json["seconds"], json["bytes_downloaded"]) =
         (json!(seconds), json!(client.bytes_downloaded()));
+    json["report"] = travel_report(client);
     Report::new(format!("{path}: {} verified in {seconds:.2} s", DecimalBytes(bytes)), json)
+}
+
+/// The `report` in the JSON of a command that downloads.
+pub fn travel_report(client: &Client) -> Value {
+    let report = client.report();
+    let edges = report
+        .edges
+        .iter()
+        .map(|edge| json!({"id": edge.id, "transport": edge.transport, "bytes": edge.bytes}));
+    json!({
+        "wire_bytes": report.wire_bytes,
+        "first_byte_ms": report.first_byte.map(|time| time.as_secs_f64() * 1e3),
+        "edges": Vec::from_iter(edges),
+    })
 }
 
 async fn start(client: &Client, name: &Name, args: &Args) -> Result<Reader> {
@@ -289,8 +304,9 @@ fn parse_range(text: &str) -> Result<(u64, u64), &'static str> {
 fn parse_via(text: &str) -> Result<Via, &'static str> {
     match text {
         "direct" | "udp" => Ok(Via::Direct),
+        "tcp" => Ok(Via::Tcp),
         "http" => Ok(Via::Http),
-        _ => Err("the transports are direct (also called udp) and http"),
+        _ => Err("the transports are direct (also called udp), tcp and http"),
     }
 }
 

@@ -92,6 +92,7 @@ pub struct Done {
     pub outcome: Outcome,
     bytes_downloaded: u64,
     seconds: f64,
+    travel: Value,
 }
 
 /// Makes one call on the install in `folder`, with a progress bar.
@@ -120,6 +121,7 @@ pub async fn carry_out(
         outcome,
         bytes_downloaded: client.bytes_downloaded(),
         seconds: began.elapsed().as_secs_f64(),
+        travel: super::get::travel_report(client),
     })
 }
 
@@ -158,7 +160,7 @@ impl Done {
 
     /// `verb` says what happened to the paths that were missing or wrong.
     pub fn report(&self, verb: &str) -> Report {
-        let Self { outcome, bytes_downloaded, seconds } = self;
+        let Self { outcome, bytes_downloaded, seconds, .. } = self;
         let Outcome { release, files, bytes, changed, removed, displaced, .. } = outcome;
         let displaced: Vec<_> = displaced.iter().map(|path| path.to_string_lossy()).collect();
         let mut text = format!(
@@ -192,7 +194,7 @@ impl Done {
             "removed": removed, "displaced": displaced, "bytes_to_download": bytes_to_download,
             "bytes_downloaded": self.bytes_downloaded, "seconds": self.seconds,
             "bytes_of_room": bytes_of_room, "warnings": warnings,
-            "restorable": self.outcome.restorable,
+            "restorable": self.outcome.restorable, "report": self.travel,
         })
     }
 }

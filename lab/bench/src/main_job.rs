@@ -140,6 +140,8 @@ enum Via {
     /// Ridgeline's client on the data port
     #[value(alias = "udp")]
     Direct,
+    /// The same with no datagrams
+    Tcp,
     /// Ridgeline's client on the HTTP port
     Http,
     /// Ordinary HTTP requests
@@ -272,6 +274,7 @@ fn run_trial(args: &Args, weather: Weather, step: Steps<'_>) -> Result<Figures> 
     let setting = Setting { args, stage: &stage, weather, step };
     match args.via {
         Via::Direct => setting.measure(trial, &client(native::Via::Direct)?),
+        Via::Tcp => setting.measure(trial, &client(native::Via::Tcp)?),
         Via::Http => setting.measure(trial, &client(native::Via::Http)?),
         Via::PlainHttp => setting.measure(trial, &plain(edge.http, None)?),
         Via::PlainHttps => setting.measure(trial, &plain(edge.https, Some(&stage.certificate))?),

@@ -12,12 +12,42 @@ pub struct Line {
     loss_percent: f64,
     /// When the rate limit has passed all that it has accepted.
     free_at: Time,
+    policer: Option<Policer>,
+}
+
+/// A token bucket, counted in time.
+#[derive(Clone, Copy, Debug)]
+struct Policer {
+    megabits: f64,
+    depth: Duration,
+    full_at: Time,
+}
+
+impl Policer {
+    fn admits(&mut self, now: Time, bytes: usize) -> bool {
+        let has_tokens = self.full_at - now <= self.depth;
+        if has_tokens {
+            self.full_at = self.full_at.max(now) + time_on_line(bytes, self.megabits);
+        }
+        has_tokens
+    }
 }
 
 impl Line {
     /// The rate counts IP headers. A packet that would wait for longer than `queue` is dropped.
     pub fn new(megabits: f64, queue: Duration, loss_percent: f64) -> Self {
-        Self { megabits, queue, loss_percent, free_at: Time::ZERO }
+        Self { megabits, queue, loss_percent, free_at: Time::ZERO, policer: None }
+    }
+
+    /// Unless `bucket_bytes` is 0, makes it ten times as fast, and holds it to its rate by dropping
+    /// what overdraws a bucket of that size.
+    pub fn policed(self, bucket_bytes: usize) -> Self {
+        if bucket_bytes == 0 {
+            return self;
+        }
+        let depth = time_on_line(bucket_bytes, self.megabits);
+        let policer = Policer { megabits: self.megabits, depth, full_at: Time::ZERO };
+        Self { megabits: 10.0 * self.megabits, policer: Some(policer), ..self }
     }
 
     /// When a packet of `bytes` will have crossed, unless it is lost.
@@ -29,7 +59,9 @@ impl Line {
         tally: &mut Tally,
     ) -> Option<Time> {
         let wait = self.free_at - now;
-        if wait > self.queue {
+        if wait > self.queue
+            || self.policer.as_mut().is_some_and(|policer| !policer.admits(now, bytes))
+        {
             tally.overflowed += 1;
             return None;
         }

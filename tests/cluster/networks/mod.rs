@@ -2,8 +2,10 @@
 
 mod addresses;
 mod certificates;
+mod middlebox;
 #[cfg(feature = "program-tests")]
 mod namespaces;
+pub mod paths;
 mod tickets;
 
 use std::fs;

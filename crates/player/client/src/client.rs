@@ -1,7 +1,7 @@
 //! The entry point, and the state that its calls share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::{Ask, Span};
@@ -15,7 +15,7 @@ use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
 use crate::ticket::{self, CurrentTicket};
 use crate::withdrawals::Withdrawals;
-use crate::{Config, Error, File, Reader};
+use crate::{Config, Error, File, Reader, Report};
 
 /// One player. Clones share links, bulletins and verified keys, so make one and use it for all
 /// downloads, as many at once as you like.
@@ -34,6 +34,9 @@ pub(crate) struct Shared {
     pub members: tokio::sync::Mutex<Table<Member>>,
     /// The readers that share the read-ahead.
     pub readers: AtomicUsize,
+    /// When the first call began, and when the first segment was verified.
+    pub first_call: OnceLock<Time>,
+    first_segment: OnceLock<Time>,
     progressed: AtomicU64,
     bytes_received: AtomicU64,
     payload_verified: AtomicU64,
@@ -64,6 +67,7 @@ impl Shared {
     }
 
     pub fn count_payload(&self, bytes: usize) {
+        self.first_segment.get_or_init(Time::now);
         self.payload_verified.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
@@ -99,6 +103,8 @@ impl Client {
             withdrawals: Withdrawals::default(),
             members: tokio::sync::Mutex::default(),
             readers: AtomicUsize::new(0),
+            first_call: OnceLock::new(),
+            first_segment: OnceLock::new(),
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             payload_verified: AtomicU64::new(0),
@@ -247,6 +253,16 @@ impl Client {
         let sent: u64 = by_edge.iter().map(|(_, bytes)| bytes).sum();
         let fetched_twice = sent.saturating_sub(self.0.payload_verified.load(Ordering::Relaxed));
         Usage { by_edge, fetched_twice, connections }
+    }
+
+    /// How its downloads have travelled so far.
+    pub fn report(&self) -> Report {
+        let times = self.0.first_call.get().zip(self.0.first_segment.get());
+        let first_byte = times.map(|(&called, &verified)| verified - called);
+        let mut report = Report { first_byte, ..Report::default() };
+        self.0.edges.add_to(&mut report);
+        self.0.caches.add_to(&mut report);
+        report
     }
 
     /// The same as [`Client::bytes_received`], and the segments that came twice, were false, or were

@@ -14,13 +14,15 @@ use crate::limits::TIMEOUT;
 use crate::ticket::CurrentTicket;
 use crate::{Error, Memory};
 
-/// How content travels from an edge. Either way it is verified alike.
+/// How content travels from an edge. Every way it is verified alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Via {
-    /// A TCP connection to the edge's data port.
+    /// The edge's data port: by datagrams where they work best, and otherwise by TCP.
     Direct,
     /// An upgraded connection to the HTTP or HTTPS port, or failing that ordinary requests.
     Http,
+    /// A TCP connection to the edge's data port, and no datagrams.
+    Tcp,
 }
 
 /// A client's settings.

@@ -72,6 +72,7 @@ impl Pause {
 impl<'a> Effort<'a> {
     pub fn new(shared: &'a Arc<Shared>) -> Self {
         let began = Time::now();
+        shared.first_call.get_or_init(|| began);
         Self {
             shared,
             want: Want::Record(None),

@@ -261,6 +261,12 @@ pub const REDIAL_MIN: Duration = Duration::from_millis(100);
 /// Attempts on one way to an edge. Past it, the kernel's own repeats remain.
 pub const DIALS_MAX: usize = 8;
 
+/// How long a hello may go unanswered before a connection is tried too.
+pub const DATAGRAMS_FIRST_FOR: Duration = Duration::from_millis(100);
+
+/// The sessions of datagrams that a link may lose in quick succession. Then it keeps to a connection.
+pub const SESSIONS_LOST_MAX: u32 = 4;
+
 /// How long the data port may go unanswered before HTTP is tried too.
 pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
 

@@ -78,7 +78,7 @@ impl Reader {
     pub(crate) fn new(file: File, mut wanted: VecDeque<Range<u64>>) -> Self {
         wanted.retain(|range| !range.is_empty());
         file.shared.readers.fetch_add(1, Ordering::Relaxed);
-        let (unasked, window) = (segments_of(&wanted), Window::new(file.bound.name_id()));
+        let (unasked, window) = (segments_of(&wanted), Window::new(&file.bound));
         Self {
             file,
             unasked,
@@ -105,6 +105,7 @@ impl Reader {
         effort: &mut Effort<'_>,
     ) -> Result<Self, Error> {
         let mut reader = file.read(..)?;
+        early.set_file_length(file.len());
         match early.outcome() {
             // The edge may have refused only because it had yet to hear of a new name.
             Some(Err(fault)) if fault.is_answer() => {}
@@ -323,6 +324,11 @@ impl Reader {
         }
         let first = &mut self.window.pending[0];
         let blamed = first.asked.link.clone();
+        if matches!(fault, Fault::Lied(_)) && first.asked.suspect_forgery() {
+            self.window.distrust(&blamed);
+            self.window.recover(Time::now(), &self.file.shared.edges);
+            return Ok(());
+        }
         // If this call is cancelled, the next must not take the rest of the answer for its start.
         first.asked.fail(fault);
         first.arrived.clear();
@@ -373,8 +379,8 @@ impl Reader {
         while self.is_running_low()
             && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
         {
-            let (link, name) = (shared.edges.link(now, want, &[]), self.file.bound.name_id());
-            self.window.pending.push_back(Pending::ask(&link, name, want, segments));
+            let link = shared.edges.link(now, want, &[]);
+            self.window.pending.push_back(Pending::ask(&link, self.window.file, want, segments));
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{NameId, Time};
+use ridgeline_proof::{BoundFile, NameId, Time};
 use ridgeline_wire::{Ask, Span};
 
 use crate::choice::{Condition, Piece, Want, Winner};
@@ -14,6 +14,13 @@ use crate::edges::Edges;
 use crate::error::Fault;
 use crate::limits::EARLY_RETRIES_MAX;
 use crate::link::{Asked, EdgeLink, Transport};
+
+/// What a link has to know of a file.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Subject {
+    name: NameId,
+    length: u64,
+}
 
 /// An ask for segments of one run.
 #[derive(Debug)]
@@ -42,8 +49,9 @@ impl Pending {
         Self { asked, want, began, segments, proved, arrived, skipped: 0, rival, retries: 0 }
     }
 
-    pub fn ask(link: &Arc<EdgeLink>, name: NameId, want: Want, segments: Range<u32>) -> Self {
-        let asked = link.ask(Ask::Run { name, span: Span::starting(segments.clone()) });
+    pub fn ask(link: &Arc<EdgeLink>, file: Subject, want: Want, segments: Range<u32>) -> Self {
+        let ask = Ask::Run { name: file.name, span: Span::starting(segments.clone()) };
+        let asked = link.ask_for_run(ask, file.length);
         Self::new(asked, want, segments)
     }
 
@@ -69,12 +77,13 @@ impl Pending {
 #[derive(Debug)]
 pub(crate) struct Window {
     pub pending: VecDeque<Pending>,
-    name: NameId,
+    pub file: Subject,
 }
 
 impl Window {
-    pub fn new(name: NameId) -> Self {
-        Self { pending: VecDeque::new(), name }
+    pub fn new(file: &BoundFile) -> Self {
+        let file = Subject { name: file.name_id(), length: file.length };
+        Self { pending: VecDeque::new(), file }
     }
 
     /// Settles the races that are decided, and starts one for what is late or slow. Only the first
@@ -112,7 +121,7 @@ impl Window {
                 let piece = Piece { edge: link.edge, left, behind: behind.unwrap_or(0) };
                 other = edges.outrun(now, pending.want, piece);
                 if let Some(other) = other.take_if(|_| piece.behind > 0) {
-                    let mut rest = Pending::ask(&other, self.name, pending.want, missing);
+                    let mut rest = Pending::ask(&other, self.file, pending.want, missing);
                     rest.retries = pending.retries + 1;
                     place += self.hand_over(place - 1, rest);
                     continue;
@@ -122,7 +131,7 @@ impl Window {
                 if edges.condition(now, &link) == Condition::Stalled {
                     missing.end = missing.start + 1;
                 }
-                pending.rival = Some(Pending::ask(&other, self.name, pending.want, missing).into());
+                pending.rival = Some(Pending::ask(&other, self.file, pending.want, missing).into());
             }
         }
     }
@@ -217,7 +226,7 @@ impl Window {
             .take()
             .filter(|it| it.fault().is_none() && it.segments.contains(&missing.start));
         let mut rest = rival.map_or_else(
-            || Pending::ask(&edges.link(now, want, &[]), self.name, want, missing),
+            || Pending::ask(&edges.link(now, want, &[]), self.file, want, missing),
             |rival| *rival,
         );
         rest.retries = pending.retries + 1;
@@ -228,7 +237,7 @@ impl Window {
     fn hand_over(&mut self, place: usize, mut rest: Pending) -> usize {
         let unraced = rest.segments.end..self.pending[place].segments.end;
         if !unraced.is_empty() {
-            let more = Pending::ask(&rest.asked.link, self.name, rest.want, unraced);
+            let more = Pending::ask(&rest.asked.link, self.file, rest.want, unraced);
             self.pending.insert(place + 1, more);
         }
         let pending = &mut self.pending[place];

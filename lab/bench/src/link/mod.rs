@@ -54,6 +54,9 @@ pub struct Args {
     /// The longest wait in its queue [default: the round trip]
     #[arg(long, value_name = "MS")]
     queue: Option<u16>,
+    /// Hold the rate by dropping what overdraws a bucket of this size, on a link ten times as fast
+    #[arg(long, value_name = "BYTES", default_value_t = 0)]
+    policer: u32,
     /// Its largest packet
     #[arg(long, value_name = "BYTES", default_value_t = 1500, value_parser = 1280..=9000)]
     mtu: i64,
@@ -61,7 +64,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 20.0)]
     seconds: f64,
     /// Who downloads it; join two with + to have them share the link until one is done
-    #[arg(long, value_name = "direct|http|bbr|cubic", value_delimiter = ',', value_parser = parse_race)]
+    #[arg(long, value_name = "direct|tcp|http|bbr|cubic", value_delimiter = ',', value_parser = parse_race)]
     #[arg(default_value = "direct,http,bbr")]
     players: Vec<Race>,
     /// How many times each of them does
@@ -91,6 +94,7 @@ pub struct Args {
 enum Player {
     #[strum(to_string = "direct", serialize = "udp")]
     Direct,
+    Tcp,
     Http,
     Bbr,
     Cubic,
@@ -102,7 +106,7 @@ struct Race(Vec<Player>);
 
 fn parse_race(text: &str) -> Result<Race, &'static str> {
     let players = text.split('+').map(str::parse).collect::<Result<_, _>>();
-    players.map(Race).map_err(|_| "the players are direct, http, bbr and cubic")
+    players.map(Race).map_err(|_| "the players are direct, tcp, http, bbr and cubic")
 }
 
 /// Every run, in order.
@@ -239,6 +243,7 @@ impl Args {
             loss_percent: self.loss,
             reorder_percent: self.reorder,
             queue: millis(self.queue.map_or(round_trip, u64::from)),
+            policer_bytes: self.policer as usize,
             mtu: self.mtu as usize,
         })
     }
@@ -322,7 +327,7 @@ impl Course<'_> {
 
     fn start(&self, player: Player) -> Result<Child> {
         let mut command = match player {
-            Player::Direct | Player::Http => {
+            Player::Direct | Player::Tcp | Player::Http => {
                 let (mut get, name) = (self.stage.cluster.command(), &self.library.names()[0]);
                 get.args(["get", name.as_str(), "-o", "-", "--via", &player.to_string()]);
                 get

@@ -21,6 +21,8 @@ pub struct Shape {
     pub reorder_percent: f64,
     /// The longest wait for the rate limit. A packet that would wait longer is dropped.
     pub queue: Duration,
+    /// See [`Line::policed`].
+    pub policer_bytes: usize,
     /// The largest packet. A larger one vanishes.
     pub mtu: usize,
 }
@@ -52,7 +54,8 @@ impl<P> Wire<P> {
             shape,
             tally: Tally::default(),
             random: fastrand::Rng::with_seed(seed),
-            line: Line::new(shape.megabits, shape.queue, shape.loss_percent),
+            line: Line::new(shape.megabits, shape.queue, shape.loss_percent)
+                .policed(shape.policer_bytes),
             last_in_order: Time::ZERO,
             packets: BTreeMap::new(),
             pushed: 0,
@@ -100,6 +103,7 @@ mod tests {
             loss_percent: 0.0,
             reorder_percent: 0.0,
             queue: round_trip,
+            policer_bytes: 0,
             mtu: 1500,
         }
     }

@@ -82,6 +82,7 @@ impl World {
                 loss_percent,
                 reorder_percent: 0.0,
                 queue: Duration::from_millis(50),
+                policer_bytes: 0,
                 mtu: 1500,
             }
         };

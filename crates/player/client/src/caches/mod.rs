@@ -7,7 +7,6 @@ mod search;
 mod trust;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,10 +16,10 @@ use tokio::time::timeout;
 
 pub(crate) use self::trust::Wait;
 use self::trust::{Step, Trust};
-use crate::Config;
 use crate::error::Fault;
 use crate::limits::{CACHE_PATIENCE, CACHE_SEARCH_EVERY, FOUND_CACHES_MAX};
-use crate::link::{Dialler, EdgeLink, Plan, Throttle, Transport, Way};
+use crate::link::{Dialler, EdgeLink, Plan, Tally, Throttle, Transport, Way};
+use crate::{Config, Report};
 
 #[derive(Debug)]
 pub(crate) struct Caches {
@@ -37,7 +36,7 @@ struct Cache {
     address: String,
     trust: Trust,
     link: Option<Arc<EdgeLink>>,
-    tally: Arc<AtomicU64>,
+    tally: Arc<Tally>,
 }
 
 /// Only the first cache is used without a trial, so that any number of dead ones cost one wait.
@@ -128,10 +127,15 @@ impl Caches {
     /// The payload bytes from each cache that has sent any.
     pub fn tallies(&self) -> Vec<(String, u64)> {
         let known = self.known.lock();
-        let tally = |cache: &Cache| {
-            (format!("cache {}", cache.address), cache.tally.load(Ordering::Relaxed))
-        };
+        let tally = |cache: &Cache| (format!("cache {}", cache.address), cache.tally.payload());
         known.iter().map(tally).filter(|(_, bytes)| *bytes > 0).collect()
+    }
+
+    /// Adds what each cache has sent to a report.
+    pub fn add_to(&self, report: &mut Report) {
+        for cache in self.known.lock().iter() {
+            report.add(|| format!("cache {}", cache.address), &cache.tally);
+        }
     }
 
     fn connect(&self, place: usize, cache: &mut Cache) -> Arc<EdgeLink> {
@@ -147,7 +151,9 @@ impl Caches {
         let plan = Plan {
             edge: place,
             pause: Duration::ZERO,
+            datagram_ports: Vec::new(),
             ways: vec![way],
+            datagrams: Arc::default(),
             dialler: Dialler { source: self.config.source, round_trip: None },
             throttle: self.throttle.clone(),
             tally: cache.tally.clone(),

@@ -20,8 +20,8 @@ use self::roster::Roster;
 use crate::choice::{Choice, Claim, Condition, Piece, ReadAhead, Setback, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
-use crate::link::{Dialler, EdgeLink, Plan, Throttle, Transport};
-use crate::{Config, Error};
+use crate::link::{Datagrams, Dialler, EdgeLink, Plan, Throttle, Transport};
+use crate::{Config, Error, Report};
 
 #[derive(Debug)]
 pub(crate) struct Edges {
@@ -37,6 +37,7 @@ struct State {
     /// One for each edge at most. A link that leaves this list lives on until its asks are dropped.
     links: Vec<Held>,
     throttle: Option<Arc<Throttle>>,
+    datagrams: Arc<Datagrams>,
     news: Arc<Notify>,
     observed: Time,
     connections: u64,
@@ -70,6 +71,7 @@ impl Edges {
             roster,
             links: Vec::new(),
             throttle: config.line_rate.map(|rate| Arc::new(Throttle::new(rate))),
+            datagrams: Arc::new(Datagrams::new(&config)),
             news: news.clone(),
             observed: Time::ZERO,
             connections: 0,
@@ -110,6 +112,11 @@ impl Edges {
         for held in std::mem::take(&mut state.links) {
             state.choice.forget_link(held.link.edge);
         }
+    }
+
+    /// Adds what each edge has sent to a report.
+    pub fn add_to(&self, report: &mut Report) {
+        self.state.lock().roster.add_to(report);
     }
 
     pub fn read_ahead(&self, now: Time) -> ReadAhead {
@@ -315,7 +322,9 @@ impl State {
         let plan = Plan {
             edge,
             pause: self.choice.redial_pause(now, edge),
+            datagram_ports: self.roster.datagram_ports(edge),
             ways,
+            datagrams: self.datagrams.clone(),
             dialler: Dialler {
                 source: self.config.source,
                 round_trip: self.choice.round_trip(edge),

@@ -1,16 +1,16 @@
 //! The edges that a client knows, and the ways to each.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use ridgeline_config::{Edge, Host};
 use ridgeline_proof::{Label, Time};
 
 use crate::choice::{Candidate, FIRST_REGION, FORMER, HOSTS};
 use crate::limits::{AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, REDIAL_FIRST, TLS_AFTER};
-use crate::link::{Proxies, Transport, Way};
-use crate::{Config, Error, Via};
+use crate::link::{Proxies, Tally, Transport, Way};
+use crate::{Config, Error, Report, Via};
 
 /// An entry keeps its place for the life of the client, and is named by that. So does a region.
 #[derive(Debug)]
@@ -32,7 +32,7 @@ struct Entry {
     current: bool,
     /// Links that opened and then died, as those to the data port do behind some firewalls.
     deaths: u32,
-    tally: Arc<AtomicU64>,
+    tally: Arc<Tally>,
 }
 
 #[derive(Debug)]
@@ -44,6 +44,11 @@ enum Place {
 impl Entry {
     fn new(place: Place, current: bool) -> Self {
         Self { place, current, deaths: 0, tally: Arc::default() }
+    }
+
+    /// After two deaths, the next link tries the other ports first.
+    fn shuns_data_port(&self) -> bool {
+        self.deaths % 3 == 2
     }
 }
 
@@ -117,15 +122,22 @@ impl Roster {
         }
     }
 
-    pub fn tally(&self, edge: usize) -> Arc<AtomicU64> {
+    pub fn tally(&self, edge: usize) -> Arc<Tally> {
         self.entries[edge].tally.clone()
     }
 
     /// The payload bytes from each edge that has sent any.
     pub fn tallies(&self) -> Vec<(String, u64)> {
-        let tallies = self.entries.iter().map(|entry| entry.tally.load(Ordering::Relaxed));
+        let tallies = self.entries.iter().map(|entry| entry.tally.payload());
         let sent = tallies.enumerate().filter(|&(_, bytes)| bytes > 0);
         sent.map(|(edge, bytes)| (self.name(edge), bytes)).collect()
+    }
+
+    /// Adds what each edge has sent to a report.
+    pub fn add_to(&self, report: &mut Report) {
+        for (edge, entry) in self.entries.iter().enumerate() {
+            report.add(|| self.name(edge), &entry.tally);
+        }
     }
 
     pub fn note_death(&mut self, edge: usize) {
@@ -135,6 +147,22 @@ impl Roster {
     /// Takes note that `transport` got through, though another was tried first.
     pub fn note_detour(&mut self, now: Time, transport: Transport) {
         self.detour = Some((transport, now + DETOUR_FOR));
+    }
+
+    /// Where one edge may be sent datagrams, the best first. They never go around a proxy.
+    pub fn datagram_ports(&self, edge: usize) -> Vec<SocketAddr> {
+        let Place::Edge(known) = &self.entries[edge].place else { return Vec::new() };
+        let has_proxy = |port: SocketAddr, is_https| {
+            self.proxies.find(edge, &port.to_string(), is_https).is_some()
+        };
+        let is_allowed = |entry: &&Edge| {
+            matches!(self.via, None | Some(Via::Direct))
+                && !self.entries[edge].shuns_data_port()
+                && !has_proxy(entry.http, false)
+                && !entry.https.is_some_and(|port| has_proxy(port, true))
+        };
+        let entries = [known].into_iter().chain(known.other_entry(&self.listed));
+        entries.filter(is_allowed).map(|entry| entry.udp).collect()
     }
 
     /// The ways to one edge that may be used, the best first.
@@ -162,13 +190,12 @@ impl Roster {
         http: String,
         https: Option<String>,
     ) -> Vec<Way> {
-        let deaths = self.entries[edge].deaths;
         let web_way = |transport, target: String, after| {
             let proxy = self.proxies.find(edge, &target, transport == Transport::Https);
             Way { transport, target, proxy, after }
         };
         let mut ways = Vec::new();
-        if self.via != Some(Via::Direct) || direct.is_none() {
+        if !matches!(self.via, Some(Via::Direct | Via::Tcp)) || direct.is_none() {
             ways.push(web_way(Transport::Http, http.clone(), FALL_BACK_AFTER));
             ways.extend(https.map(|https| web_way(Transport::Https, https, TLS_AFTER)));
             ways.push(web_way(Transport::Plain, http, FALL_BACK_AFTER));
@@ -176,7 +203,7 @@ impl Roster {
         if let Some(target) = direct.filter(|_| self.via != Some(Via::Http)) {
             let is_proxied = ways.first().is_some_and(|way| way.proxy.is_some());
             let after = if is_proxied { AROUND_PROXY_AFTER } else { FALL_BACK_AFTER };
-            let goes_last = is_proxied || deaths % 3 == 2;
+            let goes_last = is_proxied || self.entries[edge].shuns_data_port();
             let way = Way { transport: Transport::Direct, target, proxy: None, after };
             ways.insert(if goes_last { ways.len() } else { 0 }, way);
         }

@@ -42,6 +42,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
     }
 
     pub async fn run(mut self) {
+        self.exchange.lock().count_wire_bytes(self.input.len());
         let Err(fault) = match self.handle_input() {
             Ok(()) => std::future::poll_fn(|context| self.poll(context)).await,
             Err(fault) => Err(fault),
@@ -108,6 +109,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Carrier<S> {
                 if let Some((throttle, wait)) = &mut self.throttle {
                     wait.as_mut().reset(throttle.pay(read));
                 }
+                self.exchange.lock().count_wire_bytes(read);
                 self.handle_input()
             }
         })

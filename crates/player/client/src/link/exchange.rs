@@ -1,9 +1,10 @@
-//! The open asks of one connection, and what its frames mean for them. No socket and no clock:
+//! The open asks of one link, and what its frames mean for them. No socket and no clock:
 //! waits are counted in ticks, so a pause of this process is never held against the edge.
+
+mod sessions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use ridgeline_wire::frame::{
     CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, LEVEL, NOTES, Request, encode_hello,
 };
 
+use super::{Tally, Transport};
 use crate::choice::Traffic;
 use crate::error::Fault;
 use crate::limits::{BYTES_BEFORE_RECORD_MAX, NUDGE_AFTER, TICK};
@@ -28,8 +30,15 @@ pub(super) struct Exchange {
     /// Wakes the task that writes them.
     pub writer: Option<Waker>,
     pub traffic: Traffic,
-    /// The payload bytes that the edge has sent on all its links, wanted or not.
-    tally: Arc<AtomicU64>,
+    pub ticket: Bytes,
+    /// The way that got through last, and how many have.
+    pub transport: Option<Transport>,
+    pub sessions: u32,
+    /// Whether [`Self::set_file_length`] has news for a session of datagrams.
+    pub has_new_lengths: bool,
+    /// Whether frames that anyone could have sent have turned out false.
+    pub suspects_forgery: bool,
+    tally: Arc<Tally>,
     /// The last tick before which data had come.
     pub flowed: Time,
     /// Why the connection is over.
@@ -72,6 +81,15 @@ struct Answer {
     /// [`Exchange::received`] when it was asked.
     asked_at: u64,
     reader: Option<Waker>,
+    /// Datagrams do not say where a file ends.
+    file_length: Option<u64>,
+    /// Whether it is only that length that holds it up, and what seems to be its proof meanwhile.
+    awaits_length: bool,
+    preview: Option<Bytes>,
+    /// Whether it took frames that anyone could have sent.
+    may_be_forged: bool,
+    /// Whether it was asked again after its proof had come, so that another is due.
+    skips_proof: bool,
 }
 
 impl super::EdgeLink {
@@ -81,13 +99,23 @@ impl super::EdgeLink {
     }
 }
 
+/// What a connection starts with.
+fn opening_words(ticket: &[u8]) -> BytesMut {
+    let mut output = BytesMut::new();
+    encode_hello(ticket, &mut output);
+    Request::Level(LEVEL).encode(&mut output);
+    output
+}
+
 impl Exchange {
-    pub fn new(ticket: &[u8], timeout: Duration, tally: Arc<AtomicU64>) -> Self {
-        let mut output = BytesMut::new();
-        encode_hello(ticket, &mut output);
-        Request::Level(LEVEL).encode(&mut output);
+    pub fn new(ticket: &[u8], timeout: Duration, tally: Arc<Tally>) -> Self {
         Self {
-            output,
+            output: opening_words(ticket),
+            ticket: Bytes::copy_from_slice(ticket),
+            transport: None,
+            sessions: 0,
+            has_new_lengths: false,
+            suspects_forgery: false,
             writer: None,
             traffic: Traffic::default(),
             tally,
@@ -131,6 +159,11 @@ impl Exchange {
                 waited,
                 asked_at: self.received,
                 reader: None,
+                file_length: None,
+                awaits_length: false,
+                preview: None,
+                may_be_forged: false,
+                skips_proof: false,
             },
         );
         if end.is_none() {
@@ -196,7 +229,8 @@ impl Exchange {
     }
 
     pub fn peek_part(&self, id: u32) -> Option<Bytes> {
-        self.answers[&id].parts.front().cloned()
+        let answer = &self.answers[&id];
+        answer.parts.front().or(answer.preview.as_ref()).cloned()
     }
 
     /// How the ask ended, if it has.
@@ -252,7 +286,7 @@ impl Exchange {
         }
     }
 
-    fn handle_frame(&mut self, frame: Header, body: Bytes) -> Result<(), Fault> {
+    pub fn handle_frame(&mut self, frame: Header, body: Bytes) -> Result<(), Fault> {
         self.is_in_line = frame.kind == Kind::InLine;
         match (frame.id, frame.kind) {
             (CONNECTION, Kind::Refused(why)) => return Err(Fault::TurnedAway(why)),
@@ -265,7 +299,7 @@ impl Exchange {
             _ => {}
         }
         if frame.kind == Kind::Data {
-            self.tally.fetch_add(body.len() as u64, Ordering::Relaxed);
+            self.tally.count_payload(self.transport.unwrap_or(Transport::Direct), body.len());
         }
         // Frames of a cancelled ask may have been on their way.
         let answer = self.answers.get_mut(&frame.id).filter(|answer| answer.end.is_none());
@@ -279,6 +313,7 @@ impl Exchange {
         }
         match frame.kind {
             Kind::Refused(why) => self.close(frame.id, Err(Fault::Refused(why))),
+            Kind::Proof if answer.skips_proof => answer.skips_proof = false,
             kind if kind != answer.expected => return Err(MALFORMED),
             Kind::Data if body.is_empty() => {}
             Kind::Data => {
@@ -317,7 +352,9 @@ impl Exchange {
         let mut longest = None;
         for runs in [false, true] {
             let first = |(_, answer): &(&u32, &mut Answer)| {
-                answer.end.is_none() && matches!(answer.ask, Ask::Run { .. }) == runs
+                answer.end.is_none()
+                    && !answer.awaits_length
+                    && matches!(answer.ask, Ask::Run { .. }) == runs
             };
             let Some((&id, answer)) = self.answers.iter_mut().find(first) else { continue };
             let queued = !runs

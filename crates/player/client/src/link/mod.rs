@@ -1,17 +1,21 @@
-//! A link: one TCP connection to one edge, run by a task of its own. Nothing is verified here.
+//! A link: the asks that go to one edge, run by a task of its own. Nothing is verified here.
 
 mod buffers;
 mod carry;
+mod datagrams;
 mod dial;
 mod exchange;
+mod journey;
 mod opening;
 mod pieces;
 mod plain;
 mod proxy;
+mod tally;
 mod throttle;
 mod tls;
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -24,12 +28,13 @@ use ridgeline_wire::Ask;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
-use self::carry::Carrier;
 pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
-use self::opening::Opening;
+pub(crate) use self::journey::Datagrams;
+use self::journey::Journey;
 pub(crate) use self::opening::{Transport, Way};
 pub(crate) use self::proxy::Proxies;
+pub(crate) use self::tally::Tally;
 pub(crate) use self::throttle::Throttle;
 use crate::Config;
 use crate::choice::Traffic;
@@ -40,11 +45,13 @@ pub(crate) struct Plan {
     pub edge: usize,
     /// How long to wait first.
     pub pause: Duration,
+    /// Where datagrams may be sent, the best first, and the ways that remain if none gets through.
+    pub datagram_ports: Vec<SocketAddr>,
     pub ways: Vec<Way>,
+    pub datagrams: Arc<Datagrams>,
     pub dialler: Dialler,
     pub throttle: Option<Arc<Throttle>>,
-    /// Counts the payload bytes that come.
-    pub tally: Arc<AtomicU64>,
+    pub tally: Arc<Tally>,
     /// Hears when it has connected or failed.
     pub news: Arc<Notify>,
 }
@@ -57,8 +64,8 @@ pub(crate) struct EdgeLink {
     pub ticket: Arc<Held>,
     dialled: Time,
     exchange: Arc<Mutex<Exchange>>,
-    /// The way that got through, or why none did.
-    opened: Arc<OnceLock<Result<Transport, String>>>,
+    /// Why no way got through.
+    obstacle: Arc<OnceLock<String>>,
     task: AbortHandle,
     blamed: AtomicBool,
 }
@@ -76,30 +83,33 @@ impl Drop for Ending {
 impl EdgeLink {
     /// Begins to connect. Asks can be made at once, and travel with the hello.
     pub fn open(config: &Config, plan: Plan) -> Self {
-        let Plan { edge, pause, ways, dialler, throttle, tally, news } = plan;
+        let Plan { edge, pause, .. } = plan;
         let ticket = config.current_ticket.get();
-        let exchange =
-            Arc::new(Mutex::new(Exchange::new(ticket.credential(), config.timeout, tally)));
-        let opened = Arc::new(OnceLock::new());
-        let (ending, outcome) = (Ending(exchange.clone(), news), opened.clone());
+        let exchange = Exchange::new(ticket.credential(), config.timeout, plan.tally.clone());
+        let exchange = Arc::new(Mutex::new(exchange));
+        let obstacle = Arc::new(OnceLock::new());
+        let ending = Ending(exchange.clone(), plan.news.clone());
+        let failure = obstacle.clone();
         let task = tokio::spawn(async move {
             let Ending(exchange, news) = &ending;
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
-            match Box::pin(Opening { dialler, exchange, news }.run(&ways)).await {
-                Ok((transport, stream, input)) => {
-                    let _ = outcome.set(Ok(transport));
-                    Carrier::new(stream, input, exchange.clone(), throttle).run().await;
-                }
-                Err(error) => {
-                    let _ = outcome.set(Err(error.to_string()));
-                    exchange.lock().end(error.into());
-                }
+            if let Err(error) = (Journey { plan: &plan, exchange, news }).run().await {
+                let _ = failure.set(error.to_string());
+                exchange.lock().end(error.into());
             }
         });
         let (dialled, task) = (Time::now() + pause, task.abort_handle());
-        Self { edge, ticket, dialled, exchange, opened, task, blamed: AtomicBool::new(false) }
+        Self { edge, ticket, dialled, exchange, obstacle, task, blamed: AtomicBool::new(false) }
+    }
+
+    /// Asks for segments of a file whose length is known.
+    pub fn ask_for_run(self: &Arc<Self>, ask: Ask, file_length: u64) -> Asked {
+        let exchange = &mut *self.exchange.lock();
+        let id = exchange.ask(ask);
+        exchange.set_file_length(id, file_length);
+        Asked { link: self.clone(), id }
     }
 
     pub fn ask(self: &Arc<Self>, ask: Ask) -> Asked {
@@ -113,12 +123,12 @@ impl EdgeLink {
 
     /// The way that got through.
     pub fn transport(&self) -> Option<Transport> {
-        self.opened.get()?.as_ref().ok().copied()
+        self.exchange.lock().transport
     }
 
     /// Why no way did.
     pub fn obstacle(&self) -> Option<&str> {
-        Some(self.opened.get()?.as_ref().err()?)
+        Some(self.obstacle.get()?)
     }
 
     /// When segments that were asked for last came, verified or not.
@@ -161,6 +171,20 @@ impl Asked {
 
     pub fn poll_part(&mut self, context: &Context<'_>) -> Poll<Result<Bytes, Fault>> {
         self.link.exchange.lock().poll_part(self.id, context.waker())
+    }
+
+    /// Gives an ask for a run its file's length. By datagrams no part comes before that.
+    pub fn set_file_length(&self, length: u64) {
+        self.link.exchange.lock().set_file_length(self.id, length);
+    }
+
+    /// Says whether false bytes in its answer may be a third party's. If so, later asks on the link
+    /// take only frames that no third party can make.
+    pub fn suspect_forgery(&self) -> bool {
+        let exchange = &mut *self.link.exchange.lock();
+        let may_be_forged = exchange.may_be_forged(self.id);
+        exchange.suspects_forgery |= may_be_forged;
+        may_be_forged
     }
 
     /// How many of its segments have come.

@@ -23,6 +23,9 @@ use crate::limits::{CONNECT_WITHIN, PLAIN_HELD_MAX, RECONNECT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transport {
+    /// UDP to the data port. It is no [`Way`], since it needs no connection.
+    Datagrams,
+    /// TCP to the data port.
     Direct,
     Http,
     Https,
@@ -30,7 +33,19 @@ pub(crate) enum Transport {
     Plain,
 }
 
-/// A way to an edge.
+impl Transport {
+    /// What reports call it.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Datagrams => "udp",
+            Self::Direct => "tcp",
+            Self::Http | Self::Plain => "http",
+            Self::Https => "https",
+        }
+    }
+}
+
+/// A way to connect to an edge.
 #[derive(Debug)]
 pub(crate) struct Way {
     pub transport: Transport,
@@ -152,7 +167,7 @@ impl Opening<'_> {
         let connect =
             async || Ok::<_, io::Error>(self.timed(self.dialler.connect(target, proxy).await?));
         Ok(match way.transport {
-            Transport::Direct => boxed(connect().await?),
+            Transport::Datagrams | Transport::Direct => boxed(connect().await?),
             Transport::Http => {
                 let stream = connect().await?.stream;
                 let _open = OpenRequest::new(self.exchange);

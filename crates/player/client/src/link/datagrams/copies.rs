@@ -1,0 +1,52 @@
+//! How many times each request is sent. A flood can displace most packets on their way into an edge,
+//! while the way out is clear.
+
+use super::limits::{COPIES_FADE_AFTER, COPIES_MAX};
+
+#[derive(Debug)]
+pub(super) struct Copies {
+    count: u32,
+    answered: u32,
+    has_lost: bool,
+}
+
+impl Copies {
+    /// Starts from the number that got the hello through.
+    pub fn new(count: u32) -> Self {
+        Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false }
+    }
+
+    /// The copies of the hello in this round, counted from 0.
+    pub fn of_hello(round: usize) -> u32 {
+        COPIES_MAX.min(2 + 2 * round as u32)
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The same for requests that a caller is waiting for.
+    pub fn count_if_urgent(&self) -> u32 {
+        self.count.max(1 + u32::from(self.has_lost))
+    }
+
+    pub fn note_answer(&mut self) {
+        self.answered += 1;
+        if self.answered >= COPIES_FADE_AFTER {
+            self.answered = 0;
+            self.count = 1.max(self.count - 1);
+        }
+    }
+
+    /// Takes note that a request or its answer was lost.
+    pub fn note_silence(&mut self) {
+        self.has_lost = true;
+    }
+
+    /// Takes note that a request was lost. Losses that follow each other closely count double.
+    pub fn note_loss(&mut self) {
+        let step = if self.answered < COPIES_FADE_AFTER / 8 { 2 } else { 1 };
+        self.count = COPIES_MAX.min(self.count + step);
+        self.answered = 0;
+    }
+}

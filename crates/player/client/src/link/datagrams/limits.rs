@@ -1,0 +1,63 @@
+//! The numbers of a link by datagrams. journal/receiver-driven.md has the measurements behind them.
+
+use std::time::Duration;
+
+use ridgeline_wire::datagram::{NUMBERS_REMEMBERED, SESSION_IDLE_MAX};
+use ridgeline_wire::frame::{ALIVE_EVERY, ASKS_OPEN_MAX};
+
+/// The wait before a hello is first repeated. Each further wait is half as long again.
+pub const HELLO_AGAIN_AFTER: Duration = Duration::from_millis(60);
+
+/// The rounds of hellos, which take 7 s. Past them, UDP counts as blocked.
+pub const HELLO_ROUNDS_MAX: usize = 10;
+
+/// The requests that a session has open. At the bound, it waits.
+pub const REQUESTS_OPEN_MAX: usize = 768;
+
+/// The least that an answer may take beyond the usual round trip, before it counts as lost.
+pub const LATENESS_MIN: Duration = Duration::from_millis(10);
+
+/// How long a frame that others have passed is waited for, until the path has shown reordering.
+pub const REORDERING_FIRST: Duration = Duration::from_millis(1);
+
+/// Frames that come closer together than this may have been joined by a card or a radio link.
+pub const JOINED_WITHIN: Duration = Duration::from_micros(20);
+
+/// The most doublings of the wait for an answer, while none comes.
+pub const BACKOFFS_MAX: u32 = 4;
+
+/// How long a request that the edge is fetching for may go without news. One notice may be lost.
+pub const FETCHING_FOR: Duration = ALIVE_EVERY.saturating_mul(2);
+
+/// If none of at least this many frames comes, it is the request that was lost.
+pub const WHOLE_LOSS_FRAMES_MIN: u32 = 3;
+
+/// How often such a request is repeated under its own number, which an edge serves only once.
+pub const REPEATS_MAX: u8 = 2;
+
+/// The most copies of one datagram of requests. One of them gets through 70% loss, 16 times in 17.
+pub const COPIES_MAX: u32 = 8;
+
+/// The requests that are answered in a row, after which one copy fewer is sent.
+pub const COPIES_FADE_AFTER: u32 = 48;
+
+/// How long an edge may be silent, besides two round trips, before the link looks for a new way to it.
+pub const SESSION_SILENCE: Duration = Duration::from_millis(500);
+
+/// How often a session that waits for answers shows that it is there.
+pub const KEEP_ALIVE_EVERY: Duration = Duration::from_secs(1);
+
+/// A link that has asked for nothing in this time is closed, before the edge forgets it.
+pub const IDLE_MAX: Duration = SESSION_IDLE_MAX.saturating_sub(Duration::from_secs(1));
+
+/// The frames that are asked of a file of unknown length, past those that it is expected to have.
+pub const BLIND_FRAMES_EXTRA: u16 = 14;
+
+/// The receive buffer that the system is asked for. It may give less.
+pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+/// The datagrams, or joined runs of them, that one system call reads.
+pub const READS_AT_ONCE: usize = 16;
+
+const _: () = assert!(REQUESTS_OPEN_MAX < ASKS_OPEN_MAX);
+const _: () = assert!(REQUESTS_OPEN_MAX < NUMBERS_REMEMBERED as usize);

@@ -1,0 +1,103 @@
+//! The datagrams that a session has yet to send.
+
+use bytes::Bytes;
+use ridgeline_proof::Time;
+use ridgeline_wire::datagram::{
+    FRAME_BYTES, Header, Kind, MESSAGE_BYTES_MAX, NO_CHALLENGE, Request,
+};
+
+use super::copies::Copies;
+use super::limits::COPIES_MAX;
+
+#[derive(Debug)]
+pub(super) struct Outbox {
+    /// With the latest token and challenge.
+    pub header: Header,
+    pub copies: Copies,
+    /// Whether no later request will follow these. Only a time-out would show their loss.
+    pub is_urgent: bool,
+    /// Whether several requests in a row have had no answer.
+    is_insistent: bool,
+    pub last_sent: Time,
+    credential: Bytes,
+    /// Datagrams that are full, and the one that is being filled.
+    full: Vec<Vec<u8>>,
+    open: Vec<u8>,
+}
+
+/// A hello is as long as a frame, and so is its answer. So no session opens on a path that drops frames.
+pub(super) fn hello(session: u64) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(FRAME_BYTES);
+    Header::hello(session).encode(&mut bytes);
+    bytes.resize(FRAME_BYTES, 0);
+    bytes
+}
+
+impl Outbox {
+    pub fn new(now: Time, welcome: Header, credential: Bytes, copies: Copies) -> Self {
+        Self {
+            header: Header { kind: Kind::Requests, challenge: NO_CHALLENGE, ..welcome },
+            copies,
+            is_urgent: false,
+            is_insistent: false,
+            last_sent: now,
+            credential,
+            full: Vec::new(),
+            open: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, request: &Request<'_>) {
+        if self.open.len() + Request::ENCODED_BYTES_MAX > MESSAGE_BYTES_MAX {
+            self.full.push(std::mem::take(&mut self.open));
+        }
+        self.confirm();
+        request.encode(&mut self.open);
+    }
+
+    /// Makes sure that a datagram leaves, which returns the edge's challenge.
+    pub fn confirm(&mut self) {
+        if !self.open.is_empty() {
+            return;
+        }
+        self.header.encode(&mut self.open);
+        if self.header.challenge == NO_CHALLENGE {
+            Request::Credential(&self.credential).encode(&mut self.open);
+        }
+    }
+
+    /// Asks for a new token, in case the player's address has changed.
+    pub fn greet_again(&mut self) {
+        let mut hello = Vec::new();
+        Header::hello(self.header.session).encode(&mut hello);
+        self.full.push(hello);
+        self.is_insistent = true;
+    }
+
+    /// A new token is tried at once. If it is for a new address, the edge says that it has no session.
+    pub fn take_token(&mut self, token: u64) {
+        if std::mem::replace(&mut self.header.token, token) != token {
+            self.confirm();
+        }
+    }
+
+    /// Gives `send` each datagram, and how many times to send it.
+    pub fn flush(&mut self, now: Time, mut send: impl FnMut(&[u8], u32)) {
+        let is_urgent = std::mem::take(&mut self.is_urgent);
+        let copies = if std::mem::take(&mut self.is_insistent) {
+            COPIES_MAX
+        } else if is_urgent {
+            self.copies.count_if_urgent()
+        } else {
+            self.copies.count()
+        };
+        for datagram in self.full.drain(..) {
+            send(&datagram, copies);
+        }
+        if !self.open.is_empty() {
+            send(&self.open, copies);
+            self.open.clear();
+            self.last_sent = now;
+        }
+    }
+}

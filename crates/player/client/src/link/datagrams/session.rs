@@ -1,0 +1,450 @@
+//! One session with an edge: the link's asks go out as requests, and frames come back as their parts.
+//!
+//! Its driver gives each datagram to [`Session::receive`], and then calls [`Session::poll`]. It calls
+//! that again when the link has new asks, and at the time that it returned.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ridgeline_proof::Time;
+use ridgeline_wire::datagram::{
+    Datagram, Frame, FramesAsk, Header, Intent, Kind, Label, Notice, PROOF_FRAMES, Pacing,
+    RecordAsk, Request, RunLayout,
+};
+use ridgeline_wire::frame::{self, IN_LINE_FOR};
+use ridgeline_wire::{Ask, Refusal};
+
+use super::flight::{Flight, Sent, State};
+use super::limits::{
+    FETCHING_FOR, IDLE_MAX, KEEP_ALIVE_EVERY, REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE,
+    WHOLE_LOSS_FRAMES_MIN,
+};
+use super::outbox::Outbox;
+use super::pace::{BURST_MAX, Pace, Share, Turn};
+use super::wanted::{Wanted, secret_label};
+use crate::error::Fault;
+use crate::link::exchange::Exchange;
+
+/// Why a session is over.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::link) enum Ending {
+    /// The edge no longer knows it, or the player's address has changed. A new one should work.
+    Forgotten,
+    /// Nothing comes any more.
+    Silent,
+    /// The link is over too.
+    Failed(Fault),
+}
+
+impl From<Fault> for Ending {
+    fn from(fault: Fault) -> Self {
+        Self::Failed(fault)
+    }
+}
+
+/// What a session works on, for one call.
+pub(super) struct Surroundings<'a> {
+    pub now: Time,
+    pub exchange: &'a mut Exchange,
+    pub pace: &'a mut Pace,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub outbox: Outbox,
+    /// For how long after the last poll nobody waits for the frames that come.
+    pub may_doze: Option<Duration>,
+    /// By the ids of their asks, and so the most urgent first.
+    wanted: BTreeMap<u32, Wanted>,
+    flight: Flight,
+    share: Share,
+    last_number: u32,
+    /// From when on the edge's silence counts.
+    silent_from: Time,
+}
+
+impl Session {
+    /// `round_trip` is the hello's. The exchange must have been [restarted](Exchange::restart).
+    pub fn new(at: &mut Surroundings<'_>, outbox: Outbox, round_trip: Duration) -> Self {
+        // The outbox has the credential.
+        let _ = frame::decode_hello(&mut at.exchange.output);
+        Self {
+            outbox,
+            may_doze: None,
+            wanted: BTreeMap::new(),
+            flight: Flight::new(round_trip),
+            share: at.pace.join(round_trip),
+            last_number: 0,
+            silent_from: at.now,
+        }
+    }
+
+    /// Gives up its share of the line, and tells the edge.
+    pub fn close(&mut self, pace: &mut Pace) {
+        pace.leave(&mut self.share);
+        self.outbox.push(&Request::Close);
+    }
+
+    /// Does not count this time as the edge's silence.
+    pub fn excuse(&mut self, now: Time, time: Duration) {
+        self.silent_from = self.silent_from.max(now.min(self.silent_from + time));
+    }
+
+    pub fn receive(&mut self, at: &mut Surroundings<'_>, datagram: &[u8]) -> Result<(), Ending> {
+        match Datagram::decode(datagram) {
+            Ok(Datagram::Frame(frame)) => self.receive_frame(at, frame),
+            Ok(Datagram::Message(header, body)) if header.session == self.outbox.header.session => {
+                self.receive_message(at, header, body)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn receive_frame(&mut self, at: &mut Surroundings<'_>, frame: Frame<'_>) -> Result<(), Ending> {
+        let Some(arrival) = self.flight.receive(at.now, frame.label, frame.index) else {
+            if self.wanted.values().any(|wanted| wanted.label == frame.label) {
+                self.flight.note_reordering();
+            }
+            if frame.index >= PROOF_FRAMES {
+                at.exchange.count_discarded(frame.payload.len());
+            }
+            return Ok(());
+        };
+        self.silent_from = self.silent_from.max(at.now);
+        at.exchange.note_datagram();
+        at.pace.count_frame(at.now, arrival.after);
+        if arrival.needed_repeat && self.flight.is_prompt() {
+            self.outbox.copies.note_loss();
+        } else if arrival.is_first {
+            self.outbox.copies.note_answer();
+        }
+        if let Some(stamp) = arrival.stamp {
+            self.share.least = self.flight.least;
+            at.pace.note_burst(at.now, &self.share, stamp, arrival.round_trip);
+        }
+        let Some(wanted) = self.wanted.get_mut(&arrival.ask) else { return Ok(()) };
+        wanted.put(frame.index, frame.payload);
+        if wanted.is_held && arrival.is_first {
+            let mut own = self.flight.requests.iter().filter(|sent| sent.ask == arrival.ask);
+            wanted.is_held = own.any(|sent| matches!(sent.state, State::Fetching(_)));
+        }
+        if wanted.awaits_length() && (arrival.is_first || frame.index < PROOF_FRAMES) {
+            at.exchange.await_length(arrival.ask, wanted.preview());
+        }
+        self.hand_on(at, arrival.ask)
+    }
+
+    /// Gives the exchange those parts of an ask that are whole and next in order.
+    fn hand_on(&mut self, at: &mut Surroundings<'_>, id: u32) -> Result<(), Ending> {
+        let Some(wanted) = self.wanted.get_mut(&id) else { return Ok(()) };
+        while let Some((kind, bytes)) = wanted.take_part().map_err(Fault::Lied)? {
+            let last = wanted.is_complete();
+            at.exchange
+                .handle_frame(frame::Header { id, kind, length: bytes.len(), last }, bytes)?;
+            if last {
+                self.wanted.remove(&id);
+                self.flight.requests.retain(|sent| sent.ask != id);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn receive_message(
+        &mut self,
+        at: &mut Surroundings<'_>,
+        header: Header,
+        body: &[u8],
+    ) -> Result<(), Ending> {
+        match header.kind {
+            Kind::Welcome => self.outbox.take_token(header.token),
+            Kind::Notices => {
+                self.outbox.header = Header { kind: Kind::Requests, ..header };
+                self.silent_from = self.silent_from.max(at.now);
+                at.exchange.note_datagram();
+                for notice in Notice::decode_all(body) {
+                    self.receive_notice(at, notice.map_err(Fault::Lied)?)?;
+                }
+            }
+            Kind::Hello | Kind::Requests => {}
+        }
+        Ok(())
+    }
+
+    fn receive_notice(&mut self, at: &mut Surroundings<'_>, notice: Notice) -> Result<(), Ending> {
+        match notice {
+            Notice::Refused(number, why) => {
+                let Some(sent) = self.flight.find(number) else { return Ok(()) };
+                let id = sent.ask;
+                let awaits_length = self.wanted.get(&id).is_some_and(Wanted::awaits_length);
+                if why == Refusal::PastEnd && awaits_length {
+                    sent.state = State::AwaitsLength;
+                } else {
+                    self.flight.requests.retain(|sent| sent.number != number);
+                    self.cancel(id);
+                    at.exchange.handle_frame(frame::Header::refused(id, why), Bytes::new())?;
+                }
+            }
+            Notice::Fetching(number) => {
+                let Some(sent) = self.flight.find(number) else { return Ok(()) };
+                sent.hold(State::Fetching(at.now + FETCHING_FOR));
+                self.wanted.entry(sent.ask).and_modify(|wanted| wanted.is_held = true);
+            }
+            Notice::InLine { first, last } => {
+                self.silent_from = at.now + IN_LINE_FOR;
+                at.exchange.handle_frame(frame::Header::IN_LINE, Bytes::new())?;
+                for sent in &mut self.flight.requests {
+                    let is_fetched = matches!(sent.state, State::Fetching(_));
+                    if (first..=last).contains(&sent.number) && !is_fetched {
+                        sent.hold(State::InLine(at.now + IN_LINE_FOR));
+                    }
+                }
+            }
+            Notice::Unconfirmed => self.outbox.confirm(),
+            Notice::Closed => return Err(Ending::Forgotten),
+            Notice::TurnedAway(why) => return Err(Fault::TurnedAway(why).into()),
+        }
+        Ok(())
+    }
+
+    /// Fills the outbox, and says when to call again.
+    pub fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Time, Ending> {
+        if self.flight.requests.iter().all(|sent| sent.state == State::AwaitsLength) {
+            self.silent_from = at.now;
+        }
+        self.take_asks(at)?;
+        self.review(at);
+        let turn = self.request_bursts(at);
+        let is_routine = turn.is_some() && self.flight.requests.iter().all(|sent| !sent.is_record);
+        self.may_doze = if is_routine { at.pace.doze() } else { None };
+        let deadlines = self.flight.requests.iter().filter_map(|sent| self.flight.deadline(sent));
+        let next = deadlines.chain(turn).min();
+        if self.wanted.is_empty() {
+            let idle_until = self.outbox.last_sent + IDLE_MAX;
+            return if at.now < idle_until { Ok(idle_until) } else { Err(Fault::Closed.into()) };
+        }
+        let silent_until =
+            self.silent_from + SESSION_SILENCE + (self.flight.usual + self.flight.variation) * 2;
+        if at.now >= silent_until {
+            at.pace.note_silence(self.silent_from);
+            return Err(Ending::Silent);
+        }
+        if at.now >= self.outbox.last_sent + KEEP_ALIVE_EVERY {
+            self.outbox.confirm();
+        }
+        Ok(next.map_or(silent_until, |next| next.min(silent_until)))
+    }
+
+    /// Takes what the link's users have asked, cancelled and learned since the last call.
+    fn take_asks(&mut self, at: &mut Surroundings<'_>) -> Result<(), Ending> {
+        while !at.exchange.output.is_empty()
+            && let Ok(Some(request)) = frame::Request::decode(&mut at.exchange.output)
+        {
+            match request {
+                frame::Request::Ask(id, ask) if at.exchange.is_open(id) => self.open(at, id, ask),
+                frame::Request::Cancel(id) => self.cancel(id),
+                _ => {}
+            }
+        }
+        if !std::mem::take(&mut at.exchange.has_new_lengths) {
+            return Ok(());
+        }
+        let waiting = self.wanted.iter().filter(|(_, wanted)| wanted.awaits_length());
+        for id in Vec::from_iter(waiting.map(|(&id, _)| id)) {
+            if let Some(layout) = self.take_length(at, id) {
+                at.pace.note_file(layout.frames().end);
+                self.hand_on(at, id)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn open(&mut self, at: &mut Surroundings<'_>, id: u32, ask: Ask) {
+        let Some((name, span, _)) = ask.as_run() else {
+            self.wanted.insert(id, Wanted::record(ask));
+            return self.request_if_unpaced(at.now, id);
+        };
+        let is_common = at.exchange.allow_common_label(id);
+        let label = if is_common { Label::common(name, span.run()) } else { secret_label() };
+        self.wanted.insert(id, Wanted::run(ask, span, label, at.pace.usual_file_frames()));
+        self.take_length(at, id);
+    }
+
+    fn take_length(&mut self, at: &Surroundings<'_>, id: u32) -> Option<RunLayout> {
+        let wanted = self.wanted.get_mut(&id)?;
+        let (name, span, _) = wanted.ask.as_run()?;
+        let layout = RunLayout::new(at.exchange.file_length(id)?, span.run())?;
+        wanted.set_length(layout);
+        self.flight.trim(at.now, id, &layout.frames());
+        // An edge that lacks the segments fetches them all now, and not a burst at a time.
+        if wanted.frames_unrequested() > BURST_MAX as usize {
+            self.last_number += 1;
+            wanted.intent = Some(self.last_number);
+            self.outbox.push(&Request::Intent(Intent { number: self.last_number, name, span }));
+        }
+        Some(layout)
+    }
+
+    fn cancel(&mut self, id: u32) {
+        let Some(wanted) = self.wanted.remove(&id) else { return };
+        if let Some(number) = wanted.intent {
+            self.outbox.push(&Request::Cancel(number));
+        }
+        self.flight.requests.retain(|sent| {
+            if sent.ask == id && !sent.is_answered() {
+                self.outbox.push(&Request::Cancel(sent.number));
+            }
+            sent.ask != id
+        });
+    }
+
+    /// Deals with the requests whose time is up.
+    fn review(&mut self, at: &mut Surroundings<'_>) {
+        let mut place = 0;
+        while let Some(sent) = self.flight.requests.get(place) {
+            if self.flight.deadline(sent).is_some_and(|deadline| deadline <= at.now) {
+                self.give_up(at, place);
+            } else {
+                place += 1;
+            }
+        }
+    }
+
+    /// Removes an overdue request, or sets it aside.
+    fn give_up(&mut self, at: &mut Surroundings<'_>, place: usize) {
+        let sent = &mut self.flight.requests[place];
+        let wanted = self.wanted.get_mut(&sent.ask).expect("its requests go when an ask does");
+        if wanted.awaits_length() && (sent.is_answered() || sent.stretch.frames.start > 0) {
+            sent.state = State::AwaitsLength;
+            return;
+        }
+        let is_unheard = !sent.is_answered() && !sent.is_held();
+        // A request for a bulletin gets a notice at once, and a new one would wait for another round.
+        let was_request_lost = match sent.is_record {
+            true => !wanted.is_constant(),
+            false => sent.missing() >= WHOLE_LOSS_FRAMES_MIN && !at.pace.is_overflowing(),
+        };
+        // Under a new number, a download would be counted twice.
+        let must_repeat = matches!(wanted.ask, Ask::Downloaded { .. });
+        let should_repeat = is_unheard && was_request_lost && sent.repeats < REPEATS_MAX;
+        if is_unheard {
+            self.outbox.copies.note_silence();
+            if self.flight.note_time_out(at.now, place) && self.flight.is_backing_off() {
+                self.outbox.greet_again();
+            }
+        }
+        let sent = &mut self.flight.requests[place];
+        if must_repeat || (should_repeat && sent.is_record) {
+            sent.repeat(at.now, self.last_number);
+            return self.outbox.push(&request(sent, wanted.ask));
+        }
+        if should_repeat {
+            sent.state = State::Unanswered;
+            return;
+        }
+        if sent.is_held() {
+            self.outbox.push(&Request::Cancel(sent.number));
+        } else if !sent.is_record {
+            sent.losses(self.flight.least).for_each(|loss| at.pace.note_loss(loss));
+        }
+        let id = sent.ask;
+        wanted.note_lost(sent.gaps().into_iter());
+        self.flight.requests.remove(place);
+        self.request_if_unpaced(at.now, id);
+    }
+
+    /// A short record is asked for at once, since all else may be waiting for it.
+    fn request_if_unpaced(&mut self, now: Time, id: u32) {
+        if !self.wanted[&id].is_paced()
+            && let Some(sent) = self.request(now, id, 0, Pacing::default())
+        {
+            sent.expected = 0;
+        }
+    }
+
+    /// Requests up to `most` frames of one ask.
+    fn request(&mut self, now: Time, id: u32, most: u32, pacing: Pacing) -> Option<&mut Sent> {
+        if self.flight.requests.len() >= REQUESTS_OPEN_MAX {
+            return None;
+        }
+        let wanted = self.wanted.get_mut(&id)?;
+        let (stretch, expected) = wanted.take_request(most as u16)?;
+        self.last_number += 1;
+        let mut sent = Sent::new(now, self.last_number, id, wanted.label, stretch);
+        // Frames that may not exist make no burst of their own.
+        let burst = if u16::from(pacing.burst) < expected { pacing.burst } else { 0 };
+        sent.pacing = Pacing { burst, ..pacing };
+        sent.is_record = wanted.ask.as_run().is_none();
+        sent.expected = expected.into();
+        self.outbox.push(&request(&sent, wanted.ask));
+        self.flight.requests.push_back(sent);
+        self.flight.requests.back_mut()
+    }
+
+    /// Requests as many bursts as the line has room for. Says when the next is due, if one waits.
+    fn request_bursts(&mut self, at: &mut Surroundings<'_>) -> Option<Time> {
+        loop {
+            let (on_the_line, in_line) = self.flight.load();
+            at.pace.set_load(&mut self.share, on_the_line);
+            if self.next_unanswered().is_none() && self.next_wanted().is_none() {
+                at.pace.note_nothing_to_ask(&self.share);
+                self.outbox.is_urgent = true;
+                return None;
+            }
+            match at.pace.turn(at.now, &self.share, in_line) {
+                Turn::Now(frames) => self.request_burst(at, frames),
+                Turn::At(time) => return Some(time),
+                Turn::AfterArrivals => return None,
+            }
+        }
+    }
+
+    fn next_unanswered(&self) -> Option<usize> {
+        self.flight.requests.iter().position(|sent| sent.state == State::Unanswered)
+    }
+
+    fn next_wanted(&self) -> Option<u32> {
+        let (&id, _) = self.wanted.iter().find(|(_, wanted)| wanted.has_request())?;
+        Some(id).filter(|_| self.flight.requests.len() < REQUESTS_OPEN_MAX)
+    }
+
+    fn request_burst(&mut self, at: &mut Surroundings<'_>, most: u32) {
+        let pacing = at.pace.pacing(most);
+        let mut stamp = Some(at.pace.stamp(at.now));
+        let mut frames = 0;
+        // Among several bursts, a repair does not make the last a short one.
+        let step = if most > pacing.burst.into() { pacing.burst.into() } else { 1 };
+        while frames < most {
+            let left = (most - frames).next_multiple_of(step);
+            let sent = if let Some(place) = self.next_unanswered() {
+                let sent = &mut self.flight.requests[place];
+                if frames > 0 && frames + sent.expected > most {
+                    break;
+                }
+                sent.repeat(at.now, self.last_number);
+                self.outbox.push(&request(sent, self.wanted[&sent.ask].ask));
+                Some(sent)
+            } else {
+                self.next_wanted().and_then(|id| self.request(at.now, id, left, pacing))
+            };
+            let Some(sent) = sent else { break };
+            sent.stamp = stamp.take();
+            frames += sent.expected;
+        }
+        at.pace.note_request(at.now, frames);
+    }
+}
+
+fn request(sent: &Sent, ask: Ask) -> Request<'static> {
+    let Sent { number, label, pacing, .. } = *sent;
+    let frames = sent.stretch.frames.clone();
+    let is_repair = sent.stretch.is_repair;
+    match ask.as_run() {
+        Some((name, span, _)) => {
+            let run = span.run();
+            Request::Frames(FramesAsk { number, label, frames, name, run, pacing, is_repair })
+        }
+        None => Request::Record(RecordAsk { number, label, frames, ask: Some(ask) }),
+    }
+}

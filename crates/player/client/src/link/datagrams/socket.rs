@@ -1,0 +1,317 @@
+//! A link's UDP socket: the greeting that shows that datagrams get through, and then its session's task.
+
+use std::cell::RefCell;
+use std::io::{self, ErrorKind, IoSliceMut};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
+
+use parking_lot::Mutex;
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use ridgeline_proof::Time;
+use ridgeline_wire::datagram::{Datagram, Header, Kind};
+use socket2::SockRef;
+use tokio::io::Interest;
+use tokio::net::UdpSocket;
+use tokio::time::{Instant, Sleep, sleep, timeout};
+
+use super::copies::Copies;
+use super::limits::{HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, READS_AT_ONCE, RECEIVE_BUFFER_BYTES};
+use super::outbox::{Outbox, hello};
+use super::pace::Pace;
+use super::session::{Ending, Session, Surroundings};
+use crate::limits::TICK;
+use crate::link::exchange::Exchange;
+
+/// The most that the system joins into one read, and a little, so that short reads do not all fall on
+/// the same lines of the processor's cache.
+const READ_BYTES_MAX: usize = (1 << 16) + 3072;
+
+thread_local! {
+    /// The links of a thread share the memory that they read into.
+    static INPUT: RefCell<Vec<u8>> = RefCell::new(vec![0; READS_AT_ONCE * READ_BYTES_MAX]);
+}
+
+struct Received<'a> {
+    bytes: &'a [u8],
+    /// When the system took it in, since 1970. Only Linux says.
+    date: Option<Duration>,
+}
+
+/// It is connected, so the system drops what others send, and reports a port that is closed.
+#[derive(Debug)]
+struct Socket {
+    inner: UdpSocket,
+    state: UdpSocketState,
+}
+
+impl Socket {
+    fn connect(edge: SocketAddr, source: Option<IpAddr>) -> io::Result<Self> {
+        let any: IpAddr = if edge.is_ipv4() {
+            Ipv4Addr::UNSPECIFIED.into()
+        } else {
+            Ipv6Addr::UNSPECIFIED.into()
+        };
+        let socket = std::net::UdpSocket::bind((source.unwrap_or(any), 0))?;
+        let state = UdpSocketState::new((&socket).into())?;
+        // A smaller buffer only loses more when this process is held up.
+        let _ = state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES);
+        socket.connect(edge)?;
+        Ok(Self { inner: UdpSocket::from_std(socket)?, state })
+    }
+
+    /// A datagram for which the system has no room is one more loss.
+    fn send(&self, datagram: &[u8], copies: u32) -> io::Result<()> {
+        for _ in 0..copies {
+            match SockRef::from(&self.inner).send(datagram) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                outcome => outcome?,
+            };
+        }
+        Ok(())
+    }
+
+    /// Gives `take` the datagrams of one system call, if any have come. Says whether more may be waiting.
+    fn receive(
+        &self,
+        take: impl FnOnce(&mut dyn Iterator<Item = Received<'_>>),
+    ) -> io::Result<bool> {
+        let read = |input: &mut Vec<u8>| {
+            let mut rooms = input.chunks_mut(READ_BYTES_MAX);
+            let mut rooms: [_; READS_AT_ONCE] =
+                std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
+            let mut reads = [RecvMeta::default(); READS_AT_ONCE];
+            let count = self.state.recv((&self.inner).into(), &mut rooms, &mut reads)?;
+            take(&mut rooms.iter().zip(&reads[..count]).flat_map(|(room, read)| {
+                let datagrams = room[..read.len].chunks(read.stride.max(1));
+                datagrams.map(|bytes| Received { bytes, date: read.timestamp })
+            }));
+            // A short batch has emptied the socket, which spares the call that would say so.
+            let is_emptied = count < READS_AT_ONCE.min(BATCH_SIZE);
+            if is_emptied { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
+        };
+        match self.inner.try_io(Interest::READABLE, || INPUT.with_borrow_mut(read)) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    /// Waits until the system hears that the edge's port is closed. Windows says so on a read instead.
+    async fn refusal(&self) -> io::Error {
+        match self.inner.ready(Interest::ERROR).await {
+            Ok(_) => ErrorKind::ConnectionRefused.into(),
+            Err(error) => error,
+        }
+    }
+
+    /// Waits for the answer to one of these hellos, each with its session id and when it was sent.
+    async fn welcome(&self, hellos: &[(u64, Time)]) -> io::Result<(Header, usize)> {
+        let answers = |datagram: Received<'_>| match Datagram::decode(datagram.bytes) {
+            Ok(Datagram::Message(header, _)) if header.kind == Kind::Welcome => {
+                Some((header, hellos.iter().position(|hello| hello.0 == header.session)?))
+            }
+            _ => None,
+        };
+        loop {
+            self.inner.readable().await?;
+            let mut welcome = None;
+            self.receive(|datagrams| welcome = datagrams.filter_map(answers).next())?;
+            if let Some(welcome) = welcome {
+                return Ok(welcome);
+            }
+        }
+    }
+}
+
+/// A socket on which an edge has answered a hello.
+#[derive(Debug)]
+pub(in crate::link) struct Greeted {
+    socket: Socket,
+    welcome: Header,
+    copies: Copies,
+    pub round_trip: Duration,
+}
+
+/// Sends hellos until the edge answers one. Each round has its own session id, and so its own time.
+pub(in crate::link) async fn greet(
+    edge: SocketAddr,
+    source: Option<IpAddr>,
+) -> io::Result<Greeted> {
+    let socket = Socket::connect(edge, source)?;
+    let mut hellos = Vec::new();
+    let mut wait = HELLO_AGAIN_AFTER;
+    for round in 0..HELLO_ROUNDS_MAX {
+        let session = u64::from_le_bytes(ridgeline_proof::random_bytes());
+        hellos.push((session, Time::now()));
+        socket.send(&hello(session), Copies::of_hello(round))?;
+        let answer = tokio::select! {
+            biased;
+            answer = timeout(wait, socket.welcome(&hellos)) => answer,
+            error = socket.refusal() => return Err(error),
+        };
+        if let Ok(answer) = answer {
+            let (welcome, round) = answer?;
+            let copies = Copies::new(Copies::of_hello(round));
+            return Ok(Greeted {
+                socket,
+                welcome,
+                copies,
+                round_trip: Time::now() - hellos[round].1,
+            });
+        }
+        wait = wait * 3 / 2;
+    }
+    Err(ErrorKind::TimedOut.into())
+}
+
+impl Greeted {
+    /// Carries the asks of an exchange that has just been [restarted](Exchange::restart).
+    pub async fn carry(self, exchange: &Mutex<Exchange>, pace: &Mutex<Pace>) -> Ending {
+        let now = Time::now();
+        let session = {
+            let at =
+                &mut Surroundings { now, exchange: &mut exchange.lock(), pace: &mut pace.lock() };
+            let outbox = Outbox::new(now, self.welcome, at.exchange.ticket.clone(), self.copies);
+            Session::new(at, outbox, self.round_trip)
+        };
+        let socket = &self.socket;
+        let mut carrier = Carrier {
+            socket,
+            session,
+            exchange,
+            pace,
+            tick: None,
+            alarm: now,
+            polled: now,
+            has_dates: false,
+            is_dozing: false,
+        };
+        let mut timer = pin!(sleep(Duration::ZERO));
+        tokio::select! {
+            biased;
+            ending = std::future::poll_fn(|context| carrier.poll(context, timer.as_mut())) => ending,
+            error = socket.refusal() => broken(error),
+        }
+    }
+}
+
+/// A new socket finds out whether the edge is gone, or the player's network has changed.
+fn broken(error: io::Error) -> Ending {
+    tracing::debug!("a socket for datagrams has failed: {error}");
+    Ending::Forgotten
+}
+
+struct Carrier<'a> {
+    socket: &'a Socket,
+    session: Session,
+    exchange: &'a Mutex<Exchange>,
+    pace: &'a Mutex<Pace>,
+    /// When the exchange's next tick is due, while it needs any.
+    tick: Option<Time>,
+    /// What the timer is set to.
+    alarm: Time,
+    polled: Time,
+    /// Whether the system says when each datagram came. Then a steady download can leave frames in the
+    /// socket for a while, and still measure them. Waking for each would cost more than all else.
+    has_dates: bool,
+    is_dozing: bool,
+}
+
+impl Carrier<'_> {
+    fn poll(&mut self, context: &mut Context<'_>, timer: Pin<&mut Sleep>) -> Poll<Ending> {
+        match self.step(context, timer) {
+            Ok(()) => Poll::Pending,
+            Err(ending) => Poll::Ready(ending),
+        }
+    }
+
+    fn step(
+        &mut self,
+        context: &mut Context<'_>,
+        mut timer: Pin<&mut Sleep>,
+    ) -> Result<(), Ending> {
+        let has_more = self.receive()?;
+        if has_more && self.is_dozing && Time::now() - self.polled < TICK {
+            context.waker().wake_by_ref();
+            return Ok(());
+        }
+        let now = Time::now();
+        let mut next = self.poll_session(context, now)?;
+        let doze = self.session.may_doze.filter(|_| self.has_dates && !has_more);
+        self.is_dozing = doze.is_some();
+        let has_more = match doze {
+            Some(time) => {
+                next = next.min(now + time);
+                false
+            }
+            None => self.socket.inner.poll_recv_ready(context).is_ready(),
+        };
+        let mut sent = Ok(());
+        self.session
+            .outbox
+            .flush(now, |datagram, copies| sent = self.socket.send(datagram, copies));
+        sent.map_err(broken)?;
+        if next != self.alarm {
+            self.alarm = next;
+            timer.as_mut().reset(Instant::now() + (next - now));
+        }
+        // Readers get their turn first, and verify the bytes while those are in the cache.
+        if timer.poll(context).is_ready() || has_more {
+            self.alarm = Time::ZERO;
+            context.waker().wake_by_ref();
+        }
+        Ok(())
+    }
+
+    /// Gives the session the datagrams of one system call. Says whether more may be waiting.
+    fn receive(&mut self) -> Result<bool, Ending> {
+        let mut outcome = Ok(());
+        let take = |datagrams: &mut dyn Iterator<Item = Received<'_>>| {
+            let now = Time::now();
+            let exchange = &mut *self.exchange.lock();
+            let at = &mut Surroundings { now, exchange, pace: &mut self.pace.lock() };
+            // On a fast line the socket is the queue that matters, and so the wait in it counts.
+            let today = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| !at.pace.is_fast());
+            for Received { bytes, date } in datagrams {
+                self.has_dates = date.is_some();
+                if let Some((date, today)) = date.zip(today) {
+                    // The bounds allow for a step of the wall clock.
+                    let came = now.checked_sub(today.saturating_sub(date)).unwrap_or_default();
+                    at.now = came.max(self.polled);
+                }
+                at.exchange.count_wire_bytes(bytes.len());
+                outcome = outcome.and_then(|()| self.session.receive(at, bytes));
+            }
+        };
+        let has_more = self.socket.receive(take).map_err(broken)?;
+        outcome.map(|()| has_more)
+    }
+
+    /// Says when it is needed again.
+    fn poll_session(&mut self, context: &Context<'_>, now: Time) -> Result<Time, Ending> {
+        let exchange = &mut *self.exchange.lock();
+        if !exchange.output.is_empty() || exchange.has_new_lengths {
+            self.tick.get_or_insert(now + TICK);
+        }
+        // A pause of this process is not held against the edge.
+        let paused = (now - std::mem::replace(&mut self.polled, now)).saturating_sub(2 * TICK);
+        self.session.excuse(now, paused);
+        exchange.writer = None;
+        if self.tick.take_if(|tick| *tick <= now).is_some() && exchange.handle_tick(now) {
+            self.tick = Some(now + TICK);
+        }
+        exchange.writer = Some(context.waker().clone());
+        let next =
+            self.session.poll(&mut Surroundings { now, exchange, pace: &mut self.pace.lock() })?;
+        Ok(self.tick.map_or(next, |tick| tick.min(next)))
+    }
+}
+
+impl Drop for Carrier<'_> {
+    fn drop(&mut self) {
+        self.session.close(&mut self.pace.lock());
+        // If this is lost, the edge forgets the session later.
+        self.session.outbox.flush(Time::now(), |datagram, _| drop(self.socket.send(datagram, 1)));
+    }
+}

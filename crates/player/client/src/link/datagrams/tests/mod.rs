@@ -1,0 +1,145 @@
+//! Sessions on simulated lines. Every byte that they deliver is checked.
+
+mod edge;
+mod line;
+mod rival;
+mod world;
+
+use self::line::Shape;
+use self::rival::Control;
+use self::world::{Outcome, Scene};
+
+/// 50 Mbit/s, 40 ms away, with a queue of one round trip.
+const HOME: Shape = Shape {
+    megabits: 50.0,
+    round_trip_ms: 40,
+    queue_ms: 40,
+    loss_percent: 0.0,
+    jitter_ms: 0,
+    reorder_percent: 0.0,
+    policer_bytes: 0,
+    request_loss_percent: 0.0,
+    joined: 1,
+    timer_micros: 1000,
+};
+
+fn alone(line: Shape) -> Scene {
+    Scene {
+        line,
+        rival: None,
+        edges_ms: &[0],
+        fetch_ms: 0,
+        stall_ms: 0,
+        small_files: None,
+        seconds: 10,
+        warm_up: 3,
+    }
+}
+
+/// A line of the benchmarks' real players.
+fn usual(megabits: f64, round_trip_ms: u64) -> Shape {
+    let queue_ms = 50.max((16.0 * 12.0 / megabits) as u64);
+    Shape { megabits, round_trip_ms, queue_ms, loss_percent: 0.1, joined: 2, ..HOME }
+}
+
+/// Runs a scene with two seeds, and requires `holds` of each outcome.
+#[track_caller]
+fn check(scene: Scene, holds: impl Fn(&Outcome) -> bool) {
+    for seed in 0..2 {
+        let outcome = scene.run(seed);
+        assert!(holds(&outcome), "seed {seed} of {scene:?} gave {outcome:?}");
+    }
+}
+
+#[test]
+fn a_download_fills_its_line_in_long_bursts_with_few_requests_and_a_short_queue() {
+    for (megabits, round_trip_ms, frames) in
+        [(1.0, 20, 10.0), (4.0, 80, 10.0), (20.0, 20, 36.0), (100.0, 50, 40.0)]
+    {
+        let burst_ms = frames * 11.2 / megabits;
+        check(alone(usual(megabits, round_trip_ms)), |got| {
+            let is_cheap = got.frames_per_burst > frames && got.datagrams_per_burst < 0.7;
+            is_cheap && got.percent > 94.0 && got.median_queue_ms < burst_ms + 4.0
+        });
+    }
+}
+
+#[test]
+fn three_edges_fill_the_line_and_send_bursts_as_long_as_one_does() {
+    let scene = Scene { edges_ms: &[0, 0, 0], ..alone(usual(20.0, 50)) };
+    check(scene, |got| {
+        got.percent > 95.0 && got.frames_per_burst > 36.0 && got.overflow_percent < 0.2
+    });
+    check(Scene { edges_ms: &[0, 20, 100], ..alone(HOME) }, |got| got.percent > 93.0);
+}
+
+#[test]
+fn a_coarse_timer_and_a_cold_edge_cost_nothing() {
+    for megabits in [5.0, 100.0] {
+        check(alone(Shape { timer_micros: 15_600, ..usual(megabits, 20) }), |got| {
+            got.percent > 93.0
+        });
+    }
+    check(Scene { fetch_ms: 100, ..alone(HOME) }, |got| got.percent > 95.0);
+}
+
+#[test]
+fn requests_that_a_flood_displaces_are_not_taken_for_congestion() {
+    for (megabits, frames) in [(2.5, 10.0), (20.0, 36.0)] {
+        let line = Shape { request_loss_percent: 60.0, ..usual(megabits, 50) };
+        check(alone(line), |got| got.percent > 90.0 && got.frames_per_burst > frames);
+    }
+}
+
+#[test]
+fn an_edge_that_is_late_is_not_given_more_work() {
+    for (megabits, frames) in [(2.5, 11.0), (20.0, 36.0)] {
+        check(Scene { stall_ms: 60, ..alone(usual(megabits, 50)) }, |got| {
+            got.percent > 80.0 && got.frames_per_burst > frames && got.datagrams_per_burst < 0.7
+        });
+    }
+}
+
+#[test]
+fn random_loss_jitter_and_reordering_cost_little_more_than_what_is_lost() {
+    let far = Shape { megabits: 15.0, round_trip_ms: 220, queue_ms: 220, ..HOME };
+    for line in [
+        Shape { loss_percent: 1.0, ..HOME },
+        Shape { loss_percent: 3.0, ..far },
+        Shape { loss_percent: 10.0, ..HOME },
+        Shape { loss_percent: 1.0, jitter_ms: 10, reorder_percent: 2.0, ..HOME },
+    ] {
+        check(alone(line), |got| got.percent + line.loss_percent > 88.0);
+    }
+}
+
+#[test]
+fn a_shallow_queue_or_a_policer_is_filled_with_little_waste() {
+    check(alone(Shape { queue_ms: 4, ..HOME }), |got| {
+        got.percent > 94.0 && got.overflow_percent < 2.0
+    });
+    for policer_bytes in [30_000, 1_000_000] {
+        check(alone(Shape { policer_bytes, ..HOME }), |got| {
+            got.percent > 92.0 && got.overflow_percent < 6.0
+        });
+    }
+}
+
+#[test]
+fn beside_cubic_or_bbr_each_keeps_a_third() {
+    for control in [Control::Cubic, Control::Bbr] {
+        for queue_ms in [40, 200] {
+            let scene =
+                Scene { rival: Some(control), seconds: 19, ..alone(Shape { queue_ms, ..HOME }) };
+            check(scene, |got| got.percent.min(got.rival_percent) > 33.3);
+        }
+    }
+}
+
+#[test]
+fn a_lost_packet_holds_up_only_its_own_small_file() {
+    let line = Shape { megabits: 300.0, round_trip_ms: 80, loss_percent: 2.0, ..HOME };
+    let without_loss = 64.0 / 0.080;
+    let scene = Scene { small_files: Some(4096), seconds: 5, ..alone(line) };
+    check(scene, |got| got.files_per_second > 0.85 * without_loss);
+}

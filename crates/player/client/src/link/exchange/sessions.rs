@@ -1,0 +1,103 @@
+//! What an exchange needs in order to outlive a connection, and to travel by datagrams.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use bytes::Bytes;
+use ridgeline_wire::frame::{Kind, LEVEL_2, Request};
+use ridgeline_wire::{Ask, Span};
+
+use super::{Exchange, opening_words};
+use crate::error::Fault;
+use crate::link::Transport;
+
+impl Exchange {
+    /// Takes note that a way to the edge has opened.
+    pub fn begin(&mut self, transport: Transport) {
+        self.transport = Some(transport);
+        self.sessions += 1;
+    }
+
+    /// Makes the output that of a new connection, with all that open asks still lack.
+    pub fn restart(&mut self) {
+        self.output = opening_words(&self.ticket);
+        self.frame = None;
+        self.held_for = Duration::ZERO;
+        let may_have_sent = self.traffic.handshake.is_some();
+        let mut unrepeatable = Vec::new();
+        for (&id, answer) in self.answers.iter_mut().filter(|(_, answer)| answer.end.is_none()) {
+            answer.skips_proof = answer.expected == Kind::Data;
+            answer.awaits_length = false;
+            let ask = match answer.ask {
+                Ask::Run { name, span } => {
+                    let rest = span.indexes().start + answer.segments..span.indexes().end;
+                    Ask::Run { name, span: Span::starting(rest) }
+                }
+                // The edge could count it twice.
+                Ask::Downloaded { .. } if may_have_sent => {
+                    unrepeatable.push(id);
+                    continue;
+                }
+                ask => ask,
+            };
+            Request::Ask(id, ask).encode(&mut self.output);
+        }
+        for id in unrepeatable {
+            self.close(id, Err(Fault::Left));
+        }
+    }
+
+    pub fn is_open(&self, id: u32) -> bool {
+        self.answers.get(&id).is_some_and(|answer| answer.end.is_none())
+    }
+
+    /// Takes a datagram of the edge as a sign of life.
+    pub fn note_datagram(&mut self) {
+        self.silent_for = Duration::ZERO;
+        self.traffic.silent = Duration::ZERO;
+        self.traffic.is_greeted = true;
+        self.level = self.level.max(LEVEL_2.into());
+    }
+
+    pub fn count_wire_bytes(&self, bytes: usize) {
+        self.tally.count_wire(bytes);
+    }
+
+    /// Counts the payload of a frame that no ask lacks.
+    pub fn count_discarded(&mut self, bytes: usize) {
+        self.tally.count_payload(Transport::Datagrams, bytes);
+        self.traffic.discarded += bytes as u64;
+    }
+
+    /// Gives an ask for a run the length of its file.
+    pub fn set_file_length(&mut self, id: u32, length: u64) {
+        let Some(answer) = self.answers.get_mut(&id) else { return };
+        answer.file_length = Some(length);
+        answer.awaits_length = false;
+        self.has_new_lengths = true;
+        self.writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    pub fn file_length(&self, id: u32) -> Option<u64> {
+        self.answers.get(&id)?.file_length
+    }
+
+    /// Stops timing an ask that has been answered as far as it can be without its file's length.
+    pub fn await_length(&mut self, id: u32, preview: Option<Bytes>) {
+        let Some(answer) = self.answers.get_mut(&id) else { return };
+        answer.awaits_length = answer.file_length.is_none();
+        answer.preview = preview;
+    }
+
+    /// Says whether an ask may take frames that anyone could have sent, and remembers if so.
+    pub fn allow_common_label(&mut self, id: u32) -> bool {
+        if let Some(answer) = self.answers.get_mut(&id) {
+            answer.may_be_forged |= !self.suspects_forgery;
+        }
+        !self.suspects_forgery
+    }
+
+    pub fn may_be_forged(&self, id: u32) -> bool {
+        self.answers[&id].may_be_forged
+    }
+}

@@ -1,0 +1,137 @@
+//! A NAT in front of an edge's data port, which passes TCP as it is and can mistreat datagrams.
+
+use std::collections::HashMap;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use ridgeline_proof::NameId;
+use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::{Datagram, Frame, Header, Kind, Label, Notice};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tokio::sync::watch;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Treatment {
+    Pass,
+    Block,
+    /// Drops datagrams that a path of 1,280 bytes would not carry, and tells nobody.
+    DropLarge,
+    /// Sends from other ports.
+    Rebind,
+    /// Sends from another address.
+    Move,
+    /// Sends what a forger off the path could, ahead of each frame of this file.
+    Forge(NameId),
+    /// Changes every frame of content, as only the edge or someone on the path could.
+    Corrupt,
+}
+
+pub struct Middlebox {
+    pub address: SocketAddr,
+    treatment: watch::Sender<Treatment>,
+}
+
+impl Treatment {
+    fn passes(self, datagram: &[u8]) -> bool {
+        self != Self::Block && (self != Self::DropLarge || datagram.len() <= 1232)
+    }
+
+    /// Flows from before a change of this are forgotten.
+    fn mapping(self) -> u8 {
+        match self {
+            Self::Rebind => 1,
+            Self::Move => 2,
+            _ => 0,
+        }
+    }
+
+    /// What the player gets for one datagram of the edge.
+    fn apply(self, datagram: &[u8]) -> Vec<Vec<u8>> {
+        let Ok(Datagram::Frame(frame)) = Datagram::decode(datagram) else {
+            return vec![datagram.to_vec()];
+        };
+        let falsified = [&Frame::header(frame.label, frame.index)[..], &[1; 1366]].concat();
+        match self {
+            Self::Forge(name) if (0..64).any(|run| Label::common(name, run) == frame.label) => {
+                let mut refusal = Vec::new();
+                Header { kind: Kind::Notices, ..Header::hello(7) }.encode(&mut refusal);
+                Notice::TurnedAway(Refusal::Unavailable).encode(&mut refusal);
+                vec![falsified, refusal, datagram.to_vec()]
+            }
+            Self::Corrupt if frame.index >= 12 => vec![falsified],
+            _ => vec![datagram.to_vec()],
+        }
+    }
+}
+
+impl Middlebox {
+    /// Listens on `host` until the runtime ends.
+    pub async fn start(host: IpAddr, edge: SocketAddr, first: Treatment) -> Self {
+        let (listener, front) = loop {
+            let listener = TcpListener::bind((host, 0)).await.unwrap();
+            if let Ok(front) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+                break (listener, Arc::new(front));
+            }
+        };
+        let middlebox =
+            Self { address: front.local_addr().unwrap(), treatment: watch::Sender::new(first) };
+        tokio::spawn(pass_connections(listener, edge));
+        tokio::spawn(pass_requests(front, edge, middlebox.treatment.subscribe()));
+        middlebox
+    }
+
+    pub fn set(&self, treatment: Treatment) {
+        self.treatment.send_replace(treatment);
+    }
+}
+
+async fn pass_connections(listener: TcpListener, edge: SocketAddr) {
+    while let Ok((mut player, _)) = listener.accept().await {
+        tokio::spawn(async move {
+            let mut edge = TcpStream::connect(edge).await?;
+            player.set_nodelay(true).and(edge.set_nodelay(true))?;
+            tokio::io::copy_bidirectional(&mut player, &mut edge).await
+        });
+    }
+}
+
+async fn pass_requests(
+    front: Arc<UdpSocket>,
+    edge: SocketAddr,
+    current: watch::Receiver<Treatment>,
+) {
+    let mut flows = HashMap::new();
+    let mut buffer = [0; 2000];
+    while let Ok((length, player)) = front.recv_from(&mut buffer).await {
+        let treatment = *current.borrow();
+        let flow = (player, treatment.mapping());
+        let back = flows.entry(flow).or_insert_with(|| {
+            let host = if treatment == Treatment::Move { "127.0.0.2" } else { "127.0.0.1" };
+            let back = std::net::UdpSocket::bind((host, 0)).unwrap();
+            back.set_nonblocking(true).unwrap();
+            let back = Arc::new(UdpSocket::from_std(back).unwrap());
+            tokio::spawn(pass_answers(back.clone(), front.clone(), flow, current.clone()));
+            back
+        });
+        if treatment.passes(&buffer[..length]) {
+            back.send_to(&buffer[..length], edge).await.unwrap();
+        }
+    }
+}
+
+async fn pass_answers(
+    back: Arc<UdpSocket>,
+    front: Arc<UdpSocket>,
+    (player, mapping): (SocketAddr, u8),
+    current: watch::Receiver<Treatment>,
+) {
+    let mut buffer = [0; 2000];
+    while let Ok(length) = back.recv(&mut buffer).await {
+        let treatment = *current.borrow();
+        if treatment.mapping() == mapping && treatment.passes(&buffer[..length]) {
+            for datagram in treatment.apply(&buffer[..length]) {
+                front.send_to(&datagram, player).await.unwrap();
+            }
+        }
+    }
+}
