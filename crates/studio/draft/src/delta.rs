@@ -28,6 +28,29 @@ pub(crate) struct Made {
     path: PathBuf,
 }
 
+impl Made {
+    /// Writes the patch to `scratch`. `None` if it is longer than its target, which players refuse.
+    fn store(
+        target: &Target,
+        patch: Vec<u8>,
+        source: &[u32],
+        scratch: &Path,
+    ) -> Result<Option<Self>, DraftError> {
+        if patch.len() as u64 > target.bytes {
+            return Ok(None);
+        }
+        let entry = PatchEntry {
+            source: Selection::of(source),
+            target: Selection::of(&target.numbers),
+            length: patch.len() as u32,
+        };
+        // No two targets share a chunk.
+        let path = scratch.join(target.numbers[0].to_string());
+        fs::write(&path, patch).map_err(DraftError::Temporary)?;
+        Ok(Some(Self { entry, target: target.numbers.clone(), path }))
+    }
+}
+
 /// How a delta to a release with this `secret` may use `base`. Fails if there may be none.
 pub(crate) fn allowed_use(base: &Release, secret: Option<&Secret>) -> Result<BaseUse, DraftError> {
     match BaseUse::between(base.secret(), secret) {
@@ -50,35 +73,50 @@ pub(crate) fn patches(
     let changed = || {
         DraftError::Read(scratch.into(), io::Error::other("a file of the build changed meanwhile"))
     };
-    let one = |(number, target): (usize, &Target)| {
-        let bytes = material.gather(&target.chunks).ok_or_else(changed)?;
-        let source = changes.source(target, &bytes, &samples, material);
+    let source_of = |target: &Target, bytes: &[u8]| {
+        let source = changes.source(target, bytes, &samples, material);
         let source_bytes = material.gather(&changes.old_chunks(&source)).ok_or_else(changed)?;
-        let cost = target.bytes + target.files * LOOK_UP_BYTES;
-        let best = diff::best(&source_bytes, &bytes, cost, base_use);
-        gauge.add(target.bytes);
-        let Some((patch, uses_source)) = best else { return Ok(None) };
-        let (patch, source) =
-            (Patch::store(patch, secret), if uses_source { &source[..] } else { &[] });
-        if patch.len() > bytes.len() {
+        Ok::<_, DraftError>((source, source_bytes))
+    };
+    let store = |target: &Target, patch, source: &[u32]| {
+        Made::store(target, Patch::store(patch, secret), source, scratch)
+    };
+    let thorough = |target: &Target, bytes: &[u8]| {
+        if bytes.is_empty() {
             return Ok(None);
         }
-        let (path, length) = (scratch.join(number.to_string()), patch.len() as u32);
-        fs::write(&path, patch).map_err(DraftError::Temporary)?;
-        let entry = PatchEntry {
-            source: Selection::of(source),
-            target: Selection::of(&target.numbers),
-            length,
-        };
-        Ok(Some((number, Made { entry, target: target.numbers.clone(), path })))
+        let (source, source_bytes) = source_of(target, bytes)?;
+        let cost = target.bytes + target.files * LOOK_UP_BYTES;
+        match diff::best(&source_bytes, bytes, cost, base_use) {
+            Some((patch, uses_source)) => {
+                store(target, patch, if uses_source { &source } else { &[] })
+            }
+            None => Ok(None),
+        }
+    };
+    let one = |target: &Target| {
+        let bytes = material.gather(&target.chunks).ok_or_else(changed)?;
+        if let Some([(noise, noise_bytes), (rest, rest_bytes)]) =
+            target.split_noise(&bytes, &samples)
+        {
+            let (source, source_bytes) = source_of(&noise, &noise_bytes)?;
+            if let Some(patch) = diff::of_noise(&source_bytes, &noise_bytes) {
+                return Ok([store(&noise, patch, &source)?, thorough(&rest, &rest_bytes)?]);
+            }
+        }
+        Ok([thorough(target, &bytes)?, None])
     };
     // Longest first, so that the cores finish together.
-    let mut targets: Vec<_> = changes.targets.iter().enumerate().collect();
-    targets.sort_by_key(|(_, target)| std::cmp::Reverse(target.bytes));
-    let made = targets.into_iter().par_bridge().map(one).filter_map(Result::transpose);
-    let mut made = made.collect::<Result<Vec<_>, DraftError>>()?;
-    made.sort_unstable_by_key(|(number, _)| *number);
-    Ok(made.into_iter().map(|(_, made)| made).collect())
+    let mut targets = Vec::from_iter(&changes.targets);
+    targets.sort_by_key(|target| std::cmp::Reverse(target.bytes));
+    let made = targets
+        .into_iter()
+        .par_bridge()
+        .map(|target| one(target).inspect(|_| gauge.add(target.bytes)));
+    let made = made.collect::<Result<Vec<_>, DraftError>>()?;
+    let mut made = Vec::from_iter(made.into_iter().flatten().flatten());
+    made.sort_unstable_by_key(|made| made.target[0]);
+    Ok(made)
 }
 
 /// Writes the delta, with those of `patches` that pay. Returns about what it costs to download, and

@@ -55,6 +55,12 @@ pub(crate) fn best(
     Some(([Some(trial), stepped, thorough].into_iter().flatten().min_by_key(Vec::len)?, resembles))
 }
 
+/// A patch for noise, which can only copy what has moved. `None` if that saves too little.
+pub(crate) fn of_noise(source: &[u8], target: &[u8]) -> Option<Vec<u8>> {
+    Some(with_zstd(source, target, TRIAL_LEVEL))
+        .filter(|patch| saves(patch.len() as u64, target.len() as u64))
+}
+
 /// The library writes only bsdiff's own file format, so the steps are read back from that: a header
 /// of 32 bytes with the first section's length at 8, then that section in bzip2, three numbers a step.
 fn bsdiff(source: &[u8], target: &[u8]) -> Option<Vec<Step>> {

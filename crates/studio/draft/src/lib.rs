@@ -15,6 +15,7 @@ mod draft;
 mod later;
 mod limits;
 mod material;
+mod noise;
 mod pairing;
 mod scan;
 

@@ -83,3 +83,13 @@ pub const BSDIFF_LZMA_CLEAR_WIN_PERCENT: usize = 90;
 
 /// A manifest's compressed copy is published if it saves this many bytes.
 pub const MANIFEST_SAVING_BYTES_MIN: u64 = 4096;
+
+/// A chunk is noise if the chi-squared of its bytes is at most this. That of random bytes is 254, give or take 23.
+/// At 2,000 a zip file passes too: its patch is made ten times faster, but is 1.5% longer.
+pub const NOISE_UNEVENNESS_MAX: u64 = 400;
+
+/// Noise that goes between old bytes and new ones more often than this in a chunk is left to bsdiff.
+pub const NOISE_SWITCHES_MAX: usize = 4;
+
+/// A target's noise gets a quick patch of its own if it is this many hundredths of the target.
+pub const NOISE_PERCENT_MIN: u64 = 75;

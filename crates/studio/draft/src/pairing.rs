@@ -12,13 +12,15 @@ use ridgeline_proof::Hash;
 use ridgeline_release::limits::{
     CHUNK_BYTES_AVERAGE, CHUNK_BYTES_MAX, PATCH_SOURCE_BYTES_MAX, PATCH_TARGET_BYTES_MAX,
 };
-use ridgeline_release::{Chunk, ChunkId, Manifest, Slot};
+use ridgeline_release::{Chunk, ChunkId, Manifest, Slot, split};
 
 use crate::limits::{
-    DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, OWN_PATCH_BYTES, SAMPLE_MATCHES_MAX,
-    SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES, SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
+    DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, NOISE_PERCENT_MIN, NOISE_SWITCHES_MAX,
+    OWN_PATCH_BYTES, SAMPLE_MATCHES_MAX, SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES,
+    SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
 };
 use crate::material::{Material, Spool};
+use crate::noise::is_noise;
 
 /// A chunk's number in its manifest's [`Manifest::slots`].
 type Number = u32;
@@ -177,6 +179,30 @@ impl Changes {
 }
 
 impl Target {
+    /// If it is of one long file, and mostly noise that is either new or moved as it was, gives that noise
+    /// and the rest apart, each with its share of `bytes`.
+    pub fn split_noise(&self, bytes: &[u8], old: &Samples) -> Option<[(Self, Vec<u8>); 2]> {
+        if self.files > 1 || self.bytes < OWN_PATCH_BYTES {
+            return None;
+        }
+        let empty =
+            || (Self { files: 1, nearby: self.nearby.clone(), ..Self::default() }, Vec::new());
+        let mut noise = empty();
+        let mut rest = empty();
+        for (number, (chunk, bytes)) in self.numbers.iter().zip(split(&self.chunks, bytes)) {
+            let is_plain_noise = is_noise(bytes) && old.switches(bytes) <= NOISE_SWITCHES_MAX;
+            let (target, share) = if is_plain_noise { &mut noise } else { &mut rest };
+            target.numbers.push(*number);
+            target.chunks.push(*chunk);
+            target.bytes += u64::from(chunk.length);
+            share.extend_from_slice(bytes);
+        }
+        if noise.0.bytes * 100 < self.bytes * NOISE_PERCENT_MIN {
+            return None;
+        }
+        Some([noise, rest])
+    }
+
     fn add(&mut self, slots: &[(Number, Slot)], nearby: &[Number]) {
         self.numbers.extend(slots.iter().map(|(number, _)| number));
         self.chunks.extend(slots.iter().map(|(_, slot)| slot.chunk));
@@ -190,6 +216,15 @@ impl Target {
 pub(crate) struct Samples {
     sorted: Vec<(u32, Number)>,
     spacing: u64,
+}
+
+impl Samples {
+    /// How often `bytes` go from what old chunks have to what they lack, or back.
+    fn switches(&self, bytes: &[u8]) -> usize {
+        let is_old = |sample| self.sorted.binary_search_by_key(&sample, |(old, _)| *old).is_ok();
+        let are_old = Vec::from_iter(samples(bytes, self.spacing).map(is_old));
+        are_old.windows(2).filter(|pair| pair[0] != pair[1]).count()
+    }
 }
 
 /// The chunks of `manifest`, in a set that has room for as many as `other` has if that is more.
