@@ -9,7 +9,7 @@ use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_draft::{Bytes, Draft, Options, Part, Stage};
 use ridgeline_durable::blocking;
-use ridgeline_install::{Error, Release};
+use ridgeline_install::{DiskCost, Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{Item, Publisher};
@@ -95,6 +95,8 @@ pub struct Summary {
 struct Update {
     from: Name,
     bytes: u64,
+    #[serde(flatten)]
+    disk: DiskCost,
 }
 
 impl Summary {
@@ -108,8 +110,14 @@ impl Summary {
         let update =
             |it: &Update| format!("{} to update from {}, ", DecimalBytes(it.bytes), it.from);
         let updates: String = self.updates.iter().map(update).collect();
+        let disk = |Update { from, disk, .. }: &Update| {
+            let written = DecimalBytes(disk.bytes_written);
+            let room = DecimalBytes(disk.bytes_of_room);
+            format!("; from {from} they will write {written} and need {room} free")
+        };
+        let disks: String = self.updates.iter().map(disk).collect();
         format!(
-            "players will download about {updates}{} to install",
+            "players will download about {updates}{} to install{disks}",
             DecimalBytes(self.install_bytes)
         )
     }
@@ -195,7 +203,12 @@ impl ReleaseArgs {
                     "there will be no delta from {from}, since its name is bound to one that was made \
                      otherwise; `retire --undo` or `key resign` may bring that one back"
                 ),
-                Ok(bytes) => updates.push(Update { from, bytes }),
+                Ok(bytes) => {
+                    let [old, new] = [base.manifest(), draft.manifest()].map(Arc::clone);
+                    let disk = blocking(move || DiskCost::between(&old, &new)).await;
+                    warn_of_shifts(&from, &disk.shifted);
+                    updates.push(Update { from, bytes, disk });
+                }
                 Err(error) if !self.delta_from.contains(&from) => skip(&from, &error),
                 Err(error) => return Err(update::failed(error)),
             }
@@ -367,6 +380,17 @@ impl Bases<'_> {
             Err(error) => skip(&name, &error),
         }
         Ok(None)
+    }
+}
+
+fn warn_of_shifts(base: &Name, shifted: &[String]) {
+    if let Some(first) = shifted.first() {
+        tracing::warn!(
+            "players of {base} must rewrite all of {first:?} ({} such in all) though little in it \
+             is new, because its bytes have moved. If you pad a pack's assets so that they keep their \
+             offsets, and add new ones at its end, it is patched in place",
+            shifted.len()
+        );
     }
 }
 

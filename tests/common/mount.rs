@@ -32,6 +32,30 @@ impl Mount {
         Self::new(at.into(), &["--bind", "-o", options, text(at)])
     }
 
+    /// Makes a file system in `AT.img`, and mounts it. XFS takes no smaller one.
+    pub fn formatted(overlay: &Overlay, system: &str, at: &str) -> Self {
+        let image = overlay.path(&format!("{at}.img"));
+        let mib = if system == "xfs" { 300 } else { 96 };
+        File::create(&image).and_then(|image| image.set_len(mib << 20)).unwrap();
+        let options: &[_] = if system == "ntfs" { &["--force", "--quick"] } else { &[] };
+        run(&format!("mkfs.{system}"), &[options, &["-q", text(&image)]].concat());
+        Self::image(overlay, system, at)
+    }
+
+    /// Mounts `AT.img`, which may be a copy of one that is mounted.
+    pub fn image(overlay: &Overlay, system: &str, at: &str) -> Self {
+        let image = overlay.path(&format!("{at}.img"));
+        let options = if system == "xfs" { "loop,nouuid" } else { "loop" };
+        Self::new(overlay.path(at), &["-t", system, "-o", options, text(&image)])
+    }
+
+    /// Fills the disk but for so many bytes.
+    pub fn leave_free(&self, bytes: u64) {
+        let space = rustix::fs::statvfs(&self.0).unwrap();
+        let length = (space.f_bavail * space.f_frsize - bytes).to_string();
+        run("fallocate", &["--posix", "--length", &length, text(&self.0.join("filler"))]);
+    }
+
     /// As desktops mount a Windows disk: with no executable bit, and with Windows' rules for names.
     pub fn ntfs(overlay: &Overlay, at: &str) -> Self {
         let (image, at) = (overlay.path("ntfs.img"), overlay.path(at));

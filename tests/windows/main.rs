@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod in_place;
 mod shipping;
 mod short_names;
 mod wine;

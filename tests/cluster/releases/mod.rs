@@ -8,8 +8,11 @@ mod deltas;
 #[cfg(feature = "program-tests")]
 mod disks;
 mod edits;
+mod every_step;
 mod faults;
 mod games;
+mod long_files;
+mod many_files;
 mod overlaps;
 mod pauses;
 mod player;

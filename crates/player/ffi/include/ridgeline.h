@@ -155,6 +155,12 @@ ridgeline_status ridgeline_preload(const ridgeline_client *client, const char *c
 ridgeline_status ridgeline_repair(const ridgeline_client *client, const char *folder,
                                   ridgeline_progress progress, void *user);
 
+/* Says which release a folder holds. release needs room for RIDGELINE_NAME_CAPACITY bytes. Unless
+ * is_half_done is 0, an update to that release has begun to change files and has not ended, so the
+ * game must not start. A folder with no install is a bad argument. It needs no client and no
+ * network, and reads none of the game's files. */
+ridgeline_status ridgeline_installed(const char *folder, char *release, int32_t *is_half_done);
+
 /* Makes again the file at path, relative to the install, if an update replaced it while it may have
  * been the player's. It goes under .ridgeline/displaced in the folder. With path NULL, that is done
  * for every such file, which can take as much room as the game. If one fails, the others are

@@ -387,6 +387,28 @@ unsafe fn by_path(release: *const c_char, file: *const c_char) -> Result<Target,
     Ok(Target::Address(unsafe { Address::new(parse_name(release)?, text(file)?) }))
 }
 
+/// Says what a folder holds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_installed(
+    folder: *const c_char,
+    release: *mut u8,
+    is_half_done: *mut i32,
+) -> Status {
+    guard(|| {
+        let release = given(release)?;
+        let is_half_done = given(is_half_done)?;
+        // SAFETY: the caller passes a string.
+        let installed = ridgeline_install::installed(Path::new(unsafe { text(folder)? }))?;
+        let name = format!("{}\0", installed.release);
+        // SAFETY: the caller passes room for the longest name and a zero byte, and for a number.
+        unsafe {
+            release.copy_from_nonoverlapping(name.as_ptr(), name.len());
+            is_half_done.write(installed.is_half_done.into());
+        }
+        Ok(())
+    })
+}
+
 /// Makes replaced files again.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_restore(

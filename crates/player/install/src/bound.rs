@@ -20,12 +20,12 @@ pub(crate) struct Bound {
 /// Encoded bytes that have a release's digest, and are yet to be decoded.
 pub(crate) struct Checked {
     file: File,
-    encoded: Vec<u8>,
+    encoded: Arc<Vec<u8>>,
 }
 
 impl Checked {
     /// `None` unless `encoded` is the manifest of `release`, as an install keeps it.
-    pub fn kept(release: &File, encoded: Vec<u8>, secret: Option<&Secret>) -> Option<Self> {
+    pub fn kept(release: &File, encoded: Arc<Vec<u8>>, secret: Option<&Secret>) -> Option<Self> {
         let is_encrypted_as =
             |secret| Manifest::encrypt(&encoded, secret).is_ok_and(|it| has_digest(release, &it));
         let is_it = has_digest(release, &encoded) || secret.is_some_and(is_encrypted_as);
@@ -41,24 +41,28 @@ impl Checked {
         if !has_digest(release, &bytes) {
             return Ok(None);
         }
-        Ok(Some(Self { file: release.clone(), encoded: Manifest::decrypt(bytes, secret)? }))
+        Ok(Some(Self { file: release.clone(), encoded: Manifest::decrypt(bytes, secret)?.into() }))
     }
 
     /// As [`Checked::kept`], for the copy in the release's preload.
-    pub fn preloaded(release: &File, encoded: Vec<u8>, secret: Option<&Secret>) -> Option<Self> {
+    pub fn preloaded(
+        release: &File,
+        encoded: Arc<Vec<u8>>,
+        secret: Option<&Secret>,
+    ) -> Option<Self> {
         if crate::preload::is_trusted_by_name() {
             return Some(Self { file: release.clone(), encoded });
         }
         Self::kept(release, encoded, secret)
     }
 
-    pub fn into_encoded(self) -> Vec<u8> {
+    pub fn into_encoded(self) -> Arc<Vec<u8>> {
         self.encoded
     }
 
     pub fn decode(self) -> Result<Bound, ManifestError> {
         let manifest = Arc::new(Manifest::decode(&self.encoded)?);
-        Ok(Bound { file: self.file, manifest, encoded: Arc::new(self.encoded) })
+        Ok(Bound { file: self.file, manifest, encoded: self.encoded })
     }
 }
 

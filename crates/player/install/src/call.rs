@@ -9,29 +9,32 @@ use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_release::{Header, Manifest, ManifestError, Secret};
 
 use crate::changes::Changes;
-use crate::commit::{self, Committed, Prepared};
-use crate::error::Error;
+use crate::commit::{self, Before, Committed};
+use crate::error::{Error, at};
 use crate::fetch::{Fetcher, optional};
 use crate::found::{Disk, Found};
 use crate::game::{Game, Kinship, Relation};
-use crate::kept::Kept;
+use crate::in_place::UndoLog;
+use crate::kept::{Base, Kept};
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
+use crate::local::Local;
 use crate::outcome::Outcome;
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
-use crate::progress::{Progress, Watcher};
+use crate::prepare::Prepared;
+use crate::progress::{Progress, Step, Watcher};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped};
 use crate::release::Release;
 use crate::replaced::Store;
 use crate::resemblance::resembles;
 use crate::site::Site;
-use crate::stage::{self, Gaps, Sound};
+use crate::stage::{Gaps, Layout, Stage};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
-use crate::{layers, notice, preflight, request, running, supply};
+use crate::{layers, notice, preflight, request, running, supply, untouched};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -43,7 +46,19 @@ pub(crate) enum Mode {
     Preload,
 }
 
+/// What a call believes of the install's files without reading them.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Trust {
+    /// One that has its recorded stamp has its recorded content.
+    Stamps,
+    Nothing,
+}
+
 impl Mode {
+    pub fn trust(self) -> Trust {
+        if self.verifies() { Trust::Nothing } else { Trust::Stamps }
+    }
+
     /// Whether every file is read, whatever its stamp says.
     fn verifies(self) -> bool {
         matches!(self, Self::Repair | Self::Inspect)
@@ -79,33 +94,32 @@ pub(crate) struct Call {
     /// The channel that led to the release, if one did.
     pub channel: Option<Name>,
     pub mode: Mode,
+    pub trust: Trust,
 }
 
 /// What a look at the folder has found.
 struct Findings {
+    before: Before,
     changes: Changes,
-    /// What the disk could not lend. An inspection does not ask.
-    gaps: Option<Gaps>,
+    /// The files to stage, and what the disk cannot lend them. An inspection does not ask.
+    gaps: Option<(Stage, Gaps)>,
     /// What the install is once they are made.
     game: Game,
     is_passing: bool,
 }
 
-/// The bytes of a call's manifests.
-struct Encoded {
+/// A call's manifests.
+struct Manifests {
     /// With none, the installed release is wanted.
     fetched: Option<Release>,
     kept: Arc<Kept>,
 }
 
-impl Encoded {
-    fn wanted(&self) -> &[u8] {
-        self.fetched.as_ref().map_or(self.kept.installed_manifest(), Release::encoded)
-    }
-
-    /// The installed one, if it is not the one that is wanted.
-    fn previous(&self) -> Option<&[u8]> {
-        Some(self.kept.installed_manifest()).filter(|it| *it != self.wanted())
+impl Manifests {
+    /// The bytes of the wanted one, unless it is the installed one.
+    fn new_bytes(&self) -> Option<&[u8]> {
+        let wanted = self.fetched.as_ref()?.encoded();
+        Some(wanted).filter(|wanted| *wanted != self.kept.installed_manifest())
     }
 }
 
@@ -139,13 +153,23 @@ impl Call {
         file: File,
         watcher: Watcher,
     ) -> Result<Outcome, Error> {
+        if self.mode == Mode::Update && self.trust == Trust::Stamps {
+            let release = file.clone();
+            let untouched =
+                blocking(&Arc::new(self.clone()), move |call| untouched::outcome(call, &release));
+            if let Some(outcome) = untouched.await {
+                watcher.begin(Step::Scanning, 0).finish();
+                file.check_key().await?;
+                return Ok(Outcome { bytes_to_download: fetcher.spent(), ..outcome });
+            }
+        }
         let State { kept, preload, lenders } = self.read_state(&file).await?;
         fetcher.preload = Some(preload.clone());
         let direct = fetcher.direct();
         let installed = kept.installed.as_ref().map(|base| &base.name);
         let (remote, kinship) = try_join(
             Release::fetch(fetcher.clone(), file, self.secret(), &kept),
-            kept.game.kinship(&direct, installed, &self.release, self.channel.as_ref()),
+            kept.record.game.kinship(&direct, installed, &self.release, self.channel.as_ref()),
         )
         .await?;
         // The folder is not touched until the secret is known to be right.
@@ -163,11 +187,11 @@ impl Call {
                 looked => looked?,
             };
         let mut outcome = work.outcome(&findings.changes);
-        let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
+        let Some((stage, gaps)) = findings.gaps.take() else { return Ok(outcome) };
         let scratch = work.site.chain_folder();
         let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
         outcome.bytes_to_download = fetcher.spent() + plan.cost;
-        outcome.bytes_of_room = gaps.room + plan.kept_bytes();
+        outcome.bytes_of_room = gaps.least_room + plan.kept_bytes();
         if !self.mode.commits() {
             return Ok(outcome);
         }
@@ -178,10 +202,11 @@ impl Call {
             Mode::Update => preloading::overtaken(&fetcher, &preload, &self.release).await,
             _ => Vec::new(),
         };
-        let (remote, staged) = (remote.planned(), findings.changes.staged(&work.manifest));
+        let remote = remote.planned();
         drop((kept, lenders));
-        let sound = supply::complete(&remote, &work, (plan, gaps), staged.clone()).await?;
-        let prepared = blocking(&work, move |work| commit::prepare(work, &staged, sound)).await?;
+        let stage = Arc::new(stage);
+        supply::fill(&remote, &work, (plan, gaps), &stage).await?;
+        let prepared = self.check(&remote, &work, stage).await?;
         let signer = Some(remote.valid_key().await?);
         (self.options.before_commit)();
         // The commit may be held up for any time, so the key's lease must hold at its end too.
@@ -193,6 +218,25 @@ impl Call {
             self.commit(work, findings, prepared, confirm, signer, spent)
         };
         Ok(outcome.after(join(blocking(&work, commit), answer).await.0?))
+    }
+
+    /// Compares the staged files with the manifest, and prepares their commit.
+    async fn check(
+        &self,
+        remote: &Release,
+        work: &Arc<Work>,
+        stage: Arc<Stage>,
+    ) -> Result<Prepared, Error> {
+        let filled = stage.clone();
+        let (mut sound, wrong) = blocking(work, move |work| filled.check(work)).await?;
+        if !wrong.is_empty() {
+            if self.trust == Trust::Stamps {
+                // A file that lent its bytes may have rotted, which only reading it shows.
+                return Err(Error::changed(&work.site.root));
+            }
+            sound.extend(supply::fetch_whole(remote, work, stage.clone(), wrong).await?);
+        }
+        blocking(work, move |work| Prepared::new(work, sound, &stage)).await
     }
 
     /// Downloads what [`Call::bring`] would, and keeps it.
@@ -227,7 +271,7 @@ impl Call {
         // A preload deletes no game, so only the update asks whose version it is.
         let (work, findings) =
             self.look(site.clone(), Some(&remote), &kept, Kinship::SAME, watcher.clone()).await?;
-        let gaps = findings.gaps.expect("only an inspection has none");
+        let (_, gaps) = findings.gaps.expect("only an inspection has none");
         if gaps.first.is_none() && remote.encoded() == kept.installed_manifest() {
             preloading.remove_earlier().await?;
             return Ok(Outcome {
@@ -243,7 +287,7 @@ impl Call {
         let attempt = || async {
             let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
             let bytes_to_download = fetcher.spent() + plan.cost;
-            let bytes_of_room = gaps.room + plan.kept_bytes();
+            let bytes_of_room = gaps.least_room + plan.kept_bytes();
             preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
             Ok(Outcome { bytes_to_download, bytes_of_room, ..work.outcome(&findings.changes) })
         };
@@ -261,11 +305,8 @@ impl Call {
         let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
         let (work, mut findings) = self.look(site, None, &kept, Kinship::SAME, watcher).await?;
         let outcome = work.outcome(&findings.changes);
-        let Some(gaps) = findings.gaps.take() else { return Ok(outcome) };
-        let staged = findings.changes.staged(&work.manifest);
-        let prepare = move |work: &Work| {
-            commit::prepare(work, &staged, check_needs_no_download(work, &gaps, &staged)?)
-        };
+        let Some((stage, gaps)) = findings.gaps.take() else { return Ok(outcome) };
+        let prepare = move |work: &Work| prepare_with_no_download(work, &stage, &gaps);
         let prepared = blocking(&work, prepare).await?;
         self.check_signer(&work.site).await?;
         (self.options.before_commit)();
@@ -351,48 +392,43 @@ impl Call {
         kinship: Kinship,
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
-        let (call, fetched, kept) = (self.clone(), remote.cloned(), kept.clone());
-        let adopt = move |site: &Site| call.adopt(site, fetched, kept);
-        let (manifest, old, encoded) = blocking(&site, adopt).await?;
+        let manifests = Manifests { fetched: remote.cloned(), kept: kept.clone() };
+        let call = self.clone();
+        let adopt = move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests)?, manifests));
+        let (manifest, manifests) = blocking(&site, adopt).await?;
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let examine = move |work: &Work| call.examine(work, old.as_ref(), &encoded, kinship);
+        let examine = move |work: &Work| call.examine(work, &manifests, kinship);
         let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
 
-    /// Gives the release's manifest, and the installed one if that differs.
-    fn adopt(
-        &self,
-        site: &Site,
-        fetched: Option<Release>,
-        kept: Arc<Kept>,
-    ) -> Result<(Arc<Manifest>, Option<Manifest>, Encoded), Error> {
-        let manifest = match &fetched {
+    /// Gives the release's manifest.
+    fn adopt(&self, site: &Site, manifests: &Manifests) -> Result<Arc<Manifest>, Error> {
+        let manifest = match &manifests.fetched {
             Some(fetched) => fetched.manifest().clone(),
-            None => Arc::new(self.installed_manifest(site, &kept)?),
+            None => self.installed_manifest(&manifests.kept)?,
         };
         if site.ignores_case() {
             manifest.check_folded()?;
         }
-        let encoded = Encoded { fetched, kept };
-        let old = encoded.previous().and_then(|it| Manifest::decode(it).ok());
-        Ok((manifest, old, encoded))
+        Ok(manifest)
     }
 
     /// The manifest that the last commit left, to verify a retired release by. The record has a
     /// checksum, so the manifest is believed if the two list the same files.
-    fn installed_manifest(&self, site: &Site, kept: &Kept) -> Result<Manifest, Error> {
-        let record = Record::read(&site.root)?;
+    fn installed_manifest(&self, kept: &Kept) -> Result<Arc<Manifest>, Error> {
+        let record = &kept.record;
         let recorded = record.rows.iter().filter_map(|(path, row)| match row.shipped()? {
             Shipped::File(digest, _) => Some((path.as_str(), *digest)),
             _ => None,
         });
-        let manifest = Manifest::decode(kept.installed_manifest()).ok().filter(|manifest| {
-            let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
-            !record.is_unfinished && listed == recorded.collect::<Vec<_>>()
-        });
+        let manifest =
+            kept.installed.as_ref().and_then(Base::manifest).cloned().filter(|manifest| {
+                let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
+                !record.is_unfinished && listed == recorded.collect::<Vec<_>>()
+            });
         Ok(manifest.ok_or_else(|| ridgeline_client::Error::NotFound(self.release.clone()))?)
     }
 
@@ -400,23 +436,41 @@ impl Call {
     fn examine(
         &self,
         work: &Work,
-        old: Option<&Manifest>,
-        encoded: &Encoded,
+        manifests: &Manifests,
         kinship: Kinship,
     ) -> Result<Findings, Error> {
         let Work { site, manifest, watcher, .. } = work;
-        let store = || site.store_manifests(encoded.wanted(), old.and(encoded.previous()));
+        let kept = &manifests.kept;
+        let new_bytes = manifests.new_bytes();
+        let old = new_bytes.and(kept.installed.as_ref()).and_then(Base::manifest);
+        let previous = old.map(|_| kept.installed_manifest());
+        let store = || new_bytes.map_or(Ok(()), |new| site.store_manifests(new, previous));
         // Before the survey, so that a pause during it loses no download.
         let stored = self.mode.commits().then(store);
-        let mut record = Record::read(&site.root)?;
-        let manifests = [manifest, old.unwrap_or(manifest)];
-        let disk = Disk::survey(site, &record, manifests, !self.mode.verifies(), watcher)?;
+        let mut record = kept.record.clone();
+        let installed = old.unwrap_or(manifest);
+        let manifests = [&**manifest, installed];
+        let mut disk = Disk::list(site, &record, manifest)?;
+        if self.mode.commits() {
+            for log in UndoLog::all(site)? {
+                if let Some(Found::File { .. }) = disk.found.get(log.path()) {
+                    log.recover(site)?;
+                    disk.look_again(&site.root, log.path())?;
+                }
+            }
+        }
+        disk.survey(site, &record, manifests, self.trust == Trust::Stamps, watcher);
+        // A cancelled survey takes the files that it has not read for unreadable.
+        watcher.check().map_err(at(&site.root))?;
         let game = self.game_after(&record, &disk, manifests, kinship)?;
         if kinship.relation == Relation::Unstated && !self.options.replacing {
             // It only looks like the same game.
-            record.disown_files_changed_by(manifest);
+            Arc::make_mut(&mut record).disown_files_changed_by(manifest);
         }
-        let changes = Changes::plan(&record.rows, &disk, manifest);
+        let mut changes = Changes::plan(&record.rows, &disk, manifest);
+        if self.mode == Mode::Repair {
+            changes.mend_in_place(&disk, manifest);
+        }
 
         let mut replaced = Store::read(&site.root)?;
         // Staged files are deleted or overwritten only after this, and only by a call that commits.
@@ -425,29 +479,39 @@ impl Call {
             site.tidy();
             replaced.rescue_staged(site, &disk)?;
         }
+        let mut layout = Layout::choose(work, &disk, &changes)?;
         let check = |()| preflight::check(work, &disk, &changes);
         match stored.map_or(Ok(()), |stored| stored.and_then(check)) {
             // What earlier calls have left may be all that is in the way.
             Err(error) if error.status() == Status::DiskFull => {
                 site.tidy();
-                stage::make_room(work, &disk).and_then(|()| store()).and_then(check)?
+                layout.make_room(work, 0).and_then(|()| store()).and_then(check)?
             }
             checked => checked?,
         }
         let mut gaps = None;
         if self.mode != Mode::Inspect {
-            let batch = replaced.plan(&changes, &disk, manifest);
-            let mut copied = stage::copy(work, &disk, batch.bytes(), self.mode.commits())?;
-            if self.mode.commits() && batch.bytes() > 0 {
-                replaced.save(batch, &disk.places(&site.root))?;
+            let batch = replaced.plan(&changes, &disk, manifest, &layout);
+            let kept_bytes = batch.bytes();
+            if self.mode.commits() {
+                layout.make_room(work, kept_bytes)?;
+                if kept_bytes > 0 {
+                    replaced.save(batch, &disk.places(&site.root))?;
+                }
             }
-            copied.room += layers::bytes_copied(work, &changes, &disk);
-            gaps = Some(copied);
+            let local = Arc::new(Local::new(site.root.clone(), &disk, installed.clone()));
+            let (stage, mut lacking) = Stage::plan(work, &layout, local)?;
+            let copied_bytes = layers::bytes_copied(work, &changes, &disk);
+            lacking.room += copied_bytes;
+            lacking.least_room += copied_bytes + kept_bytes;
+            gaps = Some((stage, lacking));
         }
         let was_install = record.release.is_some() && !record.is_passing;
         // What is kept of replaced files is of no use without the install's manifest.
         let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
-        Ok(Findings { changes, gaps, game, is_passing })
+        let before =
+            Before { record: kept.record.clone(), has_other_manifest: new_bytes.is_some() };
+        Ok(Findings { before, changes, gaps, game, is_passing })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.
@@ -490,17 +554,16 @@ impl Call {
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
-        let Findings { changes, game, is_passing, .. } = findings;
+        let Findings { before, changes, game, is_passing, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
-        let before = Record::read(&work.site.root)?;
-        if before.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
+        if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
             notice::owe(&work.site.root, &self.release)?;
         }
-        let signers = signer.map_or_else(|| before.signers.clone(), |key| vec![key]);
+        let signers = signer.map_or_else(|| before.record.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
         let next = Record { release, signers, game, is_passing, ..Record::default() };
-        let mut committed = commit::apply(work, changes, [before, next], prepared, confirm)?;
+        let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if is_passing {
             committed.warnings.extend(work.site.leave().err());
@@ -516,11 +579,16 @@ impl Outcome {
 }
 
 /// A retired release can be repaired only from what is on the disk.
-fn check_needs_no_download(work: &Work, gaps: &Gaps, staged: &[usize]) -> Result<Sound, Error> {
-    let checked = match gaps.first {
-        Some(entry) => Err(entry),
-        None => stage::check(work, staged)?.map_err(|wrong| wrong[0]),
-    };
-    let path = |entry| work.file(entry).0.to_owned();
-    checked.map_err(|entry| Error::Retired { release: work.release.clone(), path: path(entry) })
+fn prepare_with_no_download(work: &Work, stage: &Stage, gaps: &Gaps) -> Result<Prepared, Error> {
+    let retired =
+        |entry| Error::Retired { release: work.release.clone(), path: work.file(entry).0.into() };
+    if let Some(entry) = gaps.first {
+        return Err(retired(entry));
+    }
+    stage.copy(work, stage.begin_copying(work))?;
+    let (sound, wrong) = stage.check(work)?;
+    match wrong.first() {
+        Some(entry) => Err(retired(*entry)),
+        None => Prepared::new(work, sound, stage),
+    }
 }

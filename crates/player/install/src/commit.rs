@@ -1,28 +1,34 @@
 //! Puts the staged files in place. Until this begins, the installed release is untouched.
 //!
 //! An error takes every change back. Once the last file is in place, and the release's key is still
-//! valid, the commit has happened, and whatever fails after that is only a warning. There is nothing to
-//! replay after a crash: the record says which paths may be ours, and the next survey finds out how far
-//! the commit came.
+//! valid, the commit has happened, and whatever fails after that is only a warning. After a crash, the
+//! record says which paths may be ours, and the next survey finds out how far the commit came. Only a
+//! file that was being patched [in place](crate::in_place) can be neither old nor new, and that is taken back.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use rayon::prelude::*;
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{Entry, Manifest, Node, portable};
 
 use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
+use crate::exclusive::Exclusive;
+use crate::limits::CLOCK_TICK;
+use crate::prepare::{Prepared, build_whole, finish, sync, sync_one};
+use crate::progress::Meter;
 use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
+use crate::sections;
 use crate::site::Site;
 use crate::spelling::{self, ShortNames};
-use crate::stage::Sound;
+use crate::stage::{Method, Sound};
 use crate::survey::digest;
 use crate::threads::Ask;
 use crate::undo::Undo;
-use crate::volume::set_executable;
 use crate::work::Work;
 
 /// The new release is installed.
@@ -33,59 +39,74 @@ pub(crate) struct Committed {
     pub warnings: Vec<Error>,
 }
 
-/// Says that the staged files are sound, and on the disk. A commit needs one.
-pub(crate) struct Prepared(());
-
-/// Does the slow part ahead, so that the release's key can be checked just before the first change.
-pub(crate) fn prepare(work: &Work, staged: &[usize], _: Sound) -> Result<Prepared, Error> {
-    let staged = staged.iter().map(|&entry| work.site.staged(work.file(entry).0));
-    sync(&work.site, staged.collect()).map(Prepared)
+/// The install as the call found it.
+pub(crate) struct Before {
+    pub record: Arc<Record>,
+    /// If so, the release's own manifest has been stored beside that.
+    pub has_other_manifest: bool,
 }
 
-/// Takes the install from the record `before` to `next`, whose rows come from `changes`. `confirm` is
+/// Takes the install from `before` to the record `next`, whose rows come from `changes`. `confirm` is
 /// asked once every file is in place, and its error takes them back. An error other than
 /// [`Error::Unfinished`] leaves the old release, and the record of it.
 pub(crate) fn apply(
     work: &Work,
     mut changes: Changes,
-    [before, next]: [Record; 2],
-    _: Prepared,
+    before: &Before,
+    next: Record,
+    prepared: &Prepared,
     confirm: Ask,
 ) -> Result<Committed, Error> {
     let site = &work.site;
     let rows = std::mem::take(&mut changes.rows);
     let record = Record { rows, is_unfinished: !changes.actions.is_empty(), ..next };
-    let begun = record.write(&site.root);
+    let begun = record.write_unless(&before.record, &site.root);
 
     let (undo, displaced, short_names) = Default::default();
-    let mut commit = Commit { work, record, undo, displaced, short_names };
-    if let Err(cause) = begun.and_then(|()| commit.carry_out(&changes, confirm)) {
+    let mut commit = Commit {
+        work,
+        prepared,
+        record,
+        undo,
+        displaced,
+        short_names,
+        placed_trees: BTreeSet::new(),
+    };
+    if let Err(cause) = begun.and_then(|()| commit.carry_out(before, &changes, confirm)) {
         let restore_record = || match Record::read(&site.root) {
-            Ok(record) if record == before => Ok(()),
-            _ => before.write(&site.root),
+            Ok(record) if record == *before.record => Ok(()),
+            _ => before.record.write(&site.root),
         };
-        return Err(match commit.undo.take_back().and_then(|()| restore_record()) {
+        return Err(match commit.undo.take_back(site).and_then(|()| restore_record()) {
             Ok(()) => cause,
             Err(_) => Error::Unfinished(Box::new(cause)),
         });
     }
     let Commit { mut record, displaced, .. } = commit;
-    record.is_unfinished = false;
-    let warnings = Vec::from_iter(record.write(&site.root).err());
+    let mut warnings = Vec::new();
+    if std::mem::take(&mut record.is_unfinished) {
+        // Stamps from the tick in which the record is written are not believed.
+        std::thread::sleep(CLOCK_TICK);
+        warnings.extend(record.write(&site.root).err());
+    }
     site.tidy();
+    prepared.clear_away(work);
     Ok(Committed { displaced, warnings })
 }
 
 struct Commit<'a> {
     work: &'a Work,
+    prepared: &'a Prepared,
     record: Record,
-    undo: Undo,
+    undo: Undo<'a>,
     displaced: Vec<PathBuf>,
     short_names: ShortNames,
+    /// The tops of the trees that are in place.
+    placed_trees: BTreeSet<&'a str>,
 }
 
 impl Commit<'_> {
-    fn carry_out(&mut self, changes: &Changes, confirm: Ask) -> Result<(), Error> {
+    fn carry_out(&mut self, before: &Before, changes: &Changes, confirm: Ask) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         for action in &changes.actions {
             let path = action.path(manifest);
@@ -95,8 +116,8 @@ impl Commit<'_> {
                     self.clear(path, old, None)
                 }
                 Action::Place { entry, old } => {
-                    let entry = &manifest.entries()[*entry];
-                    self.clear(path, old, Some(&entry.node)).and_then(|()| self.put(entry))
+                    self.place(*entry, old)?;
+                    continue;
                 }
                 Action::SetMode { entry } => self.set_mode(&manifest.entries()[*entry]),
             };
@@ -107,21 +128,93 @@ impl Commit<'_> {
         }
 
         if cfg!(unix) {
-            let kept = changes.paths(manifest).map(parent);
+            let kept = BTreeSet::from_iter(changes.paths(manifest).map(parent)).into_iter();
             let kept = kept.filter(|it| it.is_empty() || manifest.get(it) == Some(&Node::Folder));
             let homes = self.displaced.iter().map(|path| folder_of(path).to_owned());
-            sync(site, kept.map(|path| site.root.join(path)).chain(homes).collect())?;
+            let folders = BTreeSet::from_iter(kept.map(|path| site.root.join(path)).chain(homes));
+            sync(site, &Vec::from_iter(&folders))?;
         }
         confirm.ask()?;
+        if !before.has_other_manifest {
+            // An update to another release may have left one.
+            let _ = fs::remove_file(site.new_manifest());
+            return Ok(());
+        }
         fs::rename(site.new_manifest(), site.old_manifest()).map_err(at(&site.new_manifest()))
+    }
+
+    fn place(&mut self, number: usize, fate: &Fate) -> Result<(), Error> {
+        let entry = &self.work.manifest.entries()[number];
+        if self.place_with_tree(number)? {
+            return Ok(());
+        }
+        let full = self.work.site.root.join(&entry.path);
+        let staged = match self.prepared.file(number) {
+            Some(part) if part.method != Method::Whole => return self.place_part(part, fate),
+            whole => whole.map(|whole| whole.path.as_path()),
+        };
+        self.clear(&entry.path, fate, Some(&entry.node))
+            .and_then(|()| self.put(entry, staged))
+            .map_err(at(&full))
+    }
+
+    /// Says whether the entry has come with its tree. If something has taken the tree's path meanwhile, or
+    /// Windows refuses the rename since a scanner has a file open, its entries are placed one by one.
+    fn place_with_tree(&mut self, number: usize) -> Result<bool, Error> {
+        let Self { work, prepared, .. } = *self;
+        let entry @ Entry { path, node } = &work.manifest.entries()[number];
+        let Some(top) = prepared.trees.top_of(path) else { return Ok(false) };
+        if top == path
+            && let Some(tree) = prepared.trees.staged(top)
+        {
+            let full = work.site.root.join(top);
+            check_way(&work.site, top).map_err(at(&full))?;
+            if full.symlink_metadata().is_err() && self.undo.rename(&tree, &full).is_ok() {
+                self.placed_trees.insert(top);
+            }
+        }
+        if !self.placed_trees.contains(top) || matches!(node, Node::Link(_)) {
+            return Ok(false);
+        }
+        self.note_placed(entry, prepared.stamp(number));
+        Ok(true)
+    }
+
+    /// Places a file of which only a part is staged. If the old one has been opened, linked or changed
+    /// meanwhile, the new one is built beside it, and placed like any other.
+    fn place_part(&mut self, part: &Sound, fate: &Fate) -> Result<(), Error> {
+        let Self { work, prepared, .. } = *self;
+        let entry = &work.manifest.entries()[part.entry];
+        let (path, new) = work.file(part.entry);
+        let full = work.site.root.join(path);
+        check_way(&work.site, path).map_err(at(&full))?;
+        if let Some(log) = prepared.log(part.entry)
+            && let Some(mut file) = open_unchanged(&full, fate)
+        {
+            self.undo.patch(log, &mut file).map_err(at(&full))?;
+            let found = full.symlink_metadata().map_err(at(&full))?;
+            self.note_placed(entry, Some(Stamp::of(&full, &found)));
+            return Ok(());
+        }
+        let old = prepared.old_content(path);
+        let (built, hashes) = build_whole(work, part, old, &Meter::unheard())?;
+        sync_one(&built).map_err(at(&built))?;
+        let cleared = if open_unchanged(&full, fate).is_some() {
+            self.undo.will_rebuild(&full, [old, new], work.site.volume(path))
+        } else {
+            self.clear(path, fate, Some(&entry.node))
+        };
+        cleared.and_then(|()| self.put(entry, Some(&built))).map_err(at(&full))?;
+        sections::keep(&work.site, &hashes);
+        Ok(())
     }
 
     /// On a disk that takes two names for one, placing or removing a path can take another away.
     fn check_all_are_there(&self) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         spelling::check_apart(&site.root, manifest)?;
-        let mut short_names = ShortNames::default();
-        manifest.entries().iter().try_for_each(|Entry { path, .. }| {
+        let entries = manifest.entries().par_iter().with_min_len(512);
+        entries.try_for_each_init(ShortNames::default, |short_names, Entry { path, .. }| {
             let full = site.root.join(path);
             full.symlink_metadata().and_then(|_| short_names.check(&full)).map_err(at(&full))
         })
@@ -137,11 +230,7 @@ impl Commit<'_> {
             self.short_names.check(&full)?;
         }
         // The game may have saved since the survey, while the update was downloading.
-        let shipped = match fate {
-            Fate::Displace => None,
-            Fate::Delete(shipped) | Fate::KeepDifference(shipped) => Some(shipped),
-        };
-        let shipped = shipped.filter(|shipped| is_still(shipped, &full, &found));
+        let shipped = fate.deleted().filter(|shipped| is_still(shipped, &full, &found));
         match (shipped, next) {
             (_, Some(Node::Folder)) if found.is_dir() => return Ok(()),
             (Some(Shipped::Folder), _) => {
@@ -165,7 +254,9 @@ impl Commit<'_> {
         Ok(())
     }
 
-    fn put(&mut self, Entry { path, node }: &Entry) -> io::Result<()> {
+    /// A file comes from `staged`.
+    fn put(&mut self, entry: &Entry, staged: Option<&Path>) -> io::Result<()> {
+        let Entry { path, node } = entry;
         let Work { site, manifest, .. } = self.work;
         let full = site.root.join(path);
         let volume = site.volume(path);
@@ -178,20 +269,21 @@ impl Commit<'_> {
                 make_link(target, &link, leads_to_folder(manifest, path))?;
                 self.undo.rename(&link, &full)?;
             }
-            Node::File { executable, .. } => {
-                let staged = site.staged(path);
-                if volume.holds_modes() {
-                    set_executable(&staged, *executable)?;
-                }
-                stamp = Some(Stamp::of(&staged, &staged.symlink_metadata()?));
-                self.undo.rename(&staged, &full)?;
+            Node::File { .. } => {
+                let staged = staged.expect("each file that is placed is staged");
+                stamp = Some(finish(staged, node, volume)?);
+                self.undo.rename(staged, &full)?;
             }
         }
-        let shipped = Shipped::of(node, stamp.map(|stamp| stamp.renewed(&full)));
+        self.note_placed(entry, stamp.map(|stamp| stamp.renewed(&full)));
+        Ok(())
+    }
+
+    fn note_placed(&mut self, Entry { path, node }: &Entry, stamp: Option<Stamp>) {
+        let shipped = Shipped::of(node, stamp);
         let row = self.record.rows.get_mut(path).expect("each action's path has a row");
         row.placed = Some(Placed { owner: Owner::Install, shipped });
         row.incoming = None;
-        Ok(())
     }
 
     fn set_mode(&mut self, Entry { path, node }: &Entry) -> io::Result<()> {
@@ -219,6 +311,16 @@ fn check_way(site: &Site, path: &str) -> io::Result<()> {
         Some(link) => Err(io::Error::other(format!("{link} is a link, and should be a folder"))),
         None => Ok(()),
     }
+}
+
+/// The file at `path`, if it may be deleted, is what the survey saw, and is in nobody else's use.
+fn open_unchanged(path: &Path, fate: &Fate) -> Option<Exclusive> {
+    let stamp_now = || Some(Stamp::of(path, &path.symlink_metadata().ok()?));
+    let before = stamp_now()?;
+    if !is_still(fate.deleted()?, path, &path.symlink_metadata().ok()?) {
+        return None;
+    }
+    Exclusive::open(path).filter(|_| stamp_now() == Some(before))
 }
 
 /// Whether what was `found` at `path` is what the survey saw.
@@ -277,19 +379,6 @@ fn leads_to_folder(manifest: &Manifest, path: &str) -> bool {
         }
     }
     true
-}
-
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn sync(site: &Site, paths: BTreeSet<PathBuf>) -> Result<(), Error> {
-    #[cfg(target_os = "linux")]
-    if paths.len() > crate::limits::SEPARATE_SYNCS_MAX {
-        let sync = |top: &Path| File::open(top).and_then(|top| Ok(rustix::fs::syncfs(top)?));
-        let tops = site.volumes().map(|volume| folder_of(volume.own()));
-        return tops.filter(|top| top.is_dir()).try_for_each(|top| sync(top).map_err(at(top)));
-    }
-    // Windows syncs only what is open for writing, and Unix opens a folder only for reading.
-    let sync = |path: &Path| File::options().read(true).write(cfg!(windows)).open(path)?.sync_all();
-    paths.iter().try_for_each(|path| sync(path).map_err(at(path)))
 }
 
 #[cfg(test)]

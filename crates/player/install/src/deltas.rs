@@ -47,7 +47,7 @@ impl Delta {
         base: &[u8],
         secret: Option<&Secret>,
     ) -> Option<Checked> {
-        Checked::kept(release, self.index.manifest(base, release.len())?, secret)
+        Checked::kept(release, self.index.manifest(base, release.len())?.into(), secret)
     }
 
     /// Whether it is the delta to `release` from `base`.
@@ -116,12 +116,12 @@ pub(crate) async fn chain(
     secret: Option<&Secret>,
     bytes_max: u64,
 ) -> Result<Vec<Leg>, Error> {
-    let Ok(mut base) = Manifest::decode(&start.encoded) else { return Ok(Vec::new()) };
+    let Some(mut base) = start.manifest().cloned() else { return Ok(Vec::new()) };
     let (mut legs, mut encoded) = (Vec::new(), start.encoded.clone());
     for (release, file) in hops(fetcher, release, &start.name, bytes_max).await?.into_iter().rev() {
         let leg = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
             encoded = delta.manifest(&release, &encoded, secret)?.into_encoded();
-            let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?);
+            let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?.into());
             delta.into_leg([&previous, &base], secret)
         });
         let Some(leg) = leg else { return Ok(Vec::new()) };

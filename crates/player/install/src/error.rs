@@ -110,6 +110,16 @@ pub enum Error {
         "{0} cannot be restored, since the install is damaged or half updated; repair it first"
     )]
     CannotRestore(String),
+    /// A file of the install was not what it had been found to be, though all had just been read again.
+    #[error(
+        "{path} changed or could not be read during the update; close the game and try again: {cause}"
+    )]
+    Changed {
+        /// The file, or the install's folder.
+        path: PathBuf,
+        /// How that showed.
+        cause: io::Error,
+    },
     /// The changed files do not fit beside the old ones.
     #[error("the update needs {needed} bytes of free space, and the disk has {free}")]
     NoSpace {
@@ -129,6 +139,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn changed(path: &Path) -> Self {
+        Self::Changed { path: path.into(), cause: io::Error::other("it has other bytes") }
+    }
+
     /// The failure itself, whether or not it has left an update half done.
     pub(crate) fn cause(&self) -> &Self {
         if let Self::Unfinished(cause) = self { cause } else { self }

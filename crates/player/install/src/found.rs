@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use ridgeline_release::{Content, Entry, Node};
+use ridgeline_release::{Content, Node};
 
 use crate::record::{Owner, Placed, Row, Shipped, Stamp};
 
@@ -43,18 +43,13 @@ pub(crate) enum Standing {
     Foreign,
 }
 
-impl Disk<'_> {
-    /// Whether the entry is there already, apart from an executable bit that can be set.
-    pub fn has(&self, Entry { path, node }: &Entry) -> bool {
-        let Some(found) = self.found.get(path) else { return false };
-        let is_linked = matches!(found, Found::File { is_linked: true, .. });
-        found.is(&Shipped::of(node, None))
-            && !(is_linked && found.has_other_mode(node))
-            && !self.aliases.contains(path)
-    }
-}
-
 impl Found<'_> {
+    /// Whether it is `node` already, apart from an executable bit that can be set.
+    pub fn will_do_for(&self, node: &Node) -> bool {
+        let is_linked = matches!(self, Self::File { is_linked: true, .. });
+        self.is(&Shipped::of(node, None)) && !(is_linked && self.has_other_mode(node))
+    }
+
     pub fn content(&self) -> Option<&Content> {
         match self {
             Self::File { content, .. } => content.as_deref(),

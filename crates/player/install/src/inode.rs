@@ -4,6 +4,8 @@
 use std::fs::Metadata;
 use std::path::Path;
 
+#[cfg(windows)]
+pub(crate) use self::system::names;
 use crate::limits::COARSE_TIME_NANOS;
 
 /// Equal for two paths that name one file, folder or link: its volume, and its number there.
@@ -68,12 +70,21 @@ mod system {
     };
 
     pub fn identity(path: &Path) -> Option<super::Identity> {
-        let (file, mut it) = (open(path)?, BY_HANDLE_FILE_INFORMATION::default());
-        // SAFETY: the handle is open, and `it` is what the call fills.
-        let is_known =
-            unsafe { GetFileInformationByHandle(file.as_raw_handle(), &raw mut it) } != 0;
-        let number = u64::from(it.nFileIndexHigh) << 32 | u64::from(it.nFileIndexLow);
-        is_known.then_some((it.dwVolumeSerialNumber.into(), number))
+        let found = information(&open(path)?)?;
+        let number = u64::from(found.nFileIndexHigh) << 32 | u64::from(found.nFileIndexLow);
+        Some((found.dwVolumeSerialNumber.into(), number))
+    }
+
+    /// How many names a file has.
+    pub fn names(file: &File) -> Option<u32> {
+        Some(information(file)?.nNumberOfLinks)
+    }
+
+    fn information(file: &File) -> Option<BY_HANDLE_FILE_INFORMATION> {
+        let mut found = BY_HANDLE_FILE_INFORMATION::default();
+        // SAFETY: the handle is open, and `found` is what the call fills.
+        let result = unsafe { GetFileInformationByHandle(file.as_raw_handle(), &raw mut found) };
+        (result != 0).then_some(found)
     }
 
     pub fn changed(path: &Path, _: &Metadata) -> Option<i128> {

@@ -72,7 +72,7 @@ impl Reader<'_> {
         let manifest = Manifest::decode(&encoded).ok()?;
         if !manifest.layout().secret || log.subject()?.secret == self.secret.map(Secret::id) {
             self.read_runs(log, &name, &manifest);
-            self.last = Some(Base { name, encoded });
+            self.last = Some(Base::new(name, encoded));
         }
         Some(())
     }

@@ -14,14 +14,15 @@
 //! ```
 //!
 //! To cancel a call, drop its future. Whether it is cancelled, killed or loses power, the next call
-//! keeps what was fetched and finishes the job. Nothing on the disk is trusted: each new file must
+//! keeps what was fetched and finishes the job. Each new file must
 //! match the signed manifest's digest before it replaces anything.
 //!
 //! A `request` locks the folder and finds out which release is meant.
 //! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
-//! one, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), `stage`
-//! each changed file from local chunks, `plan` how to get the rest (from `lenders`, `deltas` or the
-//! `release`'s blocks), `supply` it, then `commit`. Every download goes through `fetch`, which knows
+//! one, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), find
+//! what the `local` files can lend to the `stage`, `plan` how to get the rest (from `lenders`, `deltas`
+//! or the `release`'s blocks), `supply` both, `prepare`, then `commit`, by renames or `in_place`.
+//! Every download goes through `fetch`, which knows
 //! the `preload` and the rate limit. `site` is the install's own folder, the `record` says whose each
 //! path is, and `replaced` keeps the files of which that is unknown.
 
@@ -33,18 +34,22 @@ mod deltas;
 mod download;
 mod error;
 mod estimate;
+mod exclusive;
 mod fetch;
 mod finder;
 mod found;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod game;
+mod in_place;
 mod inode;
 mod install;
+mod installed;
 mod kept;
 mod layers;
 mod lenders;
 mod limits;
+mod local;
 mod lock;
 mod manifest;
 mod notice;
@@ -55,6 +60,7 @@ mod plan;
 mod preflight;
 mod preload;
 mod preloading;
+mod prepare;
 mod progress;
 mod rate;
 mod record;
@@ -64,22 +70,26 @@ mod request;
 mod resemblance;
 mod running;
 mod secret_file;
+mod sections;
 mod site;
+mod sorted;
 mod spelling;
 mod stage;
 mod supply;
 mod survey;
 mod threads;
 mod undo;
+mod untouched;
 mod volume;
 mod wanted;
 mod window;
 mod work;
 
 pub use error::Error;
-pub use estimate::Estimate;
+pub use estimate::{DiskCost, Estimate};
 pub use finder::{Address, Finder, Found};
 pub use install::Install;
+pub use installed::{Installed, installed};
 pub use outcome::Outcome;
 #[doc(hidden)]
 pub use preload::{Blob, Note, RecordHeader, Subject};

@@ -2,8 +2,32 @@
 
 use std::time::Duration;
 
-/// The most bytes of a file that are gathered for one write.
-pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// The bytes of a file that are read, hashed and written at once. They fit a core's cache.
+pub const BATCH_BYTES: u64 = 512 << 10;
+
+/// Files are hashed, and patched in place, in sections of this length. An edit costs about one more
+/// than its own bytes, and their hashes take 0.05% of the file. BLAKE3 needs a power of two.
+pub const SECTION_BYTES: u64 = 64 << 10;
+
+/// A shorter file is always read before it is replaced, and built whole. That takes about as long as
+/// the syncs of a patch in place.
+pub const LONG_FILE_BYTES: u64 = 16 << 20;
+
+/// Sections that are kept in memory until their other parts come. Any more are read back to be hashed.
+pub const PARTIAL_SECTIONS_MAX: usize = 256;
+
+/// The disk is told to begin writing a staged file whenever it has got this many bytes more.
+pub const WRITE_BACK_BYTES: u64 = 8 << 20;
+
+/// Threads that copy into one file. Its writes take turns, so more would only wait.
+pub const COPIERS_MAX: usize = 4;
+
+/// A publisher is told of a file that players write whole, if that is so many times what differs.
+pub const SHIFTED_FACTOR: u64 = 5;
+
+const _: () = assert!(SECTION_BYTES.is_power_of_two() && BATCH_BYTES.is_multiple_of(SECTION_BYTES));
+// So a chunk is in at most two sections.
+const _: () = assert!(SECTION_BYTES > u16::MAX as u64);
 
 /// The memory for all that is being downloaded, unpacked or patched. Downloads wait for it.
 pub const WORKING_BYTES_MAX: u64 = 136 << 20;
@@ -65,9 +89,10 @@ pub const DOWNLOAD_WEIGHT_MAX: u64 = DOWNLOADS_MAX as u64 / 4;
 /// The space that a file is assumed to take is rounded up to this.
 pub const BLOCK_BYTES: u64 = 4096;
 
-/// Past this many files, Linux syncs their whole filesystem once, which is faster than each alone.
+/// Past this many files, Linux syncs their whole file system once. That is faster than each alone, unless
+/// other programs have much to write there.
 #[cfg(target_os = "linux")]
-pub const SEPARATE_SYNCS_MAX: usize = 64;
+pub const SEPARATE_SYNCS_MAX: usize = 4096;
 
 /// A longer name is tried on the disk first. eCryptfs, the tightest in common use, takes 143 bytes.
 pub const PLAIN_NAME_BYTES_MAX: usize = 100;
@@ -96,3 +121,13 @@ pub const HELD_FILES_MAX: usize = 256;
 
 /// How long a finished update waits to hear from an edge, before it leaves its report to the next call.
 pub const NOTICE_PROBE_WAIT_MAX: Duration = Duration::from_secs(10);
+
+/// A patch in place is given up once a program has waited so long to open its file. Linux lets that
+/// program in after `fs.lease-break-time`, which is 45 s unless it has been changed.
+pub const OPENER_WAIT_MAX: Duration = Duration::from_secs(30);
+
+/// The longest tick of the clock by which Linux and Windows give files their times.
+pub const CLOCK_TICK: Duration = Duration::from_millis(16);
+
+/// A new folder that holds this many paths is staged as a tree.
+pub const TREE_PATHS_MIN: usize = 64;

@@ -97,11 +97,11 @@ async fn find_kept(
         {
             return Some(checked);
         }
-        let on_disk = kept.others.iter().filter_map(|path| fs::read(path).ok());
+        let on_disk = kept.others.iter().filter_map(|path| fs::read(path).ok().map(Arc::new));
         let mut candidates = kept.bases().map(|it| it.encoded.clone()).chain(on_disk);
         candidates.find_map(|it| Checked::kept(&release, it, secret.as_ref())).or_else(|| {
             let preload = preload?;
-            Checked::preloaded(&release, preload.manifest_in(&preload.own)?, secret.as_ref())
+            Checked::preloaded(&release, preload.manifest_in(&preload.own)?.into(), secret.as_ref())
         })
     };
     blocking(kept, find).await

@@ -5,11 +5,10 @@ use std::collections::HashSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::folder_of;
 use ridgeline_proof::{Hash, codec};
 use ridgeline_release::limits::CHAIN_LINKS_MAX;
 use ridgeline_release::{
-    Chunk, ChunkId, Manifest, Packing, Run, Secret, cost, read_cost, total_length,
+    Chunk, ChunkId, Packing, Places, Run, Secret, cost, read_cost, total_length,
 };
 
 use crate::deltas::{self, Delta};
@@ -19,6 +18,7 @@ use crate::kept::{Base, Kept};
 use crate::limits::CHAIN_WORTH_BYTES_MIN;
 use crate::piece::{Leg, Piece};
 use crate::release::Release;
+use crate::site::free_space;
 use crate::stage::Gaps;
 
 /// A piece to apply.
@@ -36,6 +36,8 @@ pub(crate) struct Plan {
     pub runs: Vec<Source<Run>>,
     /// The targets that are kept for later deltas, including those that an earlier call left.
     pub kept: Vec<(PathBuf, Vec<Chunk>)>,
+    /// Where the install has the chunks that the pieces need.
+    pub local: Places,
     /// About how many bytes all that takes.
     pub cost: u64,
 }
@@ -56,16 +58,19 @@ impl Plan {
         let with = |deltas| Self::with_legs(release, lent, deltas, gaps, scratch);
         // It is made again if it wins, so that it is never in memory beside another.
         let without = || match with(Vec::new())? {
-            plan if plan.fits(release, scratch) => Ok(plan),
+            plan if plan.fits(release, gaps, scratch) => Ok(plan),
             _ => Self::with_legs(release, &[], Vec::new(), gaps, scratch),
         };
+        if kept.bases().next().is_none() {
+            return without();
+        }
         let (mut best, mut cost) = (None, without()?.cost);
         for base in kept.bases() {
             let deltas = deltas_from(base, release, cost).await?;
             if !deltas.is_empty()
                 && let plan = with(deltas)?
                 && plan.cost < cost
-                && plan.fits(release, scratch)
+                && plan.fits(release, gaps, scratch)
             {
                 (cost, best) = (plan.cost, Some(plan));
             }
@@ -81,7 +86,9 @@ impl Plan {
         scratch: &Path,
     ) -> Result<Self, Error> {
         let mut legs: Vec<_> = lent.iter().cloned().chain(deltas).collect();
-        drop_impossible(&mut legs, gaps);
+        let local =
+            gaps.local.places_of(legs.iter().flat_map(|leg| &leg.pieces).flat_map(Piece::source));
+        drop_impossible(&mut legs, &local);
         let mut is_lent = vec![false; gaps.wanted.capacity()];
         for piece in legs[..lent.len()].iter().flat_map(|leg| &leg.pieces) {
             for number in piece.target().iter().filter_map(|chunk| gaps.wanted.number(chunk)) {
@@ -112,7 +119,7 @@ impl Plan {
                 for (number, _) in gives {
                     covered[number] = true;
                 }
-                needs.extend(piece.source().iter().filter(|it| !gaps.local.has(it)).map(Chunk::id));
+                needs.extend(piece.source().iter().filter(|it| !local.has(it)).map(Chunk::id));
                 jobs.push(Job {
                     range,
                     working_bytes: total_length(piece.source()) + 4 * made,
@@ -127,6 +134,7 @@ impl Plan {
             }
         }
         plan.pieces.reverse();
+        plan.local = local;
         plan.finish(release, gaps, covered)
     }
 
@@ -138,13 +146,12 @@ impl Plan {
         Ok(self)
     }
 
-    /// Whether the disk has room for the kept targets beside the whole release. The releases of a
+    /// Whether the disk has room for the kept targets beside the staged files. The releases of a
     /// chain may be a stranger's, so they must also be in proportion to the one that is wanted.
-    fn fits(&self, release: &Release, scratch: &Path) -> bool {
+    fn fits(&self, release: &Release, gaps: &Gaps, scratch: &Path) -> bool {
         let whole: u64 = release.manifest().files().map(|(_, content)| content.length()).sum();
         let kept = self.kept_bytes();
-        let has_room =
-            || fs4::available_space(folder_of(scratch)).is_ok_and(|free| kept + whole <= free);
+        let has_room = || kept + gaps.room <= free_space(scratch);
         kept == 0 || (kept <= whole * CHAIN_LINKS_MAX as u64 && has_room())
     }
 
@@ -164,8 +171,8 @@ async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Le
     let (fetcher, secret) = (&release.fetcher, release.given_secret.as_ref());
     if let Some(delta) = release.delta.as_ref().filter(|it| it.is_from(release.name(), &base.name))
     {
-        let base = Manifest::decode(&base.encoded).ok();
-        let leg = base.and_then(|it| delta.clone().into_leg([&it, release.manifest()], secret));
+        let base = base.manifest();
+        let leg = base.and_then(|it| delta.clone().into_leg([it, release.manifest()], secret));
         return Ok(Vec::from_iter(leg));
     }
     let is_preloaded = Delta::is_preloaded(fetcher, release.name(), Some(&base.name));
@@ -176,10 +183,10 @@ async fn deltas_from(base: &Base, release: &Release, cost: u64) -> Result<Vec<Le
 }
 
 /// Drops each piece with a source chunk that is not on the disk, and that no earlier leg makes.
-fn drop_impossible(legs: &mut [Leg], gaps: &Gaps) {
+fn drop_impossible(legs: &mut [Leg], local: &Places) {
     let (mut made, count) = (HashSet::new(), legs.len());
     for (number, leg) in (1..).zip(legs) {
-        let is_there = |chunk: &Chunk| gaps.local.has(chunk) || made.contains(&chunk.id());
+        let is_there = |chunk: &Chunk| local.has(chunk) || made.contains(&chunk.id());
         leg.pieces.retain(|piece| piece.source().iter().all(is_there));
         if number < count {
             made.extend(leg.pieces.iter().flat_map(Piece::target).map(Chunk::id));

@@ -35,7 +35,7 @@ pub(crate) fn check(work: &Work, disk: &Disk, changes: &Changes) -> Result<(), E
     spelling::check(work, changes)?;
     let (mut links_tried, mut short_names) = (BTreeSet::new(), ShortNames::default());
     for Entry { path, .. } in manifest.entries() {
-        if disk.found.contains_key(path) && !disk.aliases.contains(path) {
+        if path.contains('~') && disk.found.contains_key(path) && !disk.aliases.contains(path) {
             let full = site.root.join(path);
             short_names.check(&full).map_err(|cause| Error::NameRefused { path: full, cause })?;
         }
@@ -50,7 +50,8 @@ pub(crate) fn check(work: &Work, disk: &Disk, changes: &Changes) -> Result<(), E
             })?;
         }
     }
-    let placed = placed.par_iter().map(|entry| site.root.join(&entry.path));
+    let placed = placed.par_iter().filter(|entry| disk.found.contains_key(&entry.path));
+    let placed = placed.map(|entry| site.root.join(&entry.path));
     placed.find_first(|full| is_mount_point(full)).map_or(Ok(()), |full| {
         Err(at(&full)(io::Error::other("it is a mount point, and must be replaced")))
     })

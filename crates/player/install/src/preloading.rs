@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_client::File;
+use ridgeline_durable::folder_of;
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{Header, ManifestError, block_name};
 
@@ -142,7 +143,7 @@ impl Preloading<'_> {
         let unheld = parts.iter().flat_map(|(origin, ranges)| {
             ranges.iter().filter(move |range| !fetcher.holds(origin, (*range).clone()))
         });
-        site.make_room([(preload.own.path.as_path(), length(unheld))].into_iter())?;
+        site.make_room(folder_of(&preload.own.path), length(unheld))?;
         let source = |(origin, ranges): (Origin, Vec<_>)| {
             let unheld =
                 records(ranges).into_iter().filter(|range| !fetcher.holds(&origin, range.clone()));
@@ -153,6 +154,7 @@ impl Preloading<'_> {
         let left = sources.iter().map(Source::bytes).sum();
         let bookmark = site.bookmark("preload", &self.release.binding().name);
         let meter = watcher.resume(bookmark, in_all.saturating_sub(left), left);
+        meter.show();
         download::run(fetcher, sources, &meter, |(), _| Ok(())).await?;
         blocking(preload, Preload::finish).await?;
         meter.finish();

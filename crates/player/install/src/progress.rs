@@ -16,14 +16,14 @@ use crate::site::create_anew;
 const BOOKMARK_FORMAT: u8 = 1;
 
 /// What an install is doing. The steps come in this order. They begin again if the channel is rolled
-/// back meanwhile, and the last two do if a file fails its check.
+/// back meanwhile, or if a file fails its check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
     /// Reading installed files that may have changed.
     Scanning,
     /// Building new files from chunks that are on the disk already.
     Copying,
-    /// Fetching the rest.
+    /// Fetching the rest. That begins during the step before, so the first report may be far along.
     Downloading,
     /// Checking the new files against the manifest.
     Checking,
@@ -55,10 +55,26 @@ impl Default for Watcher {
 
 impl Watcher {
     pub fn begin(&self, step: Step, total: u64) -> Meter {
-        self.meter(step, Count::new(0, total, total), None)
+        let meter = self.meter(step, Count::new(0, total, total), None);
+        meter.show();
+        meter
+    }
+
+    /// A meter that only tells of a cancel.
+    pub fn unheard(&self) -> Meter {
+        self.meter(Step::Copying, Count::new(0, 0, 0), None)
+    }
+
+    /// Fails once nobody waits for the result.
+    pub fn check(&self) -> io::Result<()> {
+        if self.cancelled.is_cancelled() {
+            return Err(io::Error::other("the install was cancelled"));
+        }
+        Ok(())
     }
 
     /// Begins to download the bytes that are `left`, after earlier calls have stored about `done`.
+    /// Nothing is reported until [`Meter::show`].
     pub fn resume(&self, bookmark: Bookmark, done: u64, left: u64) -> Meter {
         let shown = bookmark.read().and_then(|(shown, total)| Count::resumed(shown, total, left));
         let count = shown.unwrap_or(Count::new(done, done.saturating_add(left), left));
@@ -66,8 +82,7 @@ impl Watcher {
     }
 
     fn meter(&self, step: Step, count: Count, bookmark: Option<Bookmark>) -> Meter {
-        (self.listener)(Progress { step, done: count.done, total: count.total });
-        let state = Mutex::new(State { count, bookmark, marked: Instant::now() });
+        let state = Mutex::new(State { count, bookmark, marked: Instant::now(), is_shown: false });
         Meter { watcher: self.clone(), step, state }
     }
 }
@@ -143,6 +158,7 @@ struct State {
     count: Count,
     bookmark: Option<Bookmark>,
     marked: Instant,
+    is_shown: bool,
 }
 
 impl Drop for State {
@@ -154,11 +170,21 @@ impl Drop for State {
 }
 
 impl Meter {
+    /// For work that nobody follows, and that cannot be cancelled.
+    pub fn unheard() -> Self {
+        Watcher::default().unheard()
+    }
+
+    /// Reports how far the step has come, now and from now on.
+    pub fn show(&self) {
+        let state = &mut *self.state();
+        state.is_shown = true;
+        self.report(state.count.done, state.count.total);
+    }
+
     /// Fails once nobody waits for the result.
     pub fn add(&self, bytes: u64) -> io::Result<()> {
-        if self.watcher.cancelled.is_cancelled() {
-            return Err(io::Error::other("the install was cancelled"));
-        }
+        self.watcher.check()?;
         self.count(bytes);
         Ok(())
     }
@@ -177,7 +203,9 @@ impl Meter {
             bookmark.write(&state.count);
             state.marked = Instant::now();
         }
-        self.report(state.count.done, state.count.total);
+        if state.is_shown {
+            self.report(state.count.done, state.count.total);
+        }
     }
 
     /// Adds bytes to the step that were not foreseen.
@@ -255,9 +283,14 @@ mod tests {
         let bookmark =
             |subject: &[u8]| Bookmark { path: folder.path().join("b"), subject: Hash::of(subject) };
         let reports = heard(|watcher| {
-            watcher.resume(bookmark(b"a"), 0, 100).count(60);
-            watcher.resume(bookmark(b"a"), 20, 80).count(40);
-            watcher.resume(bookmark(b"another"), 0, 80).finish();
+            let resume = |subject, done, left| {
+                let meter = watcher.resume(bookmark(subject), done, left);
+                meter.show();
+                meter
+            };
+            resume(b"a", 0, 100).count(60);
+            resume(b"a", 20, 80).count(40);
+            resume(b"another", 0, 80).finish();
         });
         assert_eq!(reports, [(0, 100), (60, 100), (60, 100), (80, 100), (0, 80), (80, 80)]);
         assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);

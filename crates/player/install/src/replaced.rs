@@ -4,7 +4,7 @@
 //! lacks. So before any later release takes away a chunk that a list needs, that chunk is stored too.
 //! `replaced/N.list` has what one update added, and `replaced/N.chunks` its chunks, end to end.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Component, Path, PathBuf};
@@ -22,6 +22,7 @@ use crate::error::{Error, at};
 use crate::found::{Disk, Found};
 use crate::record::{read_manifest, read_or_default};
 use crate::site::{REPLACED, Site, create_anew, replace_file};
+use crate::stage::{Layout, Method};
 use crate::volume::set_executable;
 use crate::{ownership, request};
 
@@ -92,7 +93,13 @@ impl Store {
     }
 
     /// What must be stored before `changes` bring the `disk` to `wanted`.
-    pub fn plan(&self, changes: &Changes, disk: &Disk, wanted: &Manifest) -> Batch {
+    pub fn plan(
+        &self,
+        changes: &Changes,
+        disk: &Disk,
+        wanted: &Manifest,
+        layout: &Layout,
+    ) -> Batch {
         let known: HashSet<(&str, Hash)> =
             self.recipes.iter().map(|recipe| (&*recipe.path, recipe.content.digest)).collect();
         let mut recipes = Vec::new();
@@ -110,7 +117,16 @@ impl Store {
             return Batch::default();
         }
         let leaving = changes.paths(wanted).filter_map(|path| disk.found.get(path)?.content());
-        let staying = wanted.files().map(|(_, content)| content);
+        // After a kill, no chunk can be found in a file that is staged in part. So only its own stay there.
+        let in_part = layout.jobs.iter().filter(|job| job.method != Method::Whole);
+        let in_part: HashMap<_, _> =
+            in_part.filter_map(|job| Some((job.entry, job.old?))).collect();
+        let staying = wanted.entries().iter().enumerate().flat_map(|(number, entry)| {
+            let own: Option<HashSet<_>> =
+                in_part.get(&number).map(|old| old.chunks.iter().map(Chunk::id).collect());
+            let chunks = entry.node.content().into_iter().flat_map(|content| &content.chunks);
+            chunks.filter(move |chunk| own.as_ref().is_none_or(|own| own.contains(&chunk.id())))
+        });
         Batch { chunks: self.needed(&recipes, leaving, staying), recipes }
     }
 
@@ -120,12 +136,14 @@ impl Store {
             return Ok(());
         }
         let mut staged = Vec::new();
-        for path in site.staged_files()? {
+        for found in site.all_staged()?.into_iter().filter(|found| found.file_type().is_file()) {
+            let path = found.into_path();
             let content = File::open(&path).and_then(Content::of).map_err(at(&path))?;
             staged.push((path, content));
         }
         let leaving = staged.iter().map(|(_, content)| content);
-        let chunks = self.needed(&[], leaving, disk.found.values().filter_map(Found::content));
+        let staying = disk.found.values().filter_map(Found::content);
+        let chunks = self.needed(&[], leaving, staying.flat_map(|content| &content.chunks));
         let sources = staged.iter().map(|(path, content)| (path.clone(), placed(&content.chunks)));
         self.save(Batch { recipes: Vec::new(), chunks }, &Places::new(sources))
     }
@@ -135,12 +153,12 @@ impl Store {
         &self,
         more: &[Recipe],
         leaving: impl Iterator<Item = &'a Content>,
-        staying: impl Iterator<Item = &'a Content>,
+        staying: impl Iterator<Item = &'a Chunk>,
     ) -> Vec<Chunk> {
         let listed = self.recipes.iter().chain(more).flat_map(|recipe| &recipe.content.chunks);
         let mut needed: HashSet<_> =
             listed.filter(|chunk| !self.chunks.has(chunk)).map(Chunk::id).collect();
-        for chunk in staying.flat_map(|content| &content.chunks) {
+        for chunk in staying {
             needed.remove(&chunk.id());
         }
         let leaving = leaving.flat_map(|content| &content.chunks);
@@ -157,12 +175,13 @@ impl Store {
         let write = || {
             ownership::create_folders(&self.folder)?;
             sync_folder(folder_of(&self.folder))?;
-            let changed = "a file changed while it was being copied; update again";
-            write_chunks(&path, &batch.chunks, sources)?.ok_or_else(|| io::Error::other(changed))
+            write_chunks(&path, &batch.chunks, sources)
         };
-        if let Err(cause) = write() {
+        let root = folder_of(folder_of(&self.folder));
+        let written = write().map_err(at(&path));
+        if let Err(error) = written.and_then(|digest| digest.ok_or_else(|| Error::changed(root))) {
             let _ = fs::remove_file(&path);
-            return Err(at(&path)(cause));
+            return Err(error);
         }
         replace_file(&self.path("list"), &state_file::encode(FORMAT, &batch))?;
         self.add(batch);
@@ -181,7 +200,11 @@ impl Store {
 }
 
 /// Writes and syncs a file, and gives its digest. `None` if a chunk is in none of its places.
-fn write_chunks(path: &Path, chunks: &[Chunk], sources: &Places) -> io::Result<Option<Hash>> {
+pub(crate) fn write_chunks(
+    path: &Path,
+    chunks: &[Chunk],
+    sources: &Places,
+) -> io::Result<Option<Hash>> {
     let mut file = BufWriter::new(create_anew(path)?);
     let mut reader = ChunkReader::default();
     let mut hasher = blake3::Hasher::new();

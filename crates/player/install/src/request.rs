@@ -12,7 +12,7 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::Name;
 use tokio_util::sync::CancellationToken;
 
-use crate::call::{Call, Mode, Options};
+use crate::call::{Call, Mode, Options, Trust};
 use crate::error::Error;
 use crate::limits::MOVES_FOLLOWED_MAX;
 use crate::notice;
@@ -46,7 +46,10 @@ impl Request {
         let began = Instant::now();
         for _ in 0..MOVES_FOLLOWED_MAX {
             let mut release = None;
-            let outcome = self.attempt(&mut release).await;
+            let mut outcome = self.attempt(self.mode.trust(), &mut release).await;
+            if let Err(Error::Changed { .. }) = outcome.as_ref().map_err(Error::cause) {
+                outcome = self.attempt(Trust::Nothing, &mut release).await;
+            }
             if let (Err(Error::Download(NotFound(_) | Revoked(_))), Some(release)) =
                 (outcome.as_ref().map_err(Error::cause), release)
                 && let Target::Channel(channel) = &self.target
@@ -66,7 +69,7 @@ impl Request {
     }
 
     /// Notes in `release` which one it went for.
-    async fn attempt(&self, release: &mut Option<Name>) -> Result<Outcome, Error> {
+    async fn attempt(&self, trust: Trust, release: &mut Option<Name>) -> Result<Outcome, Error> {
         let folder = &self.options.folder;
         let listener = self.options.listener.clone();
         let watcher = Watcher { listener, cancelled: CancellationToken::new() };
@@ -86,8 +89,14 @@ impl Request {
                 notice::send_earlier(&self.options.client, folder).await;
             }
             let options = self.options.clone();
-            let call =
-                Call { options, site: site.clone(), release: found, channel, mode: self.mode };
+            let call = Call {
+                options,
+                site: site.clone(),
+                release: found,
+                channel,
+                mode: self.mode,
+                trust,
+            };
             let outcome = call.run(watcher).await?;
             if self.mode.commits() {
                 notice::send(&self.options.client, folder, &outcome.release).await;

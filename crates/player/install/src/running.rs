@@ -17,18 +17,18 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
     let programs = changes.rows.keys().map(String::as_str).filter(|path| is_exe(path));
     for path in programs.chain(changes.paths(&work.manifest)) {
         let full = work.site.root.join(path);
-        let lower = |path: &Path| Path::new(&path.to_string_lossy().to_lowercase()).to_owned();
-        let is_named = |named: &Path| {
-            lower(Path::new(path)).starts_with(lower(named.strip_prefix(".").unwrap_or(named)))
-        };
-        if system::is_held(&full)
-            && !work.launcher.iter().any(|named| is_named(named))
-            && !system::is_loaded_here(&full)
-        {
+        if system::is_held(&full) && !is_launchers(work, path) && !system::is_loaded_here(&full) {
             return Err(Error::InUse(full));
         }
     }
     Ok(())
+}
+
+/// Whether the launcher has named `path` as its own.
+pub(crate) fn is_launchers(work: &Work, path: &str) -> bool {
+    let lower = |path: &Path| Path::new(&path.to_string_lossy().to_lowercase()).to_owned();
+    let mut named = work.launcher.iter().map(|named| named.strip_prefix(".").unwrap_or(named));
+    named.any(|named| lower(Path::new(path)).starts_with(lower(named)))
 }
 
 /// Whether `path` is a Windows program.

@@ -1,17 +1,18 @@
 //! An install's own folder, `.ridgeline`: the lock, the record, the last manifests, staged files, and
 //! what is kept of the player's files.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 use std::fs::{self, File, Metadata};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use ridgeline_client::Turn;
 use ridgeline_durable::{folder_of, if_present, sync_folder};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
+use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{Error, at};
 use crate::inode::identity;
@@ -82,6 +83,7 @@ impl Site {
             }
         }
         keep_only_files(&self.chain_folder())?;
+        keep_only_files(&self.hashes_folder())?;
         keep_only_files(&self.own.join(REPLACED))?;
         self.first.clear_strays()
     }
@@ -94,14 +96,32 @@ impl Site {
         Self { root: root.to_owned(), own, first, others, own_disk_is_full, lock }
     }
 
+    /// Whether no call has left work for a later one, and no earlier version has a record here.
+    pub fn has_nothing_pending(&self) -> bool {
+        let is_pending = |name: &str| {
+            name == NEW_MANIFEST
+                || name.starts_with(preload::PREFIX)
+                || FIRST_FORMAT_FILES.contains(&name)
+        };
+        let is_settled = |found: io::Result<fs::DirEntry>| {
+            found.is_ok_and(|found| !is_pending(&found.file_name().to_string_lossy()))
+        };
+        fs::read_dir(&self.own).is_ok_and(|mut own| own.all(is_settled))
+            && fs::read_dir(self.first.stage()).is_ok_and(|mut staged| staged.next().is_none())
+    }
+
+    pub fn record_path(&self) -> PathBuf {
+        self.own.join(RECORD)
+    }
+
     /// What may save downloading a manifest.
     pub fn read_kept(root: &Path) -> Result<Kept, Error> {
         let site = Self::view(root);
-        let base = |name| Base { name, encoded: fs::read(site.old_manifest()).unwrap_or_default() };
-        let Record { release, game, .. } = Record::read(root)?;
+        let base = |name| Base::new(name, fs::read(site.old_manifest()).unwrap_or_default());
+        let record = Record::read(root)?;
         Ok(Kept {
-            installed: release.map(base),
-            game,
+            installed: record.release.clone().map(base),
+            record: Arc::new(record),
             preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
             given: None,
@@ -171,7 +191,10 @@ impl Site {
     pub fn store_manifests(&self, new: &[u8], previous: Option<&[u8]>) -> Result<(), Error> {
         let write = |path: PathBuf, bytes| write_synced(&path, bytes).map_err(at(&path));
         write(self.new_manifest(), new)?;
-        previous.map_or(Ok(()), |bytes| write(self.previous_manifest(), bytes))
+        let Some(previous) = previous else { return Ok(()) };
+        let _ = fs::remove_file(self.previous_manifest());
+        let linked = fs::hard_link(self.old_manifest(), self.previous_manifest());
+        linked.or_else(|_| write(self.previous_manifest(), previous))
     }
 
     /// The bookmark of a download, which a `purpose` and a release tell from others.
@@ -185,38 +208,36 @@ impl Site {
         self.own.join("chain")
     }
 
+    /// Where the hashes of long files' sections are kept.
+    pub fn hashes_folder(&self) -> PathBuf {
+        self.own.join("hashes")
+    }
+
     /// Where the next version of `path` is built.
     pub fn staged(&self, path: &str) -> PathBuf {
         self.volume(path).stage().join(&Hash::of(path.as_bytes()).to_string()[..32])
     }
 
-    /// The files that are staged now, on every volume.
-    pub fn staged_files(&self) -> Result<HashSet<PathBuf>, Error> {
-        let mut files = HashSet::new();
-        for stage in self.volumes().map(Volume::stage) {
-            for file in if_present(fs::read_dir(&stage)).map_err(at(&stage))?.into_iter().flatten()
-            {
-                files.insert(file.map_err(at(&stage))?.path());
+    /// The files and folders that are staged now, on every volume. Each folder comes after what it holds.
+    pub fn all_staged(&self) -> Result<Vec<DirEntry>, Error> {
+        let mut all = Vec::new();
+        for stage in self.volumes().map(Volume::stage).filter(|stage| stage.is_dir()) {
+            for found in WalkDir::new(&stage).min_depth(1).contents_first(true) {
+                all.push(found.map_err(|error| at(&stage)(error.into()))?);
             }
         }
-        Ok(files)
+        Ok(all)
     }
 
-    /// Makes the folders for these staged files, and checks that each has room for so many bytes.
-    pub fn make_room<'a>(&self, files: impl Iterator<Item = (&'a Path, u64)>) -> Result<(), Error> {
-        let mut stages = HashMap::<_, u64>::new();
-        files.for_each(|(staged, bytes)| *stages.entry(folder_of(staged)).or_default() += bytes);
-        for (stage, needed) in stages {
-            create_folders(stage).map_err(at(stage))?;
-            // Some disks cannot say, or say that they have no size. A write will tell if one is full.
-            let space = fs4::statvfs(stage).ok().filter(|space| space.total_space() > 0);
-            let free = space.map_or(u64::MAX, |space| space.available_space());
-            if needed > free {
-                let disk = |path: &Path| identity(path).map(|(disk, _)| disk);
-                let is_own = disk(stage) == disk(&self.first.stage());
-                self.own_disk_is_full.store(is_own, Ordering::Relaxed);
-                return Err(Error::NoSpace { needed, free });
-            }
+    /// Makes one of our own folders, and checks that it has room for so many bytes.
+    pub fn make_room(&self, folder: &Path, needed: u64) -> Result<(), Error> {
+        create_folders(folder).map_err(at(folder))?;
+        let free = free_space(folder);
+        if needed > free {
+            let disk = |path: &Path| identity(path).map(|(disk, _)| disk);
+            let is_own = disk(folder) == disk(&self.first.stage());
+            self.own_disk_is_full.store(is_own, Ordering::Relaxed);
+            return Err(Error::NoSpace { needed, free });
         }
         Ok(())
     }
@@ -253,6 +274,7 @@ impl Site {
             if_present(fs::remove_file(self.own.join(name))).map_err(at(&self.own))?;
         }
         fs::remove_dir_all(self.first.stage()).map_err(at(&self.own))?;
+        if_present(fs::remove_dir_all(self.hashes_folder())).map_err(at(&self.own))?;
         // It stays if it holds anything else.
         let _ = fs::remove_dir(&self.own);
         Ok(())
@@ -265,6 +287,14 @@ impl Drop for Site {
             self.tidy();
         }
     }
+}
+
+/// The free bytes on the disk that holds `folder`, or would. Some disks cannot say, or say that they
+/// have no size. A write will tell if one of those is full.
+pub(crate) fn free_space(folder: &Path) -> u64 {
+    let space =
+        folder.ancestors().find(|path| path.exists()).and_then(|path| fs4::statvfs(path).ok());
+    space.filter(|space| space.total_space() > 0).map_or(u64::MAX, |space| space.available_space())
 }
 
 /// Makes an empty file with the umask's mode. One that is there may be another user's, so it goes.

@@ -4,6 +4,7 @@ use std::fs;
 use std::io::Write;
 use std::sync::Arc;
 
+use futures_util::future::try_join;
 use ridgeline_durable::if_present;
 use ridgeline_release::{Chunk, Packing, Places, Run, placed, route, total_length};
 
@@ -15,64 +16,77 @@ use crate::plan::{Application, Plan};
 use crate::progress::{Meter, Step};
 use crate::release::Release;
 use crate::site::create_anew;
-use crate::stage::{self, Gaps, Sound};
+use crate::stage::{Gaps, Sink, Sound, Stage};
 use crate::threads::blocking;
-use crate::wanted::{Sink, Wanted};
+use crate::wanted::Wanted;
 use crate::work::Work;
 
-/// Fills the gaps in the staged files of `entries`, and checks each against its digest.
+/// Fills the staged files, from the install and by downloading at the same time.
 ///
-/// Each attempt relies on less than the one before. The first follows the plan. The second fetches
-/// what a delta, a frame or the preload failed to give, chunk by chunk from the edge. The third does
-/// not even trust the chunks' short hashes, and fetches whole files.
-pub(crate) async fn complete(
+/// It follows the plan, and then fetches what a delta, a frame or the preload failed to give, chunk by
+/// chunk from the edge.
+pub(crate) async fn fill(
     release: &Release,
     work: &Arc<Work>,
     (plan, gaps): (Plan, Gaps),
-    entries: Vec<usize>,
-) -> Result<Sound, Error> {
-    let wanted = Arc::new(gaps.wanted);
+    stage: &Arc<Stage>,
+) -> Result<(), Error> {
     let fetched = (plan.bytes() as f64 * gaps.fetched_per_missing) as u64;
     let meter =
         work.watcher.resume(work.site.bookmark("update", &work.release), fetched, plan.bytes());
-    follow(release, work, plan, gaps.local, &wanted, &meter).await?;
-    let release = &release.direct();
-    if !wanted.is_complete() {
-        let sources = release.sources(release.route(&wanted, Packing::Chunks, Vec::new()))?;
+    let target = Arc::new(Target { stage: stage.clone(), wanted: gaps.wanted, work: work.clone() });
+    let copying = stage.begin_copying(work);
+    let copy = async {
+        blocking(&target, |target| target.stage.copy(&target.work, copying)).await?;
+        meter.show();
+        Ok(())
+    };
+    try_join(copy, follow(release, plan, &target, &meter)).await?;
+    if !target.wanted.is_complete() {
+        let release = release.direct();
+        let sources =
+            release.sources(release.route(&target.wanted, Packing::Chunks, Vec::new()))?;
         meter.extend(sources.iter().map(Source::bytes).sum());
-        release.download(sources, &meter, writer(&wanted, work)).await?;
+        release.download(sources, &meter, move |chunks, bytes| target.write(chunks, bytes)).await?;
     }
     meter.finish();
-    drop(wanted);
-    let wrong = match blocking(work, move |work| stage::check(work, &entries)).await? {
-        Ok(sound) => return Ok(sound),
-        Err(wrong) => wrong,
-    };
-    fetch_whole(release, work, &wrong).await?;
-    match blocking(work, move |work| stage::check(work, &wrong)).await? {
-        Ok(sound) => Ok(sound),
-        Err(wrong) => Err(Error::Inconsistent(work.name_of(work.file(wrong[0]).0)?)),
+    Ok(())
+}
+
+/// Where downloaded chunks go. It holds the folder's lock until the last write, even if the call is dropped.
+struct Target {
+    stage: Arc<Stage>,
+    wanted: Wanted,
+    work: Arc<Work>,
+}
+
+impl Target {
+    fn write(&self, chunks: &[Chunk], bytes: &[u8]) -> Result<bool, Error> {
+        self.stage.receive(&self.wanted, chunks, bytes)
     }
 }
 
 async fn follow(
     release: &Release,
-    work: &Arc<Work>,
     plan: Plan,
-    mut local: Places,
-    wanted: &Arc<Wanted>,
+    target: &Arc<Target>,
     meter: &Meter,
 ) -> Result<(), Error> {
+    let work = &target.work;
+    let mut local = plan.local;
     if !plan.kept.is_empty() {
         let unkept = plan.kept.iter().filter(|(path, _)| !path.exists());
-        work.site.make_room(unkept.map(|(path, chunks)| (path.as_path(), total_length(chunks))))?;
+        work.site.make_room(
+            &work.site.chain_folder(),
+            unkept.map(|(_, chunks)| total_length(chunks)).sum(),
+        )?;
         local.extend(plan.kept.iter().map(|(path, chunks)| (path.clone(), placed(chunks))));
     }
     let local = Arc::new(local);
     for sources in in_stages(plan.pieces) {
-        let (local, wanted, lock) = (local.clone(), wanted.clone(), work.clone());
+        let local = local.clone();
+        let wanted = target.clone();
         let apply = move |Application { piece, secret, keep }, stored: Vec<u8>| {
-            let _held = &lock;
             let make = |source: Option<Vec<u8>>| piece.make(&source?, &stored, secret.as_ref());
             // The source is hashed only if the target comes out wrong, or is kept for another delta.
             if keep.is_none()
@@ -91,7 +105,8 @@ async fn follow(
     let scratch =
         blocking(work, |work| if_present(fs::remove_dir_all(work.site.chain_folder()))).await;
     scratch.map_err(at(&work.site.chain_folder()))?;
-    release.download(plan.runs, meter, writer(wanted, work)).await
+    let target = target.clone();
+    release.download(plan.runs, meter, move |chunks, bytes| target.write(chunks, bytes)).await
 }
 
 /// A patch may need what came before it, so each delta has a stage to itself. Runs need nothing.
@@ -107,30 +122,34 @@ fn in_stages(sources: Vec<Source<Application>>) -> Vec<Vec<Source<Application>>>
     stages
 }
 
-/// Writes wanted chunks. It holds the folder's lock until the last write, even if the call is dropped.
-fn writer(
-    wanted: &Arc<Wanted>,
+/// Fetches the files of `entries`, which are in order and have failed their check. It does not even
+/// trust the chunks' short hashes, and takes each chunk from its own place.
+pub(crate) async fn fetch_whole(
+    release: &Release,
     work: &Arc<Work>,
-) -> impl Fn(&[Chunk], &[u8]) -> Result<bool, Error> + use<> {
-    let (wanted, lock) = (wanted.clone(), work.clone());
-    move |chunks, bytes| {
-        let _held = &lock;
-        wanted.write(chunks, bytes)
-    }
-}
-
-/// Fetches the files of `entries`, which are in order, each chunk from its own place.
-async fn fetch_whole(release: &Release, work: &Arc<Work>, entries: &[usize]) -> Result<(), Error> {
+    failed: Arc<Stage>,
+    entries: Vec<usize>,
+) -> Result<Vec<Sound>, Error> {
+    let release = release.direct();
     let wanted = |slot: &ridgeline_release::Slot| entries.binary_search(&slot.entry).is_ok();
     let sources = release.sources(route(&work.manifest, Packing::Plain, wanted, &|_| false))?;
+    let stage = Arc::new(blocking(work, move |work| failed.afresh(work, &entries)).await?);
     let meter = work.watcher.begin(Step::Downloading, sources.iter().map(Source::bytes).sum());
-    let (work, secret) = (work.clone(), release.secret().cloned());
+    let target =
+        Target { stage: stage.clone(), wanted: Wanted::new(Places::default()), work: work.clone() };
+    let target = Arc::new(target);
+    let secret = release.secret().cloned();
     let write = move |run: Run, stored| {
-        let (staged, mut sink) = (work.site.staged(work.file(run.start.0).0), Sink::default());
-        sink.write(&staged, run.start.1, &run.unpack(stored, secret.as_ref()).unwrap_or_default())?;
+        let bytes = run.unpack(stored, secret.as_ref()).unwrap_or_default();
+        let mut sink = Sink::default();
+        sink.write(target.stage.file(run.start.0), run.start.1, &bytes)?;
         sink.flush()
     };
     download::run(&release.fetcher, sources, &meter, write).await?;
     meter.finish();
-    Ok(())
+    let (sound, wrong) = blocking(work, move |work| stage.check(work)).await?;
+    match wrong.first() {
+        Some(entry) => Err(Error::Inconsistent(work.name_of(work.file(*entry).0)?)),
+        None => Ok(sound),
+    }
 }

@@ -2,11 +2,12 @@
 //! that a release could have made.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Component, Path};
 
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
 use ridgeline_proof::Hash;
@@ -19,28 +20,28 @@ use crate::changes::parent;
 use crate::error::{Error, at};
 use crate::found::{Disk, Found, Standing};
 use crate::inode::{self, identity};
+use crate::limits::LONG_FILE_BYTES;
 use crate::progress::{Step, Watcher};
 use crate::record::{Record, Row, Shipped, Stamp};
+use crate::sections;
 use crate::site::Site;
+use crate::sorted::{Cursor, paths_of_either};
 use crate::volume::mount_of;
 
-/// The files of the new release and of the installed one.
-type ByDigest<'a> = HashMap<Hash, &'a Content>;
-
 impl<'a> Disk<'a> {
-    /// With `trust_stamps`, a file that is to stay and looks untouched is not read.
-    pub fn survey(
-        site: &Site,
-        record: &Record,
-        [new, old]: [&'a Manifest; 2],
-        trust_stamps: bool,
-        watcher: &Watcher,
-    ) -> Result<Self, Error> {
-        let wanted = new.entries().iter().map(|entry| &entry.path);
-        let paths: BTreeSet<_> = record.rows.keys().chain(wanted).collect();
+    /// Finds what kind of thing is at each path, and the install's volumes. It reads no file.
+    pub fn list(site: &Site, record: &Record, new: &Manifest) -> Result<Self, Error> {
+        let paths = paths_of_either(&record.rows, new);
+        let beside = paths.chunk_by(|(a, _), (b, _)| parent(a) == parent(b));
+        let mut folders: HashSet<_> = beside.map(|paths| parent(paths[0].0)).collect();
+        let recorded =
+            record.rows.iter().filter(|(_, row)| row.shipped() == Some(&Shipped::Folder));
+        folders.extend(recorded.map(|(path, _)| path.as_str()));
+        let (folders, others): (Vec<_>, Vec<_>) =
+            paths.iter().map(|(path, _)| *path).partition(|path| folders.contains(path.as_str()));
         let mut disk = Self::default();
         let mut moved = BTreeSet::new();
-        for path in paths {
+        for path in folders {
             disk.look(&site.root, path.clone())?;
             if record.rows.get(path).and_then(Row::shipped) == Some(&Shipped::Folder)
                 && disk.follow(&site.root, path)?
@@ -48,6 +49,7 @@ impl<'a> Disk<'a> {
                 moved.insert(path);
             }
         }
+        disk.look_at_all(&site.root, &others)?;
         let mount = |path: &str| mount_of(&site.root.join(path));
         let folders = disk.found.iter().filter(|(_, found)| matches!(found, Found::Folder));
         let tops = folders.map(|(path, _)| path);
@@ -60,14 +62,31 @@ impl<'a> Disk<'a> {
         if record.release.is_none() && new.files().any(|(path, _)| disk.found.contains_key(path)) {
             disk.look_around(&site.root)?;
         }
-        let known = new.files().chain(old.files()).map(|(_, it)| (it.digest, it)).collect();
-        if trust_stamps {
-            disk.recall(record, new, &known);
-        }
-        disk.read(&site.root, [new, old], &known, watcher);
-        disk.forget_false_modes(site, new);
-        disk.find_aliases(site, record, new);
         Ok(disk)
+    }
+
+    /// Lists a path again that has just been changed.
+    pub fn look_again(&mut self, root: &Path, path: &str) -> Result<(), Error> {
+        self.found.remove(path);
+        self.look(root, path.into())
+    }
+
+    /// Finds what is in the listed files. With `trust_stamps`, one that looks untouched is not read if
+    /// it is to stay, or if it is long and gets a new version. Staging reads what it replaces of those.
+    pub fn survey(
+        &mut self,
+        site: &Site,
+        record: &Record,
+        [new, old]: [&'a Manifest; 2],
+        trust_stamps: bool,
+        watcher: &Watcher,
+    ) {
+        if trust_stamps {
+            self.recall(record, [new, old]);
+        }
+        self.read(&site.root, [new, old], watcher);
+        self.forget_false_modes(site, new);
+        self.find_aliases(site, record, new);
     }
 
     /// Where the chunks of the files that were read are, in the install at `root`.
@@ -80,13 +99,39 @@ impl<'a> Disk<'a> {
     }
 
     fn look(&mut self, root: &Path, path: String) -> Result<(), Error> {
-        let parent = path.rsplit_once('/').map(|(parent, _)| self.found.get(parent));
-        if matches!(parent, None | Some(Some(Found::Folder))) && !self.found.contains_key(&path) {
-            let full = root.join(&path);
-            let found = if_present(inspect(&full)).map_err(at(&full))?;
-            self.found.extend(found.map(|found| (path, found)));
+        if !self.found.contains_key(&path)
+            && let Some(found) = self.find(root, &path)?
+        {
+            self.found.insert(path, found);
         }
         Ok(())
+    }
+
+    /// Lists paths on every core. Their folders must have been listed.
+    fn look_at_all(&mut self, root: &Path, paths: &[&String]) -> Result<(), Error> {
+        let find_some = |paths: &[&String]| {
+            let mut all = Vec::with_capacity(paths.len());
+            for path in paths {
+                all.extend(self.find(root, path)?.map(|found| (String::clone(path), found)));
+            }
+            Ok(all)
+        };
+        let found: Vec<_> = paths.par_chunks(512).map(find_some).collect::<Result<_, Error>>()?;
+        self.found = std::mem::take(&mut self.found)
+            .into_iter()
+            .chain(found.into_iter().flatten())
+            .collect();
+        Ok(())
+    }
+
+    /// What is at `path`, if that is in a folder which has been listed.
+    fn find(&self, root: &Path, path: &str) -> Result<Option<Found<'a>>, Error> {
+        if !parent(path).is_empty() && !matches!(self.found.get(parent(path)), Some(Found::Folder))
+        {
+            return Ok(None);
+        }
+        let full = root.join(path);
+        if_present(inspect(&full)).map_err(at(&full))
     }
 
     /// If the player has moved our folder at `path` out of the install and left a link, takes the
@@ -111,7 +156,7 @@ impl<'a> Disk<'a> {
     fn forget_own_folders(&mut self, site: &Site, new: &Manifest) -> Result<(), ManifestError> {
         let own: HashMap<_, _> =
             site.volumes().filter_map(|it| Some((identity(it.own())?, it.own()))).collect();
-        let mut forgotten = HashSet::new();
+        let mut forgotten = HashSet::default();
         for (path, found) in &self.found {
             if forgotten.contains(parent(path)) {
                 forgotten.insert(path.clone());
@@ -142,28 +187,28 @@ impl<'a> Disk<'a> {
         Ok(())
     }
 
-    fn recall(&mut self, record: &Record, new: &Manifest, known: &ByDigest<'a>) {
+    fn recall(&mut self, record: &Record, [new, old]: [&'a Manifest; 2]) {
+        let mut recorded_at = Cursor::new(&record.rows);
+        let mut wanted_at =
+            Cursor::new(new.entries().iter().map(|entry| (&entry.path, &entry.node)));
         for (path, found) in &mut self.found {
+            let long = || old.get(path)?.content().filter(|old| old.length() >= LONG_FILE_BYTES);
             if let Found::File { stamp, content, .. } = found
                 && let Some(Shipped::File(digest, stamped)) =
-                    record.rows.get(path).and_then(Row::shipped)
+                    recorded_at.get(path).and_then(Row::shipped)
                 && stamped.is_some_and(|stamped| stamped.vouches_for(stamp))
-                && matches!(new.get(path), Some(Node::File { content, .. }) if content.digest == *digest)
+                && let Some(next) = wanted_at.get(path).and_then(Node::content)
+                && let Some(known) = Some(next).filter(|next| next.digest == *digest).or_else(long)
+                && known.digest == *digest
             {
-                *content = known.get(digest).copied().map(Cow::Borrowed);
+                *content = Some(Cow::Borrowed(known));
             }
         }
     }
 
     /// Cutting a file into chunks takes several times as long as hashing it. So one that has the
     /// length that a manifest gives its path is hashed first, in the hope that its chunks are known.
-    fn read(
-        &mut self,
-        root: &Path,
-        manifests: [&Manifest; 2],
-        known: &ByDigest<'a>,
-        watcher: &Watcher,
-    ) {
+    fn read(&mut self, root: &Path, manifests: [&'a Manifest; 2], watcher: &Watcher) {
         let unread = self.found.iter_mut().filter_map(|(path, found)| match found {
             Found::File { stamp, content: content @ None, .. } => {
                 Some((path, stamp.length, content))
@@ -174,11 +219,18 @@ impl<'a> Disk<'a> {
         let meter = watcher.begin(Step::Scanning, unread.iter().map(|(_, length, _)| length).sum());
         unread.into_par_iter().for_each(|(path, length, content)| {
             let open = || File::open(root.join(path)).map(|file| meter.reading(file));
-            let has_length = |manifest: &Manifest| {
-                matches!(manifest.get(path), Some(Node::File { content, .. }) if content.length() == length)
-            };
-            if manifests.into_iter().any(has_length) {
-                if let Some(&known) = open().and_then(digest).ok().and_then(|hash| known.get(&hash)) {
+            let listed = manifests.into_iter().filter_map(|manifest| manifest.get(path)?.content());
+            let listed = Vec::from_iter(listed.filter(|listed| listed.length() == length));
+            if !listed.is_empty() {
+                let hashed = if length >= LONG_FILE_BYTES {
+                    let hashes = sections::hash_file(&root.join(path), length, &meter);
+                    hashes.map(|hashes| sections::digest(&hashes))
+                } else {
+                    open().and_then(digest)
+                };
+                if let Ok(hashed) = hashed
+                    && let Some(known) = listed.into_iter().find(|listed| listed.digest == hashed)
+                {
                     *content = Some(Cow::Borrowed(known));
                     return;
                 }
@@ -193,8 +245,9 @@ impl<'a> Disk<'a> {
 
     /// NTFS and FAT show an executable bit that cannot be changed.
     fn forget_false_modes(&mut self, site: &Site, new: &Manifest) {
+        let mut found_at = Cursor::new(&mut self.found);
         for Entry { path, node } in new.entries() {
-            if let Some(found) = self.found.get_mut(path)
+            if let Some(found) = found_at.get(path)
                 && found.has_other_mode(node)
                 && !site.volume(path).holds_modes()
                 && let Found::File { executable, .. } = found
@@ -205,9 +258,10 @@ impl<'a> Disk<'a> {
     }
 
     fn find_aliases(&mut self, site: &Site, record: &Record, new: &Manifest) {
+        let mut wanted_at = Cursor::new(new.entries().iter().map(|entry| (&entry.path, ())));
         let is_dropped = |(path, row): &(&String, &Row)| {
             let standing = || self.found.get(*path).map(|found| found.standing(row));
-            new.get(path).is_none() && !matches!(standing(), None | Some(Standing::Foreign))
+            wanted_at.get(path).is_none() && !matches!(standing(), None | Some(Standing::Foreign))
         };
         let dropped = Vec::from_iter(record.rows.iter().filter(is_dropped).map(|(path, _)| path));
         if dropped.is_empty() {
@@ -231,7 +285,7 @@ pub(crate) fn digest(file: impl io::Read) -> io::Result<Hash> {
     Ok(blake3::Hasher::new().update_reader(file)?.finalize().into())
 }
 
-fn inspect<'a>(path: &Path) -> io::Result<Found<'a>> {
+pub(crate) fn inspect<'a>(path: &Path) -> io::Result<Found<'a>> {
     let metadata = path.symlink_metadata()?;
     Ok(if metadata.is_dir() {
         Found::Folder

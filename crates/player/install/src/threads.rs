@@ -1,7 +1,9 @@
 //! Runs disk work off the caller's thread.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
 
+use rayon::prelude::*;
 use tokio::sync::oneshot;
 
 use crate::error::Error;
@@ -16,6 +18,23 @@ where
 {
     let with = with.clone();
     ridgeline_durable::blocking(move || work(&with))
+}
+
+/// Does `work` on each item, on up to so many threads, which take the items in order. Each thread has
+/// a state of its own. All stop at the first error.
+pub(crate) fn in_order<T: Sync, S: Default>(
+    items: &[T],
+    threads: usize,
+    work: impl Fn(&mut S, &T) -> Result<(), Error> + Sync,
+) -> Result<(), Error> {
+    let next = AtomicUsize::new(0);
+    (0..threads.min(items.len())).into_par_iter().try_for_each(|_| {
+        let mut state = S::default();
+        while let Some(item) = items.get(next.fetch_add(1, Ordering::Relaxed)) {
+            work(&mut state, item).inspect_err(|_| next.store(items.len(), Ordering::Relaxed))?;
+        }
+        Ok(())
+    })
 }
 
 /// Lets work on another thread have its call's task make one check, which may need the network.

@@ -7,12 +7,18 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Seek};
 use std::path::{Path, PathBuf};
 
+use ridgeline_release::{Content, Places, placed};
+
 use crate::error::{Error, at};
-use crate::site::create_anew;
-use crate::volume::{Volume, set_executable};
+use crate::exclusive::Exclusive;
+use crate::in_place::UndoLog;
+use crate::replaced::write_chunks;
+use crate::site::{Site, create_anew};
+use crate::stage::dropped;
+use crate::volume::{Volume, clear_unless, set_executable};
 use crate::{layers, ownership};
 
-enum Done {
+enum Done<'a> {
     Renamed {
         from: PathBuf,
         to: PathBuf,
@@ -29,25 +35,84 @@ enum Done {
         spare: PathBuf,
         stage: PathBuf,
     },
+    /// The patch has at least begun.
+    Patched(&'a UndoLog),
+    /// The old file is gone.
+    Converted(Box<Difference<'a>>),
     MadeFolder(PathBuf),
     RemovedFolder(PathBuf),
     SetMode(PathBuf, Permissions),
 }
 
+/// What makes a file's old content from its new.
+struct Difference<'a> {
+    path: PathBuf,
+    old: &'a Content,
+    new: &'a Content,
+    permissions: Permissions,
+    /// Holds the chunks that only `old` has.
+    saved: PathBuf,
+}
+
+impl Difference<'_> {
+    /// Puts the old file in the new one's place.
+    fn rebuild(self) -> io::Result<()> {
+        let Self { path, old, new, permissions, saved } = self;
+        let spare = saved.with_extension("rebuilt");
+        let dropped = dropped(old, new);
+        let sources = Places::new([(path.clone(), placed(&new.chunks)), (saved, placed(&dropped))]);
+        if write_chunks(&spare, &old.chunks, &sources)? != Some(old.digest) {
+            return Err(io::Error::other("it has been changed meanwhile"));
+        }
+        if spare.metadata()?.permissions() != permissions {
+            fs::set_permissions(&spare, permissions)?;
+        }
+        fs::rename(spare, path)
+    }
+}
+
 /// Makes changes, and remembers them.
 #[derive(Default)]
-pub(crate) struct Undo {
-    done: Vec<Done>,
-    /// How many of those are [`Done::Held`].
+pub(crate) struct Undo<'a> {
+    done: Vec<Done<'a>>,
+    /// What undoes the next rename, after [`Undo::will_rebuild`].
+    difference: Option<Box<Difference<'a>>>,
+    /// How many of the changes are [`Done::Held`].
     held: usize,
     /// The scratch folder of each volume, by its own folder.
     scratch: HashMap<PathBuf, PathBuf>,
 }
 
-impl Undo {
+impl<'a> Undo<'a> {
+    pub fn patch(&mut self, log: &'a UndoLog, file: &mut Exclusive) -> io::Result<()> {
+        self.done.push(Done::Patched(log));
+        log.apply(file)
+    }
+
+    /// Prepares for a rename over `path` that frees its room. Only the chunks that `new` lacks are kept.
+    pub fn will_rebuild(
+        &mut self,
+        path: &Path,
+        [old, new]: [&'a Content; 2],
+        volume: &Volume,
+    ) -> io::Result<()> {
+        let saved = self.spare_name(volume)?;
+        let sources = Places::new([(path.to_owned(), placed(&old.chunks))]);
+        if write_chunks(&saved, &dropped(old, new), &sources)?.is_none() {
+            return Err(io::Error::other("it changed while it was being read; update again"));
+        }
+        let permissions = path.metadata()?.permissions();
+        self.difference =
+            Some(Box::new(Difference { path: path.into(), old, new, permissions, saved }));
+        Ok(())
+    }
+
     pub fn rename(&mut self, from: &Path, to: &Path) -> io::Result<()> {
         fs::rename(from, to)?;
-        self.done.push(Done::Renamed { from: from.into(), to: to.into() });
+        self.done.push(match self.difference.take() {
+            Some(difference) => Done::Converted(difference),
+            None => Done::Renamed { from: from.into(), to: to.into() },
+        });
         Ok(())
     }
 
@@ -146,7 +211,7 @@ impl Undo {
     }
 
     /// Takes every change back, the latest first. New files return to the stage.
-    pub fn take_back(self) -> Result<(), Error> {
+    pub fn take_back(self, site: &Site) -> Result<(), Error> {
         self.done.into_iter().rev().try_for_each(|done| match done {
             Done::Renamed { from: path, to: moved } | Done::Linked { path, old: moved } => {
                 fs::rename(moved, &path).map_err(at(&path))
@@ -159,11 +224,16 @@ impl Undo {
                         return Err(error);
                     }
                     for staged in fs::read_dir(stage)? {
-                        fs::remove_file(staged?.path())?;
+                        clear_unless(&staged?.path(), |_| false)?;
                     }
                     copy(&old, &spare)
                 });
                 copied.and_then(|()| fs::rename(spare, &path)).map_err(at(&path))
+            }
+            Done::Patched(log) => log.take_back(site).map_err(at(&site.root.join(log.path()))),
+            Done::Converted(difference) => {
+                let path = difference.path.clone();
+                difference.rebuild().map_err(at(&path))
             }
             Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
             Done::RemovedFolder(path) => ownership::create_folder(&path).map_err(at(&path)),

@@ -14,6 +14,9 @@ use tempfile::{Builder, TempDir};
 
 use crate::ownership::{create_folder, create_folders};
 
+/// Ends the name of a new folder that is staged with all that it holds.
+pub(crate) const TREE_EXTENSION: &str = "tree";
+
 /// A part of an install within which files can be renamed.
 #[derive(Debug)]
 pub(crate) struct Volume {
@@ -59,7 +62,14 @@ impl Volume {
         }
         clear_unless(&self.displaced(), Metadata::is_dir)?;
         clear_unless(&self.all_scratch(), Metadata::is_dir)?;
-        keep_only_files(&self.stage())
+        clear_unless(&self.stage(), Metadata::is_dir)?;
+        for found in if_present(fs::read_dir(self.stage()))?.into_iter().flatten() {
+            let path = found?.path();
+            // What does not belong in a tree is deleted before anything is written there.
+            let is_tree = path.extension().is_some_and(|extension| extension == TREE_EXTENSION);
+            clear_unless(&path, if is_tree { Metadata::is_dir } else { Metadata::is_file })?;
+        }
+        Ok(())
     }
 
     /// Windows cannot delete a running launcher's old program, so a later call does.

@@ -1,15 +1,10 @@
 //! The chunks that are still to be written, each with every place where it belongs.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Seek, SeekFrom, Write};
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use ridgeline_release::{Chunk, Places, split};
 
-use crate::error::{Error, at};
-use crate::limits::WRITE_BUFFER_BYTES;
-use crate::ownership::open_to_write;
+use crate::error::Error;
 
 #[derive(Debug)]
 pub(crate) struct Wanted {
@@ -36,18 +31,13 @@ impl Wanted {
         self.arrived.iter().all(|arrived| arrived.load(Ordering::Relaxed))
     }
 
-    /// Writes those of `chunks` that are wanted, and that `bytes` really holds. Says whether it held
-    /// all of them.
-    pub fn write(&self, chunks: &[Chunk], bytes: &[u8]) -> Result<bool, Error> {
-        let mut sink = Sink::default();
-        let held_all = self.receive(chunks, bytes, |chunk, bytes| {
-            let mut places = self.places.find(chunk).map(|place| self.places.get(place));
-            places.try_for_each(|(path, offset)| sink.write(path, offset, bytes))
-        })?;
-        sink.flush().map(|()| held_all)
+    /// Each place where `chunk` belongs: its file's number, and its offset.
+    pub fn places(&self, chunk: &Chunk) -> impl Iterator<Item = (usize, u64)> {
+        self.places.find(chunk).map(|place| self.places.get_numbered(place))
     }
 
-    /// As [`Wanted::write`], but gives each chunk to `keep`.
+    /// Gives `keep` those of `chunks` that are wanted and that `bytes` really holds, each only once.
+    /// Says whether it held all of them.
     pub fn receive(
         &self,
         chunks: &[Chunk],
@@ -60,44 +50,12 @@ impl Wanted {
                 held_all = false;
                 continue;
             }
-            for place in self.places.find(chunk) {
-                self.arrived[place].store(true, Ordering::Relaxed);
+            let mut places = self.places.find(chunk);
+            // Another thread may have the same chunk.
+            if places.all(|place| !self.arrived[place].swap(true, Ordering::Relaxed)) {
+                keep(chunk, bytes)?;
             }
-            keep(chunk, bytes)?;
         }
         Ok(held_all)
-    }
-}
-
-/// Writes chunks, without a system call for each while they follow one another in one file.
-#[derive(Default)]
-pub(crate) struct Sink<'a>(Option<(&'a Path, BufWriter<File>, u64)>);
-
-impl<'a> Sink<'a> {
-    pub fn write(&mut self, path: &'a Path, offset: u64, bytes: &[u8]) -> Result<(), Error> {
-        if self.0.as_ref().is_some_and(|(open, ..)| open.as_os_str() != path.as_os_str()) {
-            self.flush()?;
-        }
-        self.write_open(path, offset, bytes).map_err(at(path))
-    }
-
-    pub fn flush(&mut self) -> Result<(), Error> {
-        self.0.take().map_or(Ok(()), |(path, mut file, _)| file.flush().map_err(at(path)))
-    }
-
-    fn write_open(&mut self, path: &'a Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let (_, file, position) = match &mut self.0 {
-            Some(open) => open,
-            closed => closed.insert((
-                path,
-                BufWriter::with_capacity(WRITE_BUFFER_BYTES, open_to_write(path)?),
-                0,
-            )),
-        };
-        if *position != offset {
-            file.seek(SeekFrom::Start(offset))?;
-        }
-        *position = offset + bytes.len() as u64;
-        file.write_all(bytes)
     }
 }

@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
 use ridgeline_proof::{Hash, codec};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::{folder_of, if_present, replace};
 
@@ -20,7 +20,7 @@ pub fn read<T: DeserializeOwned>(path: &Path, format: u8) -> io::Result<Option<T
 }
 
 /// The value in a file's bytes.
-pub fn decode<T: DeserializeOwned>(bytes: &[u8], format: u8) -> io::Result<T> {
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], format: u8) -> io::Result<T> {
     let fail = |kind, what: &str| io::Error::new(kind, what);
     let damaged = || fail(ErrorKind::InvalidData, "is damaged");
     let (checksum, body) = bytes.split_first_chunk().ok_or_else(damaged)?;

@@ -34,14 +34,40 @@ impl Selection {
     }
 
     /// `None` if it reaches beyond `all`, or takes more chunks than are `allowed`.
-    fn pick(&self, mut all: &[Chunk], allowed: &mut usize) -> Option<Vec<Chunk>> {
+    fn pick(&self, all: &Numbered, allowed: &mut usize) -> Option<Vec<Chunk>> {
         let mut picked = Vec::new();
+        let mut end = 0_usize;
         for &(skip, take) in &self.0 {
             *allowed = allowed.checked_sub(take as usize)?;
-            all.split_off(..skip as usize)?;
-            picked.extend_from_slice(all.split_off(..take as usize)?);
+            let start = end.checked_add(skip as usize)?;
+            end = start.checked_add(take as usize).filter(|end| *end <= all.count)?;
+            picked.extend((start..end).map(|number| all.get(number)));
         }
         Some(picked)
+    }
+}
+
+/// A manifest's chunks by their numbers, with no copy of them.
+struct Numbered<'a> {
+    /// Each file's chunks, with the number of the first.
+    files: Vec<(usize, &'a [Chunk])>,
+    count: usize,
+}
+
+impl<'a> Numbered<'a> {
+    fn new(manifest: &'a Manifest) -> Self {
+        let mut numbered = Self { files: Vec::new(), count: 0 };
+        for (_, content) in manifest.files() {
+            numbered.files.push((numbered.count, &content.chunks));
+            numbered.count += content.chunks.len();
+        }
+        numbered
+    }
+
+    fn get(&self, number: usize) -> Chunk {
+        let (first, chunks) =
+            self.files[self.files.partition_point(|(first, _)| *first <= number) - 1];
+        chunks[number - first]
     }
 }
 
@@ -119,11 +145,11 @@ impl DeltaIndex {
     /// The patches, which fill `body` of the delta's file. `None` if one is beyond the limits, or if
     /// together they would make more than the release holds.
     pub fn patches(&self, [base, release]: [&Manifest; 2], body: Range<u64>) -> Option<Vec<Patch>> {
-        let [old, new] =
-            [base, release].map(|it| it.slots().map(|at| at.chunk).collect::<Vec<_>>());
-        let mut sources_left = (old.len() + new.len()) * BORROWED_CHUNKS_FACTOR;
-        let (mut targets_left, mut bytes_left, mut at) =
-            (new.len(), total_length(&new), body.start);
+        let [old, new] = [base, release].map(Numbered::new);
+        let mut sources_left = (old.count + new.count) * BORROWED_CHUNKS_FACTOR;
+        let mut targets_left = new.count;
+        let mut bytes_left: u64 = release.files().map(|(_, content)| content.length()).sum();
+        let mut at = body.start;
         let check = |entry: &PatchEntry| {
             let source = entry.source.pick(&old, &mut sources_left)?;
             let target = entry.target.pick(&new, &mut targets_left)?;

@@ -56,6 +56,16 @@ pub enum Node {
     Link(String),
 }
 
+impl Node {
+    /// Its bytes, if it is a file.
+    pub fn content(&self) -> Option<&Content> {
+        match self {
+            Self::File { content, .. } => Some(content),
+            _ => None,
+        }
+    }
+}
+
 /// Whether a file may be run. `None` where the system has no such bit.
 #[cfg_attr(not(unix), expect(unused_variables))]
 pub fn is_executable(file: &Metadata) -> Option<bool> {
@@ -142,8 +152,12 @@ impl Manifest {
 
     /// What is at `path`.
     pub fn get(&self, path: &str) -> Option<&Node> {
-        let at = self.entries.binary_search_by(|entry| entry.path.as_str().cmp(path)).ok()?;
-        Some(&self.entries[at].node)
+        Some(&self.entries[self.position(path)?].node)
+    }
+
+    /// The number of the entry that has `path`.
+    pub fn position(&self, path: &str) -> Option<usize> {
+        self.entries.binary_search_by(|entry| entry.path.as_str().cmp(path)).ok()
     }
 
     /// Checks that no two paths differ only in case or in how their accents are composed.
@@ -157,16 +171,23 @@ impl Manifest {
         Ok(())
     }
 
+    fn has_folder(&self, path: &str) -> bool {
+        // Most entries are beside the one before.
+        let last = self.entries.last().and_then(|last| last.path.rsplit_once('/'));
+        last.is_some_and(|(folder, _)| folder == path) || self.get(path) == Some(&Node::Folder)
+    }
+
     fn check(&self, Entry { path, node }: &Entry) -> Result<(), &'static str> {
         if path.len() > NAME_BYTES_MAX {
             return Err("the path is too long");
         }
-        if !path.split('/').all(is_plain_part) {
+        // The other parts are those of its parent, which is an entry too.
+        if !path.rsplit('/').take(1).all(is_plain_part) {
             return Err("a part of the path is not a plain file name on this system");
         }
         match path.rsplit_once('/') {
             _ if is_reserved(path) => return Err("an install keeps its state there"),
-            Some((parent, _)) if self.get(parent) != Some(&Node::Folder) => {
+            Some((parent, _)) if !self.has_folder(parent) => {
                 return Err("its parent is not a folder");
             }
             _ => {}
@@ -221,5 +242,8 @@ fn is_plain_part(part: &str) -> bool {
 
 /// A spelling that is the same for paths that a case-insensitive disk takes for one.
 pub fn folded(path: &str) -> String {
+    if path.is_ascii() {
+        return path.to_ascii_lowercase();
+    }
     path.to_uppercase().to_lowercase().nfd().collect()
 }

@@ -10,12 +10,15 @@ use rayon::prelude::*;
 use crate::limits::{PLACES_TRIED_MAX, READ_BUFFER_BYTES};
 use crate::{Chunk, total_length};
 
-/// Where chunks are, or are to go. It takes 24 bytes a place.
+/// Where chunks are, or are to go. It takes 25 bytes a place.
 #[derive(Debug, Default)]
 pub struct Places {
     files: Vec<PathBuf>,
     /// Sorted.
     places: Vec<Place>,
+    /// Hashes are spread evenly, so their first bits lead to a few places. For each value of those
+    /// bits, this has the number of the first.
+    starts: Vec<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +53,16 @@ impl Places {
             self.files.push(path);
         }
         self.places.par_sort_unstable();
+        let mut starts = Vec::new();
+        for (number, place) in (0..).zip(&self.places) {
+            starts.resize(self.bucket(place.hash) + 1, number);
+        }
+        self.starts = starts;
+    }
+
+    /// An index into [`Places::starts`], or past its end if no place has so high a hash.
+    fn bucket(&self, hash: u64) -> usize {
+        ((u128::from(hash) * (self.places.len() / 4) as u128) >> 64) as usize
     }
 
     /// The number of places.
@@ -60,13 +73,13 @@ impl Places {
     /// The numbers of a chunk's places.
     pub fn find(&self, chunk: &Chunk) -> Range<usize> {
         let (id, of) = ((chunk.hash.number(), chunk.length), |it: &Place| (it.hash, it.length));
-        let start = self.places.partition_point(|place| of(place) < id);
-        let mut rest = &self.places[start..];
-        // Most chunks have one place, which spares a second long search.
-        if rest.get(1).is_some_and(|second| of(second) != id) {
-            rest = &rest[..1];
-        }
-        start..start + rest.partition_point(|place| of(place) == id)
+        let start_of =
+            |bucket| self.starts.get(bucket).map_or(self.count(), |start: &u32| *start as usize);
+        let bucket = self.bucket(chunk.hash.number());
+        let first = start_of(bucket);
+        let near = &self.places[first..start_of(bucket + 1)];
+        first + near.partition_point(|place| of(place) < id)
+            ..first + near.partition_point(|place| of(place) <= id)
     }
 
     /// Whether the chunk has a place.
@@ -76,8 +89,14 @@ impl Places {
 
     /// The file and offset of the place with this number.
     pub fn get(&self, number: usize) -> (&Path, u64) {
+        let (file, offset) = self.get_numbered(number);
+        (&self.files[file], offset)
+    }
+
+    /// The same with the file's number, in the order in which the files were given.
+    pub fn get_numbered(&self, number: usize) -> (usize, u64) {
         let Place { file, offset, .. } = self.places[number];
-        (&self.files[file as usize], offset)
+        (file as usize, offset)
     }
 
     /// The bytes of `chunks`, end to end. `None` if one of them is not where it should be.

@@ -19,6 +19,9 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
+    Decoder { name: "install-notice", samples: notice, feed: install_notice },
+    Decoder { name: "install-undo", samples: undo, feed: install_undo },
+    Decoder { name: "install-hashes", samples: hashes, feed: install_hashes },
     Decoder { name: "install-progress", samples: progress, feed: install_progress },
 ];
 
@@ -96,6 +99,34 @@ fn replaced() -> Vec<Vec<u8>> {
 fn install_replaced(bytes: &[u8]) -> bool {
     let file = format!("{STATE_FOLDER}/replaced/1.list");
     in_folder(&file, bytes, ridgeline_install::fuzzing::read_replaced)
+}
+
+/// The format, and the release that is yet to be reported.
+fn notice() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1_u8, "/studio/1"))]
+}
+
+fn install_notice(bytes: &[u8]) -> bool {
+    in_folder(&format!("{STATE_FOLDER}/uncounted"), bytes, ridgeline_install::fuzzing::read_notice)
+}
+
+/// The format, the path, the old digest and length, the new length, and the changed sections.
+fn undo() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1_u8, Some(("pack", Hash([7; 32]), 5_u64, 6_u64, vec![0_u32]))))]
+}
+
+fn install_undo(bytes: &[u8]) -> bool {
+    in_folder(&format!("{STATE_FOLDER}/stage/a.undo"), bytes, ridgeline_install::fuzzing::read_undo)
+}
+
+/// The format, and the hash of a file's only section, which is its digest.
+fn hashes() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1_u8, vec![[7_u8; 32]]))]
+}
+
+fn install_hashes(bytes: &[u8]) -> bool {
+    let read = |root: &Path| ridgeline_install::fuzzing::read_hashes(root, Hash([7; 32]));
+    in_folder(&format!("{STATE_FOLDER}/hashes/{}", "07".repeat(16)), bytes, read)
 }
 
 /// The format, which download it is, and how many of how many bytes were shown as done.

@@ -4,12 +4,12 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
-
-use ridgeline_release::{Entry, Manifest, Node};
+use ridgeline_release::{Manifest, Node};
 
 use crate::found::{Disk, Standing};
 use crate::record::{Owner, Placed, Row, Rows, Shipped};
+use crate::sorted::{Cursor, paths_of_either};
+use crate::stage::{Method, is_data};
 
 /// What becomes of that which is at a path.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -43,47 +43,69 @@ pub(crate) struct Changes {
 
 impl Changes {
     pub fn plan(recorded: &Rows, disk: &Disk, wanted: &Manifest) -> Self {
-        let mut changes = Self { actions: Vec::new(), rows: Rows::new(), adopted: Vec::new() };
-        let mut intact = BTreeMap::new();
-        for (path, row) in recorded.iter().rev() {
-            let standing = disk.found.get(path).map(|found| found.standing(row));
-            let (placed, old) = match standing {
-                None | Some(Standing::Foreign) => continue,
-                Some(Standing::Edited(placed)) => (placed, Fate::Displace),
-                Some(Standing::Intact(placed)) => {
-                    let old = fate(&placed, wanted.get(path));
-                    intact.insert(path.as_str(), old.clone());
-                    (placed, old)
+        let [mut removals, mut placings, mut modes] = [const { Vec::new() }; 3];
+        let mut rows = Vec::with_capacity(wanted.entries().len());
+        let mut adopted = Vec::new();
+        let mut recorded_at = Cursor::new(recorded);
+        let mut found_at = Cursor::new(&disk.found);
+        for (path, entry) in paths_of_either(recorded, wanted) {
+            let found = found_at.get(path);
+            let node = entry.map(|entry| &wanted.entries()[entry].node);
+            let mut row = Row::default();
+            // The fate of what is there, if that is as its row says.
+            let mut intact = None;
+            if let Some((found, before)) = found.zip(recorded_at.get(path)) {
+                row.placed = match found.standing(before) {
+                    Standing::Foreign => None,
+                    Standing::Edited(placed) => Some(placed),
+                    Standing::Intact(placed) => {
+                        intact = Some(fate(&placed, node));
+                        Some(placed)
+                    }
+                };
+                row.part = before.part.clone().filter(|_| row.placed.is_some());
+            }
+            if let Some((entry, node)) = entry.zip(node) {
+                let shipped = Shipped::of(node, found.and_then(|found| found.stamp()));
+                if intact.is_none() && found.is_some_and(|found| found.is(&shipped)) {
+                    row.placed = Some(Placed { owner: Owner::Player, shipped });
+                    adopted.push(entry);
                 }
-            };
-            let row = Row { placed: Some(placed), incoming: None, part: row.part.clone() };
-            changes.rows.insert(path.clone(), row);
-            if wanted.get(path).is_none() {
-                changes.actions.push(Action::Remove { path: path.clone(), old });
+                if !found.is_some_and(|found| found.will_do_for(node))
+                    || disk.aliases.contains(path)
+                {
+                    row.incoming = Some(Box::new(Shipped::of(node, None)));
+                    placings.push(Action::Place { entry, old: intact.unwrap_or(Fate::Displace) });
+                } else if found.is_some_and(|found| found.has_other_mode(node)) {
+                    modes.push(Action::SetMode { entry });
+                }
+            } else if row.placed.is_some() {
+                removals.push(Action::Remove {
+                    path: path.clone(),
+                    old: intact.unwrap_or(Fate::Displace),
+                });
+            } else {
+                continue;
             }
+            rows.push((path.clone(), row));
         }
-        let mut modes = Vec::new();
-        for (entry, listed @ Entry { path, node }) in wanted.entries().iter().enumerate() {
-            let found = disk.found.get(path);
-            let shipped = Shipped::of(node, found.and_then(|found| found.stamp()));
-            let old = intact.remove(path.as_str());
-            if old.is_none() && found.is_some_and(|found| found.is(&shipped)) {
-                changes.row(path).placed = Some(Placed { owner: Owner::Player, shipped });
-                changes.adopted.push(entry);
-            }
-            if !disk.has(listed) {
-                changes.row(path).incoming = Some(Shipped::of(node, None));
-                changes.actions.push(Action::Place { entry, old: old.unwrap_or(Fate::Displace) });
-            } else if found.is_some_and(|found| found.has_other_mode(node)) {
-                modes.push(Action::SetMode { entry });
-            }
-        }
-        changes.actions.extend(modes);
-        changes
+        let actions = removals.into_iter().rev().chain(placings).chain(modes).collect();
+        Self { actions, rows: rows.into_iter().collect(), adopted }
     }
 
-    fn row(&mut self, path: &str) -> &mut Row {
-        self.rows.entry(path.to_owned()).or_default()
+    /// Has each changed file that can be mended in place kept as a difference, and not displaced whole.
+    pub fn mend_in_place(&mut self, disk: &Disk, wanted: &Manifest) {
+        for action in &mut self.actions {
+            if let Action::Place { entry, old: fate @ Fate::Displace } = action
+                && let listed = &wanted.entries()[*entry]
+                && let Some(found) = disk.found.get(&listed.path)
+                && let Some((old, new)) = found.content().zip(listed.node.content())
+                && is_data(listed)
+                && Method::in_place(old, new).is_some()
+            {
+                *fate = Fate::KeepDifference(Shipped::File(old.digest, found.stamp()));
+            }
+        }
     }
 
     /// The entries that are missing or wrong, in order.
@@ -94,12 +116,6 @@ impl Changes {
         })
     }
 
-    /// Those of [`Changes::placed`] that are files, and so are staged.
-    pub fn staged(&self, wanted: &Manifest) -> Vec<usize> {
-        let is_file = |&entry: &usize| matches!(wanted.entries()[entry].node, Node::File { .. });
-        self.placed().filter(is_file).collect()
-    }
-
     /// Every path that is to be placed or removed, with the fate of what is there.
     pub fn fates<'a>(&'a self, wanted: &'a Manifest) -> impl Iterator<Item = (&'a str, &'a Fate)> {
         self.actions.iter().filter_map(|action| Some((action.path(wanted), action.fate()?)))
@@ -108,6 +124,16 @@ impl Changes {
     /// Every path that is to be placed or removed.
     pub fn paths<'a>(&'a self, wanted: &'a Manifest) -> impl Iterator<Item = &'a str> {
         self.fates(wanted).map(|(path, _)| path)
+    }
+}
+
+impl Fate {
+    /// What may be deleted.
+    pub fn deleted(&self) -> Option<&Shipped> {
+        match self {
+            Self::Displace => None,
+            Self::Delete(shipped) | Self::KeepDifference(shipped) => Some(shipped),
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! A model of a folder that knows who wrote each thing in it, under a player, updates and kills.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use ridgeline_release::Content;
+use ridgeline_release::{Content, Entry};
 
 use super::*;
 use crate::found::Found;
@@ -94,7 +95,9 @@ impl Model {
             || self.things.get(parent(path)).is_some_and(|thing| thing.node == Node::Folder);
         if random.u8(..4) == 0 {
             self.take(path);
-        } else if has_folder && !row.shipped().into_iter().chain(&row.incoming).any(is_recorded) {
+        } else if has_folder
+            && !row.shipped().into_iter().chain(row.incoming.as_deref()).any(is_recorded)
+        {
             self.take(path);
             let thing = Thing { node, is_linked: random.bool(), is_players: true };
             self.things.insert(path.into(), thing);

@@ -79,10 +79,10 @@ pub(super) fn read(root: &Path) -> Result<Record, Error> {
         let next = if is_renamed { installed } else { read_manifest(&own.join(NEW_MANIFEST)) };
         for (path, claim) in paths.incoming {
             let incoming = claim.shipped(&path, &next, &details);
-            record.rows.entry(path).or_default().incoming = Some(incoming);
+            record.rows.entry(path).or_default().incoming = Some(Box::new(incoming));
         }
     }
-    record.forget_times_of(&own.join(DETAILS));
+    super::forget_times_of(&own.join(DETAILS), record.rows.values_mut());
     if details == Details::default() {
         adoption::mark_by_times(root, &mut record.rows);
     }

@@ -23,7 +23,7 @@ use crate::game::Game;
 use crate::inode;
 use crate::site::{MANIFEST, RECORD, replace_file};
 
-const FORMAT: u8 = 2;
+pub(crate) const FORMAT: u8 = 2;
 
 /// A file with the stamp that it had when it was last checked is not read again, if it is to stay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,7 +95,7 @@ pub(crate) struct Placed {
 pub(crate) struct Row {
     pub placed: Option<Placed>,
     /// What an unfinished commit meant to put there.
-    pub incoming: Option<Shipped>,
+    pub incoming: Option<Box<Shipped>>,
     /// The optional part of the release that has the path. No release has parts yet.
     pub part: Option<Label>,
 }
@@ -121,7 +121,7 @@ impl Row {
 pub(crate) type Rows = BTreeMap<String, Row>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Record {
+pub(crate) struct Record<R = Rows> {
     /// The release of the latest commit that began.
     pub release: Option<Name>,
     /// The key that had signed it then. Version 0.2.0 recorded none, and 0.3 may have left two.
@@ -131,7 +131,8 @@ pub(crate) struct Record {
     pub is_unfinished: bool,
     /// That commit was a download's, which deletes the record when it ends.
     pub is_passing: bool,
-    pub rows: Rows,
+    /// A list of pairs has the same encoding as a map, and is quicker to decode.
+    pub rows: R,
 }
 
 impl Record {
@@ -144,7 +145,7 @@ impl Record {
             first_format::read(root)?
         } else {
             let mut record: Self = read_or_default(&own.join(RECORD), FORMAT)?;
-            record.forget_times_of(&own.join(RECORD));
+            forget_times_of(&own.join(RECORD), record.rows.values_mut());
             record
         };
         if record.release.is_none() {
@@ -161,6 +162,14 @@ impl Record {
         let own = root.join(STATE_FOLDER);
         replace_file(&own.join(RECORD), &state_file::encode(FORMAT, self))?;
         first_format::remove(&own)
+    }
+
+    /// Writes it, unless it is the `stored` one and that is in today's format.
+    pub fn write_unless(&self, stored: &Self, root: &Path) -> Result<(), Error> {
+        if self == stored && !first_format::exists(&root.join(STATE_FOLDER)) {
+            return Ok(());
+        }
+        self.write(root)
     }
 
     /// Gives up the right to delete the files that `next` changes or drops, so that they are kept.
@@ -180,14 +189,14 @@ impl Record {
         let own = root.join(STATE_FOLDER);
         own.join(RECORD).exists() || first_format::exists(&own)
     }
+}
 
-    /// A disk's clock ticks coarsely, so a file that changed in the tick in which its stamp was written
-    /// to `path` could change again and keep its time. Such times are left out.
-    fn forget_times_of(&mut self, path: &Path) {
-        let written = time_of_change(path);
-        for stamp in self.rows.values_mut().filter_map(Row::stamp_mut) {
-            stamp.changed.take_if(|changed| Some(*changed) == written);
-        }
+/// A disk's clock ticks coarsely, so a file that changed in the tick in which its stamp was written
+/// to `path` could change again and keep its time. Such times are left out.
+pub(crate) fn forget_times_of<'a>(path: &Path, rows: impl Iterator<Item = &'a mut Row>) {
+    let written = time_of_change(path);
+    for stamp in rows.filter_map(Row::stamp_mut) {
+        stamp.changed.take_if(|changed| Some(*changed) == written);
     }
 }
 

@@ -1,0 +1,167 @@
+//! Opens a file that no other program has open or mapped, and that has no other name.
+//!
+//! Only such a file may be changed in place, and only replacing such a file frees its room. Linux and
+//! Windows can say so. On other systems no file counts as one.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+use std::time::Instant;
+
+use crate::limits::OPENER_WAIT_MAX;
+
+/// Until it is dropped, a program that opens the file waits on Linux, and is refused on Windows.
+/// So this process must not open it again either.
+pub(crate) struct Exclusive {
+    file: File,
+    /// When nobody was last seen to wait.
+    undisturbed: Instant,
+}
+
+impl Exclusive {
+    /// Opens it to read and write. `None` if it is in use, or if that cannot be ruled out.
+    pub fn open(path: &Path) -> Option<Self> {
+        let undisturbed = Instant::now();
+        Some(Self { file: system::open(path)?, undisturbed })
+    }
+
+    /// The file, for one short read or write. Fails once a program that waits may soon be let in.
+    pub fn file(&mut self) -> io::Result<&File> {
+        let now = Instant::now();
+        if system::is_undisturbed(&self.file) {
+            self.undisturbed = now;
+        } else if self.undisturbed.elapsed() > OPENER_WAIT_MAX {
+            return Err(io::Error::other(
+                "another program has opened it; close the game and try again",
+            ));
+        }
+        Ok(&self.file)
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.file.sync_all()
+    }
+}
+
+#[cfg(target_os = "linux")]
+mod system {
+    use std::fs::File;
+    use std::os::fd::AsRawFd;
+    use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+    use std::path::Path;
+
+    use libc::{F_GETLEASE, F_SETLEASE, F_SETOWN, F_UNLCK, F_WRLCK, SIGURG, c_int};
+
+    /// From `asm-generic/fcntl.h`.
+    const F_SETSIG: c_int = 10;
+
+    /// The kernel grants a write lease only on a file that nothing else has open, and a mapping keeps
+    /// its file open.
+    pub fn open(path: &Path) -> Option<File> {
+        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+        let file = File::options().read(true).write(true).custom_flags(flags).open(path).ok()?;
+        file.metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
+        // A lease's usual signal would end the launcher. This one is ignored, and with no owner none is sent.
+        if control(&file, F_SETSIG, SIGURG) != 0 || control(&file, F_SETLEASE, F_WRLCK) != 0 {
+            return None;
+        }
+        control(&file, F_SETOWN, 0);
+        Some(file)
+    }
+
+    pub fn is_undisturbed(file: &File) -> bool {
+        control(file, F_GETLEASE, 0) == F_WRLCK
+    }
+
+    impl Drop for super::Exclusive {
+        fn drop(&mut self) {
+            // A process that the launcher is just starting has a copy of the descriptor.
+            control(&self.file, F_SETLEASE, F_UNLCK);
+        }
+    }
+
+    #[expect(unsafe_code, reason = "rustix has no leases")]
+    fn control(file: &File, command: c_int, argument: c_int) -> c_int {
+        // SAFETY: the descriptor is open, and each of this module's commands takes a plain number.
+        unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+mod system {
+    use std::fs::File;
+    use std::path::Path;
+
+    #[cfg(windows)]
+    pub fn open(path: &Path) -> Option<File> {
+        use std::os::windows::fs::OpenOptionsExt;
+        let file = File::options().read(true).write(true).share_mode(0).open(path).ok()?;
+        Some(file).filter(|file| crate::inode::names(file) == Some(1))
+    }
+
+    #[cfg(not(windows))]
+    pub fn open(_: &Path) -> Option<File> {
+        None
+    }
+
+    pub fn is_undisturbed(_: &File) -> bool {
+        true
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::fs;
+    use std::os::fd::AsRawFd;
+
+    use super::*;
+
+    #[test]
+    #[expect(unsafe_code, reason = "it maps a file")]
+    fn a_file_that_is_open_mapped_or_linked_is_refused() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("pack");
+        fs::write(&path, "pack").unwrap();
+        let is_free = || Exclusive::open(&path).is_some();
+        assert!(is_free());
+
+        let open = File::open(&path).unwrap();
+        assert!(!is_free());
+        // SAFETY: the kernel picks the address, and nothing reads it.
+        let mapped = unsafe {
+            libc::mmap(
+                std::ptr::null_mut(),
+                4,
+                libc::PROT_READ,
+                libc::MAP_PRIVATE,
+                open.as_raw_fd(),
+                0,
+            )
+        };
+        drop(open);
+        assert!(!is_free() || crate::layers::is_layered(&path));
+        // SAFETY: it was mapped above.
+        assert_eq!(unsafe { libc::munmap(mapped, 4) }, 0);
+        assert!(is_free());
+
+        fs::hard_link(&path, folder.path().join("backup")).unwrap();
+        assert!(!is_free());
+    }
+
+    #[test]
+    fn a_program_that_opens_the_file_meanwhile_waits_and_sees_only_the_result() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("pack");
+        fs::write(&path, "old").unwrap();
+        let mut pack = Exclusive::open(&path).unwrap();
+        let game = std::thread::spawn(move || fs::read(path).unwrap());
+        while system::is_undisturbed(&pack.file) {
+            std::thread::yield_now();
+        }
+        crate::sections::write_at(&pack.file, 0, b"new").unwrap();
+        pack.undisturbed -= 2 * OPENER_WAIT_MAX;
+        assert!(pack.file().is_err());
+        drop(pack);
+        assert_eq!(game.join().unwrap(), b"new");
+    }
+}

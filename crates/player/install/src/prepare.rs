@@ -1,0 +1,181 @@
+//! Does the slow part of a commit ahead, so that the release's key can be checked just before the first change.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use ridgeline_durable::{folder_of, sync_folder};
+use ridgeline_release::{Content, Entry, Node, placed};
+use tempfile::TempPath;
+
+use crate::error::{Error, at};
+use crate::exclusive::Exclusive;
+use crate::in_place::UndoLog;
+use crate::limits::SECTION_BYTES;
+use crate::local::Local;
+use crate::progress::Meter;
+use crate::record::Stamp;
+use crate::sections::{self, SectionHash};
+use crate::site::Site;
+use crate::stage::{Copies, Earlier, Method, Sound, Stage, StagedFile, Trees};
+use crate::volume::{Volume, set_executable};
+use crate::work::Work;
+
+/// Staged files that are sound and on the disk, with what undoes those that go in place. A commit needs one.
+pub(crate) struct Prepared {
+    /// In the manifest's order.
+    files: Vec<Sound>,
+    /// By entry.
+    logs: BTreeMap<usize, UndoLog>,
+    /// The staged files that the commit does not rename.
+    spent: Vec<PathBuf>,
+    local: Arc<Local>,
+    pub trees: Trees,
+    /// For each of the files that is in a tree, its stamp. Renaming the tree does not change that.
+    stamps: Vec<Option<Stamp>>,
+}
+
+impl Prepared {
+    pub fn new(work: &Work, mut files: Vec<Sound>, stage: &Stage) -> Result<Self, Error> {
+        let local = stage.local.clone();
+        let site = &work.site;
+        files.sort_unstable_by_key(|file| file.entry);
+        let mut logs = BTreeMap::new();
+        let mut spent = Vec::new();
+        for file in files.iter_mut().filter(|file| file.method != Method::Whole) {
+            let (path, new) = work.file(file.entry);
+            let old = local.content(path).expect("only a file that is there is staged in part");
+            spent.push(file.path.clone());
+            work.watcher.check().map_err(at(&file.path))?;
+            if Exclusive::open(&site.root.join(path)).is_none() {
+                // The game has been started meanwhile.
+                let (mut built, hashes) = build_whole(work, file, old, &work.watcher.unheard())?;
+                built.disable_cleanup(true);
+                file.path = built.to_path_buf();
+                file.hashes = hashes;
+                file.method = Method::Whole;
+            } else if let Method::InPlace(changed) = &file.method {
+                let log = UndoLog::new(path, [old, new], changed, &file.path);
+                log.write(site, &file.old_hashes)?;
+                spent.extend(log.files());
+                logs.insert(file.entry, log);
+            }
+        }
+        let trees = stage.trees.clone();
+        let stamps = files.par_iter().map(|file| {
+            let Entry { path, node } = &work.manifest.entries()[file.entry];
+            let finished = trees.top_of(path).map(|_| finish(&file.path, node, site.volume(path)));
+            finished.transpose().map_err(at(&file.path))
+        });
+        let stamps = stamps.collect::<Result<_, _>>()?;
+        let paths = files.iter().map(|file| &file.path).chain(&spent);
+        sync(site, &Vec::from_iter(paths))?;
+        for folder in BTreeSet::from_iter(spent.iter().map(|path| folder_of(path))) {
+            sync_folder(folder).map_err(at(folder))?;
+        }
+        Ok(Self { files, logs, spent, local, trees, stamps })
+    }
+
+    /// What is staged for an entry, if that is a file.
+    pub fn file(&self, entry: usize) -> Option<&Sound> {
+        Some(&self.files[self.position(entry)?])
+    }
+
+    /// The stamp of an entry that is a file in a tree.
+    pub fn stamp(&self, entry: usize) -> Option<Stamp> {
+        self.stamps[self.position(entry)?]
+    }
+
+    fn position(&self, entry: usize) -> Option<usize> {
+        self.files.binary_search_by_key(&entry, |file| file.entry).ok()
+    }
+
+    /// The log of an entry that is to be patched in place.
+    pub fn log(&self, entry: usize) -> Option<&UndoLog> {
+        self.logs.get(&entry)
+    }
+
+    /// What the survey found in a file that is staged in part.
+    pub fn old_content(&self, path: &str) -> &Content {
+        self.local.content(path).expect("only a file that is there is staged in part")
+    }
+
+    /// Once the commit has ended, deletes what it has used up, and keeps the new files' hashes.
+    pub fn clear_away(&self, work: &Work) {
+        for path in &self.spent {
+            let _ = fs::remove_file(path);
+        }
+        sections::forget_others(&work.site, &work.manifest);
+        for file in self.files.iter().filter(|file| !file.hashes.is_empty()) {
+            sections::keep(&work.site, &file.hashes);
+        }
+    }
+}
+
+/// Gives a staged file the mode of `node`, and takes its stamp.
+pub(crate) fn finish(staged: &Path, node: &Node, volume: &Volume) -> io::Result<Stamp> {
+    if volume.holds_modes() {
+        set_executable(staged, matches!(node, Node::File { executable: true, .. }))?;
+    }
+    Ok(Stamp::of(staged, &staged.symlink_metadata()?))
+}
+
+/// Builds a whole file in a scratch folder, from the staged `part` and the `old` file. Fails unless it
+/// has its digest. It is deleted when dropped, since the way back may need its room.
+pub(crate) fn build_whole(
+    work: &Work,
+    part: &Sound,
+    old: &Content,
+    meter: &Meter,
+) -> Result<(TempPath, Vec<SectionHash>), Error> {
+    let (path, new) = work.file(part.entry);
+    let old_path = work.site.root.join(path);
+    let mut earlier = Earlier::new(Some(old));
+    let mut copies = Copies::default();
+    for (offset, chunk) in placed(&new.chunks) {
+        let found = earlier.find(chunk);
+        for (_, to) in sections::cut(offset..offset + u64::from(chunk.length), SECTION_BYTES) {
+            match (part.method.staged_offset(to.start), found) {
+                (Some(from), _) => copies.add(&part.path, from, to),
+                (None, Some(from)) => copies.add(&old_path, from + (to.start - offset), to),
+                (None, None) => unreachable!("every method stages what the old file lacks"),
+            }
+        }
+    }
+    let volume = work.site.volume(path);
+    let built = volume.scratch().map_err(at(volume.own()))?.join("new");
+    let whole = StagedFile::new(part.entry, built.clone(), Method::Whole, new.length());
+    let built = TempPath::try_from_path(built).map_err(at(&whole.path))?;
+    copies.make(&whole, meter)?;
+    copies.check_the_rest(&old_path, old, meter)?;
+    match whole.hashes(meter).map_err(at(&whole.path))? {
+        Some(hashes) if sections::digest(&hashes) == new.digest => Ok((built, hashes)),
+        _ => Err(Error::changed(&old_path)),
+    }
+}
+
+/// Syncs files of the install, and on Unix folders too.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub(crate) fn sync(site: &Site, paths: &[&PathBuf]) -> Result<(), Error> {
+    #[cfg(target_os = "linux")]
+    if paths.len() > crate::limits::SEPARATE_SYNCS_MAX {
+        let sync = |top: &Path| File::open(top).and_then(|top| Ok(rustix::fs::syncfs(top)?));
+        let tops = site.volumes().map(|volume| folder_of(volume.own()));
+        return tops.filter(|top| top.is_dir()).try_for_each(|top| sync(top).map_err(at(top)));
+    }
+    // If all begin first, they share the writes to the disk's journal.
+    #[cfg(target_os = "linux")]
+    paths
+        .par_iter()
+        .filter_map(|path| File::open(path).ok())
+        .for_each(|file| crate::stage::begin_sync(&file));
+    paths.par_iter().try_for_each(|path| sync_one(path).map_err(at(path)))
+}
+
+/// Windows syncs only what is open for writing, and Unix opens a folder only for reading.
+pub(crate) fn sync_one(path: &Path) -> io::Result<()> {
+    File::options().read(true).write(cfg!(windows)).open(path)?.sync_all()
+}

@@ -1,0 +1,165 @@
+//! A file's digest, made from the hashes of its sections.
+//!
+//! A section is a subtree of BLAKE3's own tree. So sections can be hashed in any order and on any core,
+//! and a file that is patched in place gets its digest from the changed ones and the kept hashes of the rest.
+
+use std::collections::HashSet;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use blake3::hazmat::HasherExt;
+use rayon::prelude::*;
+use ridgeline_durable::state_file;
+use ridgeline_proof::{Digester, Hash, PayloadHash};
+use ridgeline_release::{Content, Manifest};
+
+use crate::error::Error;
+use crate::limits::{BATCH_BYTES, LONG_FILE_BYTES, SECTION_BYTES};
+use crate::ownership::create_folders;
+use crate::progress::Meter;
+use crate::site::{Site, create_anew};
+
+const FORMAT: u8 = 1;
+
+pub(crate) type SectionHash = [u8; 32];
+
+/// How many sections a file of this length has.
+pub(crate) fn count(length: u64) -> u32 {
+    length.div_ceil(SECTION_BYTES) as u32
+}
+
+/// Where a section is in a file of this length. It is empty if the file ends before it.
+pub(crate) fn range(section: u32, length: u64) -> Range<u64> {
+    let start = u64::from(section) * SECTION_BYTES;
+    start..length.clamp(start, start + SECTION_BYTES)
+}
+
+/// Cuts `range` at each multiple of `step`, and numbers the parts by those.
+pub(crate) fn cut(range: Range<u64>, step: u64) -> impl Iterator<Item = (u32, Range<u64>)> {
+    let end = if range.is_empty() { 0 } else { range.end.div_ceil(step) };
+    (range.start / step..end).map(move |number| {
+        (number as u32, range.start.max(number * step)..range.end.min((number + 1) * step))
+    })
+}
+
+/// The hash of one section of a file of this length.
+pub(crate) fn hash(section: u32, length: u64, bytes: &[u8]) -> SectionHash {
+    if length <= SECTION_BYTES {
+        return Hash::of(bytes).0;
+    }
+    let start = range(section, length).start;
+    blake3::Hasher::new().set_input_offset(start).update(bytes).finalize_non_root()
+}
+
+/// The digest of the file that has these sections.
+pub(crate) fn digest(hashes: &[SectionHash]) -> Hash {
+    let mut digester = Digester::default();
+    for hash in hashes {
+        digester.push(PayloadHash(*hash));
+    }
+    digester.finish()
+}
+
+/// Hashes a file on every core. It is read nearly in order, as a spinning disk needs.
+pub(crate) fn hash_file(path: &Path, length: u64, meter: &Meter) -> io::Result<Vec<SectionHash>> {
+    let mut hashes = vec![SectionHash::default(); count(length) as usize];
+    let batches = hashes.chunks_mut((BATCH_BYTES / SECTION_BYTES) as usize);
+    let batches = batches.zip(cut(0..length, BATCH_BYTES)).par_bridge();
+    batches.try_for_each_init(Vec::new, |bytes, (hashes, (_, range))| {
+        let first = (range.start / SECTION_BYTES) as u32;
+        read_range(&File::open(path)?, range, bytes)?;
+        for ((section, bytes), into) in
+            (first..).zip(bytes.chunks(SECTION_BYTES as usize)).zip(hashes)
+        {
+            *into = hash(section, length, bytes);
+        }
+        meter.add(bytes.len() as u64)
+    })?;
+    Ok(hashes)
+}
+
+/// Makes `bytes` that range of the file.
+pub(crate) fn read_range(
+    mut file: &File,
+    range: Range<u64>,
+    bytes: &mut Vec<u8>,
+) -> io::Result<()> {
+    bytes.resize((range.end - range.start) as usize, 0);
+    file.seek(SeekFrom::Start(range.start))?;
+    file.read_exact(bytes)
+}
+
+pub(crate) fn write_at(mut file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+    file.seek(SeekFrom::Start(offset))?;
+    file.write_all(bytes)
+}
+
+/// The hashes of the install's file at `path`, which should have this content. It is read only if none are kept.
+pub(crate) fn of_installed(
+    site: &Site,
+    path: &str,
+    content: &Content,
+    meter: &Meter,
+) -> Result<Vec<SectionHash>, Error> {
+    if let Some(hashes) = recall(site, content.digest) {
+        return Ok(hashes);
+    }
+    let path = site.root.join(path);
+    meter.extend(content.length());
+    match hash_file(&path, content.length(), meter) {
+        Ok(hashes) if digest(&hashes) == content.digest => Ok(hashes),
+        Ok(_) => Err(Error::changed(&path)),
+        Err(cause) => Err(Error::Changed { path, cause }),
+    }
+}
+
+/// The kept hashes of the content that has this digest. Any others are not believed.
+pub(crate) fn recall(site: &Site, wanted: Hash) -> Option<Vec<SectionHash>> {
+    let hashes: Vec<_> = state_file::read(&kept_path(site, wanted), FORMAT).ok()??;
+    Some(hashes).filter(|hashes| digest(hashes) == wanted)
+}
+
+/// Keeps the hashes of a file. They only save reading it, so a failure does no harm.
+pub(crate) fn keep(site: &Site, hashes: &[SectionHash]) {
+    let path = kept_path(site, digest(hashes));
+    let file = create_folders(&site.hashes_folder()).and_then(|()| create_anew(&path));
+    if file.and_then(|mut file| file.write_all(&state_file::encode(FORMAT, &hashes))).is_err() {
+        let _ = fs::remove_file(path);
+    }
+}
+
+/// Deletes the kept hashes of all but the files of `installed`.
+pub(crate) fn forget_others(site: &Site, installed: &Manifest) {
+    let long = installed.files().filter(|(_, content)| content.length() >= LONG_FILE_BYTES);
+    let wanted: HashSet<_> = long.map(|(_, content)| kept_path(site, content.digest)).collect();
+    for kept in fs::read_dir(site.hashes_folder()).into_iter().flatten().flatten() {
+        if !wanted.contains(&kept.path()) {
+            let _ = fs::remove_file(kept.path());
+        }
+    }
+}
+
+fn kept_path(site: &Site, digest: Hash) -> PathBuf {
+    site.hashes_folder().join(&digest.to_string()[..32])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sections_of_a_file_give_its_plain_digest() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        for sections in [0, 1, 2, 17, 35] {
+            for extra in [0, 1, SECTION_BYTES - 1] {
+                let length = sections * SECTION_BYTES + extra;
+                let bytes = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
+                fs::write(&file, &bytes).unwrap();
+                let hashes = hash_file(file.path(), length, &Meter::unheard()).unwrap();
+                assert_eq!(digest(&hashes), Hash::of(&bytes), "{length}");
+            }
+        }
+    }
+}

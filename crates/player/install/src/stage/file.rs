@@ -1,0 +1,259 @@
+//! One staged file, which is hashed as it is written.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard};
+
+use rayon::prelude::*;
+use ridgeline_durable::if_present;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use super::Method;
+use crate::error::{Error, at};
+use crate::limits::{BATCH_BYTES, PARTIAL_SECTIONS_MAX, SECTION_BYTES, WRITE_BACK_BYTES};
+use crate::ownership::open_to_write;
+use crate::progress::Meter;
+use crate::sections::{self, SectionHash, read_range, write_at};
+
+/// Bounds the memory of all [`Slot::Partial`].
+static PARTIAL_SECTIONS: Semaphore = Semaphore::const_new(PARTIAL_SECTIONS_MAX);
+
+/// Any thread may write to it, but no byte may be written twice.
+pub(crate) struct StagedFile {
+    /// The entry of the manifest that it is for.
+    pub entry: usize,
+    pub path: PathBuf,
+    pub method: Method,
+    /// The length of that entry's file.
+    full_length: u64,
+    /// Its own length, once it is complete.
+    pub length: u64,
+    /// An earlier call left it.
+    pub is_resumed: bool,
+    slots: Mutex<Vec<Slot>>,
+    written: AtomicU64,
+    has_been_opened: Mutex<bool>,
+}
+
+/// What is known of one staged section.
+enum Slot {
+    Empty,
+    Partial(Box<Partial>),
+    Hashed(SectionHash),
+    /// It must be read to be hashed.
+    Unseen,
+}
+
+struct Partial {
+    bytes: Vec<u8>,
+    lacking: usize,
+    _memory: SemaphorePermit<'static>,
+}
+
+impl StagedFile {
+    pub fn new(entry: usize, path: PathBuf, method: Method, full_length: u64) -> Self {
+        let length = method.staged_length(full_length);
+        let slots = Mutex::new((0..sections::count(length)).map(|_| Slot::Empty).collect());
+        Self {
+            entry,
+            path,
+            method,
+            full_length,
+            length,
+            is_resumed: false,
+            slots,
+            written: AtomicU64::new(0),
+            has_been_opened: Mutex::new(false),
+        }
+    }
+
+    /// Opens it for writing. Only the first call makes it: if a cleaner or a virus scanner has deleted it
+    /// since, what has been hashed is no longer there.
+    pub fn open(&self) -> Result<File, Error> {
+        let mut has_been_opened =
+            self.has_been_opened.lock().expect("nothing panics under the lock");
+        if !*has_been_opened {
+            let file = open_to_write(&self.path).map_err(at(&self.path))?;
+            *has_been_opened = true;
+            return Ok(file);
+        }
+        let opened = if_present(File::options().write(true).open(&self.path));
+        opened.map_err(at(&self.path))?.ok_or_else(|| Error::changed(&self.path))
+    }
+
+    /// Says that `range` gets its bytes in another way than by [`StagedFile::write`].
+    pub fn skip(&self, range: Range<u64>) {
+        let mut slots = self.slots();
+        for (slot, _) in sections::cut(range, SECTION_BYTES) {
+            slots[slot as usize] = Slot::Unseen;
+        }
+    }
+
+    /// Writes through `file`, which is this thread's own handle.
+    pub fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        write_at(file, offset, bytes)?;
+        let length = bytes.len() as u64;
+        for (slot, part) in sections::cut(offset..offset + length, SECTION_BYTES) {
+            let bytes = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
+            self.note(slot, (part.start % SECTION_BYTES) as usize, bytes);
+        }
+        let before = self.written.fetch_add(length, Ordering::Relaxed);
+        if before / WRITE_BACK_BYTES != (before + length) / WRITE_BACK_BYTES {
+            super::system::begin_sync(file);
+        }
+        Ok(())
+    }
+
+    /// The hash of each staged section. It reads those that were not seen whole. `None` if the file
+    /// has the wrong length.
+    pub fn hashes(&self, meter: &Meter) -> io::Result<Option<Vec<SectionHash>>> {
+        if !self.path.metadata().is_ok_and(|found| found.len() == self.length) {
+            return Ok(None);
+        }
+        let slots = std::mem::take(&mut *self.slots());
+        let mut hashes = vec![SectionHash::default(); slots.len()];
+        let mut unseen = Vec::new();
+        let mut seen_bytes = 0;
+        for ((number, slot), into) in (0..).zip(slots).zip(&mut hashes) {
+            let range = sections::range(number, self.length);
+            match slot {
+                Slot::Hashed(hash) => {
+                    *into = hash;
+                    seen_bytes += range.end - range.start;
+                }
+                _ => unseen.push((number, range, into)),
+            }
+        }
+        meter.add(seen_bytes)?;
+        if !unseen.is_empty() {
+            let batches = unseen.chunks_mut((BATCH_BYTES / SECTION_BYTES) as usize).par_bridge();
+            batches.try_for_each_init(Vec::new, |bytes, batch| {
+                let file = File::open(&self.path)?;
+                batch.iter_mut().try_for_each(|(number, range, into)| {
+                    read_range(&file, range.clone(), bytes)?;
+                    **into = self.hash(*number, bytes);
+                    meter.add(bytes.len() as u64)
+                })
+            })?;
+        }
+        Ok(Some(hashes))
+    }
+
+    /// Takes note of `bytes`, which begin at `start` within a staged section.
+    fn note(&self, number: u32, start: usize, bytes: &[u8]) {
+        let range = sections::range(number, self.length);
+        let length = (range.end - range.start) as usize;
+        let hash = if bytes.len() == length {
+            self.hash(number, bytes)
+        } else {
+            let Some(whole) = self.slots()[number as usize].gather(length, start, bytes) else {
+                return;
+            };
+            self.hash(number, &whole)
+        };
+        self.slots()[number as usize] = Slot::Hashed(hash);
+    }
+
+    fn hash(&self, slot: u32, bytes: &[u8]) -> SectionHash {
+        let section = self.method.sections().map_or(slot, |sections| sections[slot as usize]);
+        sections::hash(section, self.full_length, bytes)
+    }
+
+    fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
+        self.slots.lock().expect("nothing panics under the lock")
+    }
+}
+
+impl Slot {
+    /// Adds a part to a section of this length, and gives the section if that completes it.
+    fn gather(&mut self, length: usize, start: usize, part: &[u8]) -> Option<Vec<u8>> {
+        if let Self::Empty = self {
+            *self = PARTIAL_SECTIONS.try_acquire().map_or(Self::Unseen, |_memory| {
+                Self::Partial(Box::new(Partial {
+                    bytes: vec![0; length],
+                    lacking: length,
+                    _memory,
+                }))
+            });
+        }
+        match self {
+            Self::Partial(partial) if part.len() <= partial.lacking => {
+                partial.bytes[start..][..part.len()].copy_from_slice(part);
+                partial.lacking -= part.len();
+                if partial.lacking == 0 {
+                    return Some(std::mem::take(&mut partial.bytes));
+                }
+            }
+            _ => *self = Self::Unseen,
+        }
+        None
+    }
+}
+
+/// Writes chunks, without a system call for each while they follow one another in one file.
+#[derive(Default)]
+pub(crate) struct Sink<'a> {
+    open: Option<(&'a StagedFile, File)>,
+    offset: u64,
+    gathered: Vec<u8>,
+}
+
+impl<'a> Sink<'a> {
+    pub fn write(&mut self, to: &'a StagedFile, offset: u64, bytes: &[u8]) -> Result<(), Error> {
+        let is_open = self.open.as_ref().is_some_and(|(open, _)| open.entry == to.entry);
+        let gathered = self.gathered.len() as u64;
+        if !is_open || offset != self.offset + gathered || gathered >= BATCH_BYTES {
+            self.flush()?;
+            self.offset = offset;
+        }
+        if !is_open {
+            self.open = Some((to, to.open()?));
+        }
+        self.gathered.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    pub fn flush(&mut self) -> Result<(), Error> {
+        if let Some((staged, file)) = &self.open {
+            staged.write(file, self.offset, &self.gathered).map_err(at(&staged.path))?;
+        }
+        self.gathered.clear();
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Hash;
+
+    use super::*;
+
+    #[test]
+    fn parts_that_come_in_any_order_or_by_another_way_give_the_digest_of_what_is_on_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        for seed in 0..50 {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let mut bytes = vec![0; random.usize(1..400_000)];
+            random.fill(&mut bytes);
+            let length = bytes.len() as u64;
+            let staged =
+                StagedFile::new(0, folder.path().join(seed.to_string()), Method::Whole, length);
+            let file = open_to_write(&staged.path).unwrap();
+            let mut parts = Vec::from_iter(sections::cut(0..length, random.u64(3000..150_000)));
+            random.shuffle(&mut parts);
+            for (_, range) in parts {
+                let part = &bytes[range.start as usize..range.end as usize];
+                if random.u8(..8) == 0 {
+                    write_at(&file, range.start, part).unwrap();
+                } else {
+                    staged.write(&file, range.start, part).unwrap();
+                }
+            }
+            let hashes = staged.hashes(&Meter::unheard()).unwrap().unwrap();
+            assert_eq!(sections::digest(&hashes), Hash::of(&bytes), "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! Answers the commonest call, an update with nothing to do, from the record and the files' stamps alone.
+//!
+//! It may miss such a case. The full plan then comes to the same answer, in about four times as long.
+
+use std::fs;
+
+use rayon::prelude::*;
+use ridgeline_client::File;
+use ridgeline_durable::state_file;
+
+use crate::bound::Checked;
+use crate::call::Call;
+use crate::found::Found;
+use crate::outcome::Outcome;
+use crate::record::{self, Record, Row, Shipped};
+use crate::site::Site;
+use crate::survey::inspect;
+
+/// The outcome, if the last commit installed `release` for the same call, and nothing has happened since.
+pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
+    let site = call.site.as_ref().filter(|site| site.has_nothing_pending())?;
+    let manifest = fs::read(site.old_manifest()).ok()?;
+    Checked::kept(release, manifest.into(), call.options.secret.as_ref())?;
+    let bytes = fs::read(site.record_path()).ok()?;
+    let mut record: Record<Vec<(&str, Row)>> = state_file::decode(&bytes, record::FORMAT).ok()?;
+    let is_same_call = record.release.as_ref() == Some(&call.release)
+        && record.signers == [release.binding().key]
+        && record.game.channels.first() == call.channel.as_ref();
+    if !is_same_call || record.is_unfinished || record.is_passing {
+        return None;
+    }
+    record::forget_times_of(&site.record_path(), record.rows.iter_mut().map(|(_, row)| row));
+    let rows = record.rows.par_iter().with_min_len(512);
+    if !rows.all(|(path, row)| is_untouched(site, path, row)) {
+        return None;
+    }
+    let mut outcome = Outcome::empty(call.release.clone());
+    for (_, row) in &record.rows {
+        if let Some(Shipped::File(_, Some(stamp))) = row.shipped() {
+            outcome.files += 1;
+            outcome.bytes += stamp.length;
+        }
+    }
+    Some(outcome)
+}
+
+fn is_untouched(site: &Site, path: &str, row: &Row) -> bool {
+    match (inspect(&site.root.join(path)), row.shipped()) {
+        (Ok(Found::File { stamp, .. }), Some(Shipped::File(_, Some(recorded)))) => {
+            recorded.vouches_for(&stamp)
+        }
+        (Ok(found), Some(shipped)) => found.is(shipped),
+        _ => false,
+    }
+}

@@ -1,0 +1,297 @@
+//! Long files are patched in place where that is safe, and are not read twice.
+
+use std::fs::{self, File};
+use std::io::Read;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+
+use ridgeline_client::{Client, Config};
+use ridgeline_install::{Install, Outcome, Step};
+
+use super::replaced::restored;
+use super::{CHANNEL, MIB, Thing, downloaded, file, make, rot, small};
+use crate::common::{BINARY, Overlay, noise};
+
+/// The shortest file that is patched in place.
+pub const LONG: usize = 16 * MIB;
+
+/// Two places get new bytes, and a third gets the old bytes of the first.
+pub fn patched(old: &[u8]) -> Vec<u8> {
+    let mut new = old.to_vec();
+    new.copy_within(MIB..MIB + 100_000, 9 * MIB);
+    for at in [MIB, 5 * MIB] {
+        new[at..at + 100_000].copy_from_slice(&noise(at as u64, 100_000));
+    }
+    new
+}
+
+fn shifted(old: &[u8]) -> Vec<u8> {
+    [b"shifted", &patched(old)[..]].concat()
+}
+
+/// Installs a pack, and publishes a changed one. Gives the old one too.
+fn before_a_patch(change: fn(&[u8]) -> Vec<u8>) -> (Overlay, Vec<u8>) {
+    let overlay = small();
+    let old = noise(1, LONG);
+    overlay.release("1", &[("pack", Thing::File(old.clone()))]);
+    overlay.update();
+    overlay.release("2", &[("pack", Thing::File(change(&old)))]);
+    (overlay, old)
+}
+
+impl Overlay {
+    /// How many bytes of files a command reads and writes.
+    fn traffic(&self, line: &str) -> [usize; 2] {
+        // A shell's counts include those of its children that have ended.
+        let script = format!("\"$0\" {line} >/dev/null && cat /proc/$$/io && true");
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, BINARY]).current_dir(self.path(""));
+        let output = shell.env("RIDGELINE_CONFIG", self.config_path()).output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        let counts = String::from_utf8(output.stdout).unwrap();
+        ["rchar: ", "wchar: "].map(|name| {
+            counts.lines().find_map(|line| line.strip_prefix(name)).unwrap().parse().unwrap()
+        })
+    }
+
+    fn update_with(&self, prepare: impl FnOnce(Install) -> Install) -> Outcome {
+        let client = Client::new(Config::of(self.config()).unwrap()).unwrap();
+        let install = prepare(Install::new(client, self.path("game")));
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(install.update(&CHANNEL.parse().unwrap())).unwrap()
+    }
+
+    /// Updates, and does something to the pack once: at a step, or with none just before the commit.
+    fn update_while(
+        &self,
+        step: Option<Step>,
+        act: impl FnOnce(&Path) + Send + 'static,
+    ) -> Outcome {
+        let pack = self.path("game/pack");
+        let act = Mutex::new(Some(act));
+        let once = move || act.lock().unwrap().take().into_iter().for_each(|act| act(&pack));
+        self.update_with(|install| match step {
+            None => install.before_commit(once),
+            Some(step) => install.with_progress(move |now| {
+                if now.step == step {
+                    once();
+                }
+            }),
+        })
+    }
+
+    fn switch_to(&self, version: &str) {
+        self.line(&format!("channel set /studio/stable /studio/{version}")).succeeds();
+    }
+
+    /// Installs the first release again, and leaves the channel at the second.
+    fn start_again(&self) {
+        self.switch_to("1");
+        self.update();
+        self.switch_to("2");
+    }
+}
+
+const UPDATE: &str = "update /studio/stable game";
+
+/// Before the plan, after it, and after the undo log is written.
+const MOMENTS: [Option<Step>; 3] = [Some(Step::Scanning), Some(Step::Copying), None];
+
+#[test]
+fn a_pack_whose_assets_keep_their_offsets_costs_only_its_patch() {
+    let (overlay, _) = before_a_patch(patched);
+    let traffic = overlay.traffic(UPDATE);
+    assert!(traffic.iter().all(|bytes| *bytes < 3 * MIB), "{traffic:?}");
+    overlay.assert_installed("2");
+
+    // An install of an earlier version has kept no hashes.
+    fs::remove_dir_all(overlay.path("game/.ridgeline/hashes")).unwrap();
+    overlay.switch_to("1");
+    let [read, written] = overlay.traffic(UPDATE);
+    assert!(read < LONG + 3 * MIB && written < 3 * MIB, "{read} and {written}");
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_shifted_pack_is_read_once_and_a_new_one_not_at_all() {
+    let (overlay, _) = before_a_patch(shifted);
+    let [read, _] = overlay.traffic(UPDATE);
+    assert!((LONG..LONG + 2 * MIB).contains(&read), "{read}");
+    overlay.assert_installed("2");
+    let [read, _] = overlay.traffic("update /studio/stable another");
+    assert!(read < MIB, "{read}");
+}
+
+#[test]
+fn a_pack_that_is_open_or_linked_keeps_its_bytes_whenever_that_began() {
+    let (overlay, old) = before_a_patch(patched);
+    for step in MOMENTS {
+        let opened = Arc::new(Mutex::new(None));
+        let game = opened.clone();
+        overlay.update_while(step, move |pack| *game.lock().unwrap() = File::open(pack).ok());
+        let mut seen = Vec::new();
+        opened.lock().unwrap().take().unwrap().read_to_end(&mut seen).unwrap();
+        assert!(seen == old, "{step:?}");
+        overlay.assert_installed("2");
+        overlay.start_again();
+
+        let backup = overlay.path("backup");
+        let outcome = overlay.update_while(step, |pack| fs::hard_link(pack, backup).unwrap());
+        assert!(
+            fs::read(overlay.path("backup")).unwrap() == old && outcome.displaced.is_empty(),
+            "{step:?}"
+        );
+        fs::remove_file(overlay.path("backup")).unwrap();
+        overlay.assert_installed("2");
+        overlay.start_again();
+    }
+}
+
+#[test]
+fn an_edit_that_the_survey_did_not_see_is_kept_wherever_in_the_pack_it_is() {
+    for change in [patched, shifted] {
+        let (overlay, old) = before_a_patch(change);
+        // Bytes that stay, that move, and that go.
+        for offset in [3 * MIB, MIB + 50_000, 5 * MIB + 50_000] {
+            for step in MOMENTS {
+                let outcome = overlay.update_while(step, move |pack| rot(pack, offset as u64));
+                let mut edited = old.clone();
+                edited[offset..offset + 3].copy_from_slice(b"rot");
+                assert!(fs::read(&outcome.displaced[0]).unwrap() == edited, "{offset} at {step:?}");
+                fs::remove_file(&outcome.displaced[0]).unwrap();
+                overlay.assert_installed("2");
+                overlay.start_again();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_program_or_a_file_of_the_launcher_is_never_patched_in_place() {
+    let overlay = small();
+    let release = |version, bytes: Vec<u8>| {
+        let data = Thing::File(bytes.clone());
+        overlay.release(
+            version,
+            &[("game", Thing::Program(bytes)), ("pack", data.clone()), ("ui/pack", data)],
+        );
+    };
+    let inodes = || {
+        ["game/game", "game/pack", "game/ui/pack"]
+            .map(|path| overlay.path(path).metadata().unwrap().ino())
+    };
+    release("1", noise(1, LONG));
+    overlay.update();
+    let before = inodes();
+    release("2", patched(&noise(1, LONG)));
+    overlay.line("update /studio/stable game --launcher ui").succeeds();
+    let is_same = before.iter().zip(inodes()).map(|(before, now)| *before == now);
+    assert_eq!(Vec::from_iter(is_same), [false, true, false]);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn verify_mends_a_long_file_in_place_and_can_give_the_changed_one_back() {
+    let (overlay, mut old) = before_a_patch(patched);
+    rot(&overlay.path("game/pack"), 7_000_000);
+    let [_, written] = overlay.traffic("verify game");
+    assert!(written < MIB, "{written}");
+    overlay.assert_installed("1");
+    overlay.update();
+    old[7_000_000..][..3].copy_from_slice(b"rot");
+    assert!(restored(&overlay, "pack") == old);
+}
+
+#[test]
+fn bytes_that_a_killed_update_was_moving_into_a_pack_can_still_be_restored() {
+    let overlay = small();
+    let pack = noise(1, LONG);
+    let the_mod = noise(2, 300_000);
+    overlay
+        .release("1", &[("a", Thing::File(the_mod.clone())), ("pack", Thing::File(pack.clone()))]);
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    let bundled = Thing::File([&pack[..], &the_mod].concat());
+    overlay.release("2", &[("a", file("2")), ("b", file("2")), ("pack", bundled)]);
+    overlay.kill_update_at("game/b");
+    overlay.release("3", &[("a", file("3"))]);
+    overlay.update();
+    assert!(restored(&overlay, "a") == the_mod);
+}
+
+#[test]
+fn what_a_killed_update_has_downloaded_is_kept_though_the_game_runs_at_the_next() {
+    let (overlay, _) = before_a_patch(patched);
+    overlay.kill_update_at("game/.ridgeline/record");
+    let _game = File::open(overlay.path("game/pack")).unwrap();
+    let report = overlay.update();
+    assert!(downloaded(&report) < 50_000, "{report}");
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn publish_says_what_players_will_write_and_names_a_pack_that_shifts() {
+    let (overlay, old) = before_a_patch(patched);
+    for (version, pack, is_shifted) in [("3", old.clone(), false), ("4", shifted(&old), true)] {
+        make(&overlay.path(version), &[("pack", Thing::File(pack))]);
+        let outcome =
+            overlay.line(&format!("publish {version} /studio/{version} --channel {CHANNEL}"));
+        assert_eq!(outcome.stderr.contains("keep their offsets"), is_shifted, "{}", outcome.stderr);
+        let update = &outcome.succeeds()["downloads"]["updates"][0];
+        for figure in ["bytes_written", "bytes_of_room"] {
+            let expected = if is_shifted { LONG..LONG + MIB } else { 300_000..3 * MIB };
+            assert!(expected.contains(&(update[figure].as_u64().unwrap() as usize)), "{update}");
+        }
+    }
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn on_xfs_assets_that_move_by_whole_blocks_are_not_written() {
+    let overlay = small();
+    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    let old = noise(1, LONG);
+    overlay.release("1", &[("pack", Thing::File(old.clone()))]);
+    overlay.update();
+    overlay.release("2", &[("pack", Thing::File([noise(2, 8192), patched(&old)].concat()))]);
+    let [_, written] = overlay.traffic(UPDATE);
+    assert!(written < 2 * MIB, "{written}");
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn an_update_with_nothing_to_do_reads_no_pack_and_changes_nothing_on_the_disk() {
+    let (overlay, _) = before_a_patch(patched);
+    overlay.update();
+    let times = || {
+        let all = walkdir::WalkDir::new(overlay.path("game")).sort_by_file_name().into_iter();
+        let all = all.map(|found| found.unwrap().path().metadata().unwrap());
+        Vec::from_iter(all.map(|found| (found.ino(), found.ctime(), found.ctime_nsec())))
+    };
+    let before = times();
+    let [read, _] = overlay.traffic(UPDATE);
+    assert!(read < MIB, "{read}");
+    assert_eq!(times(), before);
+}
+
+#[test]
+fn a_staged_file_that_is_deleted_during_the_download_does_not_pass_for_whole() {
+    let overlay = small();
+    overlay.release("1", &[("pack", Thing::File(noise(1, 8 * MIB)))]);
+    let stage = overlay.path("game/.ridgeline/stage");
+    let is_deleted = Arc::new(Mutex::new(false));
+    let deleted = is_deleted.clone();
+    overlay.update_with(|install| {
+        install.with_rate_limit(8 * MIB as u64).with_progress(move |now| {
+            let mut deleted = deleted.lock().unwrap();
+            if now.step == Step::Downloading && now.done > 4 * MIB as u64 && !*deleted {
+                let mut staged = fs::read_dir(&stage).unwrap();
+                *deleted = staged.any(|found| fs::remove_file(found.unwrap().path()).is_ok());
+            }
+        })
+    });
+    assert!(*is_deleted.lock().unwrap());
+    overlay.assert_installed("1");
+}
