@@ -48,7 +48,7 @@ pub(super) enum Testimony {
     Had(Hash),
     /// It has not got so far, or has forgotten.
     Unknown,
-    /// It has no state at all.
+    /// It has no state at all, or cannot tell and has no vote.
     Empty,
 }
 
@@ -62,7 +62,14 @@ pub(super) async fn testify(node: &Node, sequence: u64) -> Testimony {
         }
     };
     let _ = timeout(CALL_TIMEOUT / 2, caught_up).await;
-    node.state.fingerprint_at(sequence).map_or(Testimony::Unknown, Testimony::Had)
+    match node.state.fingerprint_at(sequence) {
+        Some(fingerprint) => Testimony::Had(fingerprint),
+        None if node.state.ledger().membership.voter_ids().any(|id| id == node.me.id) => {
+            Testimony::Unknown
+        }
+        // The leader cannot commit a later state with its help, so waiting for it might never end.
+        None => Testimony::Empty,
+    }
 }
 
 /// Whether this replica knows of seats that could vouch.
