@@ -60,9 +60,11 @@ impl Ledger {
             follows(&self.tables.members, &next.tables.members, is_member)
                 && follows(&self.tables.publishers, &next.tables.publishers, is_publisher)
         };
+        // What a release has logged must be applied as it was then, and none had seats.
+        let is_before_seats = self.applied.is_some() && self.seats().in_force.is_none();
         // With no seats yet, or no state, rows from before signatures were kept cannot be told from false ones.
         self.authorises_seats(next, anchor)
-            && follows(&self.tables.keys, &next.tables.keys, is_key)
+            && (is_before_seats || follows(&self.tables.keys, &next.tables.keys, is_key))
             && (self.seats().in_force.is_none() || are_tables_signed())
     }
 
