@@ -52,6 +52,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | Decision | Today |
 |---|---|
 | [Seats](seats.md) | Stands |
+| [A stolen leader](stolen-leader.md) | Stands |
 | [Key validation: one tree of nonces, not a second signature](key-validation.md) | Stands in part |
 | [Replicas that are far apart, and bulletins that stay near](distance.md) | Stands |
 | [The catalogue: every relay knows every name](catalogue.md) | Stands in part |

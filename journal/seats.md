@@ -104,38 +104,7 @@ It costs an honest replica nothing: a state that was replaced longer ago was rea
 
 ## A stolen leader
 
-The seats sign what the log gives, and a thief can win an election. It can put false state into an honest replica by an entry or by a snapshot, so
-a check of entries alone proves nothing. `state/authority.rs` therefore judges the *difference between two ledgers*, wherever the second came from:
-each changed row of members, publishers and keys, and each seating, needs its author's signature, and none may go back. The ledger keeps the signatures
-on members and publishers for that. A replica with an empty disk has nothing to compare with, and takes its first snapshot on trust.
-By reading, a thief can bring that about: the voters are not signed, so it logs itself as the only one, and its digest then outvotes an honest replica, which starts over.
-Counting seats in place of voters would not help, since it could give two honest replicas different entries and side with one.
-
-Names and channels are not covered, and the README lists that. A retire or a move is authorised by its TLS link, which proves nothing to a
-third party. The cure has five parts. The first is in [`experiments/signed-changes`](../experiments/signed-changes/README.md). It is not in the product, since
-a thief would get round it by a snapshot, while it would refuse every publisher of 0.3.1.
-
-1. **Orders.** The author signs the change, its id, the era and a recent sequence. Each replica checks the signature, the author's right and
-   that the logged step is the ordered one. An order holds for as many entries as the ledger remembers ids, so it is done once at most. One that
-   was refused leaves no id, so a thief could log it again within that time. A refusal must therefore use up the id too.
-2. **The operator's step.** Publishers of 0.3.1 cannot sign, so the switch to seats cannot be the step. It must be a signed record that `authorises` lets
-   nobody take back, and `overlay create` signs it. Purges, frees and ends of holds come only from the operator and from origins, so those can need
-   orders from the switch to seats on.
-3. **Snapshots.** A snapshot brings catalogue entries with no log. Keeping each order as a fact and matching it with the new `Hold`, `Retire` and `Free` entries
-   is not enough. An origin also lets go of a name's trees at a later `Bind` of that name, and the ledger's channels, expiries and recent ids
-   are state too. So the receiver must apply the rules again, from its own ledger, to proposals that are kept as facts. A replica with
-   an empty disk should instead take a snapshot only with a certificate for its digest, which bulletins do not yet cover.
-4. **Expiries.** `Expire` has no author, and its `before` is the leader's word. A rule cannot check an age, since replicas' clocks differ and their
-   states must not. So the leader should log `before` with the cosignatures of a quorum, each given by that seat's own ages.
-5. **Commits and aborts.** A binding's trees are signed, but only the leader checks them and the receipts. An abort has no signature.
-
-What is lost for good can be guarded with less, at the origins. An origin already times each hold. It could delete at a `Retire` only if its own
-clock has ended that hold, or if it is shown the operator's order to purge, and keep the trees of a binding that another replaces without a `Free`.
-That holds however the entry got into the catalogue. It needs a way for origins to fetch orders, and a rule for holds that a compaction has dropped.
-It has not been built, and should come first.
-
-Even then, with three seats a thief can show each honest replica another history, since two quorums may share only its seat. That takes four
-seats and a quorum of three.
+The seats sign what the log gives, and a thief can take the lead. [That has an entry of its own](stolen-leader.md).
 
 ## Adding witnesses
 

@@ -1,0 +1,67 @@
+# A stolen leader
+
+## The problem
+
+[Seats](seats.md) sign what the log gives them, and a stolen replica leads by claiming a higher term. A test showed it getting a false retire certified. By reading, it
+could also make itself the only voter, outvote an honest replica and fill that from a false snapshot, hold back its expulsion, and have origins delete content.
+
+## The rule
+
+**An honest replica's state comes only from entries whose authors it has checked, or from a snapshot that most other seats have had.** `state/authority.rs` already judged
+the operator's records, by the difference between two ledgers. The rest is new.
+
+### Entries
+
+| Option | Result |
+|---|---|
+| Log the step and an order, and match them | Tried first. Each change was logged twice, the rights were written twice, and commits were not covered |
+| **Log only the signed change, and run the leader's `Checker` on every replica** | Chosen. A new kind of change is covered with no more code |
+
+An order names a recent entry, and holds for as long as ids are remembered, so it is done once at most. A refusal uses it up too. A client that has not asked for 3 s pays
+one more round trip to the leader. Each replica checks two signatures for an entry, and a commit's receipts. Neither cost has been measured.
+
+An expiry has no author. Each seat signs how far the catalogue is old enough by its own clock, and the leader takes the furthest position that a quorum has reached.
+
+The operator's step is a field of the seating, so a founding, a restore and an empty replica all know of it.
+
+### Snapshots
+
+The receiver asks the seats itself, before the transfer, for a hash of the whole state. That includes the recent ids, without which an order could be done again.
+
+With one of three down, nobody is left to vouch, and a replica that is behind could not catch up. So a log keeps 32 MiB of purged entries on disk, and the leader sends
+those. Two more dead ends showed only in tests:
+
+- A replica that had joined by a snapshot has no earlier entries, so it could not bring up others that were all behind that. Sending some entries with each snapshot would narrow this.
+- In seed 6 of the simulation, an empty voter waited for a seat with no vote, which had restarted from a later state than the leader could reach. Such a seat must not count.
+
+Empty seats do not count for an empty receiver, or no registry could be founded or recovered. So whoever has the only state is believed on names, members and accounts.
+Keys and seatings are still checked. Asking for signatures on all members would lock out a restore of any backup from before they were kept, and would not protect names.
+
+### Voters and silence
+
+Raft obeys a change of voters before it is applied, so `raft/screening.rs` judges it when it arrives. `raft/overdue.rs` deposes a leader only if a majority waits for
+the same record. One follower that is behind therefore disturbs nobody.
+
+### Origins
+
+An end that comes before the origin's own hold is over is noted as a dispute, and the collector treats the name as held. A dispute has the name's leaves, so it needs no
+entry that a compaction may drop. This holds however the entry was certified. Nothing yet binds such a name again from the bytes that were kept.
+
+## What is left
+
+- A command believes the replica that answers it. A thief can say "done" and drop the change, or log it later.
+- Two quorums of three seats may share only the thief, so it can give the others different signed changes. Ending that takes four seats and a quorum of three.
+- A thief can stop the registry, by disturbing elections or by claiming a history that conflicts.
+
+## A seat that was once alone
+
+A launcher that has only the seating of one seat, and hears only from the thief, receives the same bytes as in an overlay that never grew. It must accept them there, so it
+accepts them here. No check at the launcher can differ. Only these change what it or the thief has, and none was built:
+
+| Option | Why not |
+|---|---|
+| Seatings expire | It rests on players' dates, and an offline root key that is late would stop all delivery |
+| No seating of one seat | A registry of one could not run, and nor could a recovery whose other replicas are expelled |
+| The replica gets a new key at the growth, and destroys the old | It helps only against a later theft, and no program can tell that backups of the key are gone. An operator can do it with `overlay rotate` |
+
+`ridgeline up` starts with three seats, so by default no seat is ever alone.
