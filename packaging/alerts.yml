@@ -63,14 +63,21 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
-          summary: The registry has no leader, and all delivery stops after 8 s without one
+          summary: The registry has no leader, so nothing can be published, moved or retired
+
+      - alert: RidgelineFewWitnesses
+        expr: max(ridgeline_witness_can_acknowledge and ridgeline_witness_panel > 0) == 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: Too few witnesses run to acknowledge a change or a revocation. Delivery may stop with the next failure
 
       - alert: RidgelineRegistryDegraded
         expr: count(up{job="ridgeline", role="registry"} == 0) > 0
         for: 5m
         labels: { severity: page }
         annotations:
-          summary: "Registry replicas down: {{ $value }}. Losing the majority stops delivery"
+          summary: "Registry replicas down: {{ $value }}. Losing the majority stops publishing"
 
       - alert: RidgelineRegistryInDoubt
         expr: ridgeline_registry_in_doubt == 1

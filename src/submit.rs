@@ -3,6 +3,7 @@
 
 #[cfg(unix)]
 pub mod outbox;
+pub mod revocation;
 
 use std::fmt;
 use std::fs::File;
@@ -37,6 +38,9 @@ pub enum Change {
 pub struct Parcel {
     version: Version,
     registries: Vec<SocketAddr>,
+    /// For a revocation: the origins that take it too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    witnesses: Vec<SocketAddr>,
     changes: Vec<Change>,
 }
 
@@ -60,7 +64,10 @@ impl fmt::Display for SeatsUnchanged {
 /// Commits the changes, or writes them to the outbox if the config file names one.
 pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let config = context.config()?;
-    let parcel = Parcel { version: Version, registries: config.registries()?.to_vec(), changes };
+    let revokes = changes.iter().any(|change| matches!(change, Change::Revoke(_)));
+    let witnesses = if revokes { revocation::witnessing_origins(config) } else { Vec::new() };
+    let registries = config.registries()?.to_vec();
+    let parcel = Parcel { version: Version, registries, witnesses, changes };
     if let Some(outbox) = &config.outbox {
         return Ok(Delivery { parcel: Some(parcel.save_in(outbox, config)?) });
     }
@@ -89,7 +96,10 @@ impl Parcel {
                 Change::SetPublisher(account) => client.set_publisher(account).await,
                 Change::Grant(grant) => client.grant(grant).await,
                 Change::GrantAddOnly(grant) => client.grant_add_only(grant).await,
-                Change::Revoke(revocation) => client.revoke(revocation).await,
+                Change::Revoke(signed) => {
+                    revocation::deliver(client, &self.witnesses, &signed).await?;
+                    Ok(())
+                }
                 Change::OfferSeating(seating) => client.offer_seating(seating).await,
             };
             match outcome {

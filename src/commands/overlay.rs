@@ -375,7 +375,8 @@ fn announce<'a>(
     let members = Vec::from_iter(members);
     let mut changes = Vec::new();
     // It goes first, since a replica's new key or its expulsion may leave too few to commit more.
-    if members.iter().any(|member| member.role == Role::Registry) {
+    let changes_a = |role| members.iter().any(|member| member.role == role);
+    if changes_a(Role::Registry) || changes_a(Role::Origin) && seats::is_pending(operator) {
         changes.extend(seats::offer(operator)?);
     }
     changes.extend(members.into_iter().map(|member| Change::SetMember(operator.sign(member))));

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Name, Revocation};
-use ridgeline_registry_client::{Error, Life, RegistryClient};
+use ridgeline_registry_client::{Life, RegistryClient};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
@@ -17,12 +17,16 @@ use tokio::time::timeout;
 use crate::context::Context;
 use crate::listing;
 use crate::output::{Report, excerpt};
-use crate::registry::{self, failed};
+use crate::registry;
+use crate::submit::revocation::{self, Acknowledged};
 use crate::submit::{self, Change};
 
 /// How long a key that revokes itself may first spend on counting its names, since afterwards it
 /// can read nothing. It gets twice what its first request took, which covers a far or busy registry.
 const COUNTING_TIME: RangeInclusive<Duration> = Duration::from_millis(500)..=Duration::from_secs(2);
+
+/// After this it gives up counting, since the witnesses take a revocation with the registry down.
+const FIRST_REQUEST_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// What is served under one key.
 #[derive(Default, Serialize)]
@@ -42,30 +46,32 @@ struct Served {
 pub fn run(context: &Context, id: KeyId) -> Result<Report> {
     let (config, revocation) = (context.config()?, Revocation { key: id });
     let mut served = None;
-    if config.root_key.is_some() {
+    let origins = revocation::witnessing_origins(config);
+    let acknowledged = if config.root_key.is_some() {
         let signed = config.root_key()?.sign(&revocation);
-        let delivery = submit::send(context, vec![Change::Revoke(signed)])?;
-        if let Some(parcel) = &delivery.parcel {
-            return Ok(Report::new(
-                &delivery,
-                json!({"key_id": id, "revoked": false, "parcel": parcel}),
-            ));
+        if config.outbox.is_some() {
+            let delivery = submit::send(context, vec![Change::Revoke(signed)])?;
+            let json = json!({"key_id": id, "revoked": false, "parcel": delivery.parcel});
+            return Ok(Report::new(&delivery, json));
         }
+        context.block_on(revocation::deliver(&registry::as_operator(config)?, &origins, &signed))?
     } else {
         let key = config.find_key(id)?;
         let key = key.with_context(|| format!("revoking {id} takes that key or the root key"))?;
-        let (signed, client) = (key.secret.sign(&revocation), registry::as_key(config, key)?);
-        served = context.block_on(async {
-            // The revocation needs this link anyway.
-            let began = Instant::now();
-            if let Err(error @ Error::Unavailable { .. }) = client.tables().await {
-                return Err(failed(error));
-            }
-            let limit = (2 * began.elapsed()).clamp(*COUNTING_TIME.start(), *COUNTING_TIME.end());
-            let counted = timeout(limit, Served::count(&client, id)).await;
-            client.revoke(signed).await.map_err(failed)?;
-            Ok(counted.ok().and_then(Result::ok))
-        })?;
+        let signed = key.secret.sign(&revocation);
+        let client = registry::as_key(config, key)?;
+        context.block_on(async {
+            served = count_in_haste(&client, id).await;
+            revocation::deliver(&client, &origins, &signed).await
+        })?
+    };
+    if acknowledged == Acknowledged::ByWitnesses {
+        let text = format!(
+            "Key {id} is revoked: the witnesses have acknowledged it. The registry did not answer, and \
+             will log it by itself."
+        );
+        let json = json!({"key_id": id, "revoked": true, "logged": false, "parcel": null, "offline": null});
+        return Ok(Report::new(text, json));
     }
     // Counting may take a while, and the revocation must not seem to be waiting for it.
     if !context.output().is_json() {
@@ -75,8 +81,16 @@ pub fn run(context: &Context, id: KeyId) -> Result<Report> {
     let unknown = "To see what that took offline, run `ls` with a valid key.";
     Ok(Report::new(
         served.as_ref().map_or(unknown.to_owned(), Served::to_string),
-        json!({"key_id": id, "revoked": true, "parcel": null, "offline": served}),
+        json!({"key_id": id, "revoked": true, "logged": true, "parcel": null, "offline": served}),
     ))
+}
+
+async fn count_in_haste(client: &RegistryClient, id: KeyId) -> Option<Served> {
+    // The revocation needs this link anyway.
+    let began = Instant::now();
+    timeout(FIRST_REQUEST_TIME_MAX, client.tables()).await.ok()?.ok()?;
+    let limit = (2 * began.elapsed()).clamp(*COUNTING_TIME.start(), *COUNTING_TIME.end());
+    timeout(limit, Served::count(client, id)).await.ok()?.ok()
 }
 
 async fn count_with_another_key(config: &Config, id: KeyId) -> Result<Served> {

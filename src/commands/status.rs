@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use indicatif::DecimalBytes;
 use ridgeline_proof::{Publisher, Role, Standing};
 use ridgeline_watch::probe::Health;
-use ridgeline_watch::{Delivery, Figures, Overview, Reading, Spread};
+use ridgeline_watch::{Delivery, Figures, Overview, Reading, Spread, Witnesses};
 use serde_json::json;
 
 use crate::context::Context;
@@ -61,6 +61,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         "total": nodes.len(),
         "revocation": spread,
         "replicas_safe_to_reboot": safe_to_reboot(&nodes),
+        "witnesses": Witnesses::of(&nodes),
         "expulsions_not_in_force": unexpelled,
         "rotations_not_in_force": unrotated,
         "nodes": nodes,
@@ -127,11 +128,14 @@ fn summary(nodes: &[Reading], spread: &Spread) -> String {
     );
     let safe = safe_to_reboot(nodes);
     text += &match safe.len() {
-        0 => " No replica can reboot without stopping delivery.".to_owned(),
+        0 => " No replica can reboot without stopping the registry.".to_owned(),
         _ => format!(" Replicas that can reboot, one at a time: {}.", safe.join(", ")),
     };
     if versions.len() > 1 {
         text += &format!(" Versions: {}.", Vec::from_iter(versions).join(", "));
+    }
+    if let Some(witnesses) = Witnesses::of(nodes) {
+        text += &format!("\n{witnesses}");
     }
     if let Spread { revoked_keys: keys @ 1.., reached, of, is_current } = spread {
         text += &format!("\nRevocation {keys} has reached {reached} of {of} origins and relays.");

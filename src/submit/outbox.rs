@@ -56,7 +56,8 @@ impl<'a> Outbox<'a> {
         let is_due = |change: &Change| is_due(record_in(change, identity.anchor()).as_ref());
         let mut client = None::<(Vec<SocketAddr>, RegistryClient)>;
         for ((path, parcel), replicas) in parcels.iter().zip(replicas_for_each(parcels)) {
-            if unreachable.as_ref() == Some(&replicas) {
+            // Witnesses take a revocation without the registry.
+            if unreachable.as_ref() == Some(&replicas) && parcel.witnesses.is_empty() {
                 continue;
             }
             client.take_if(|(reaches, _)| *reaches != replicas);

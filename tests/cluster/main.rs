@@ -15,6 +15,8 @@ mod get;
 mod launcher;
 mod networks;
 mod operating;
+#[cfg(feature = "lab")]
+mod outages;
 mod paid;
 #[cfg(feature = "lab")]
 mod partitions;

@@ -31,29 +31,30 @@ fn publish_and_fetch(overlay: &Overlay) {
     assert_eq!(overlay.get(&name, &[]).unwrap(), name.as_bytes());
 }
 
-fn loses_a_revocation(switches: &str) -> bool {
+fn loses_a_change(switches: &str) -> bool {
     let (mut overlay, network) = start(|plan| {
         plan.registries = 5;
         plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", switches));
     });
-    let (config, nodes, key) = (overlay.config().clone(), overlay.nodes().to_vec(), overlay.key);
+    let config = overlay.config().clone();
+    let nodes = overlay.nodes().to_vec();
     let replace_disk = async |id: &str| {
         overlay.wipe(id);
         overlay.restart(id)
     };
-    let story = forget_an_acknowledgement(&network, (&config, &nodes), key, replace_disk);
+    let story = forget_an_acknowledgement(&network, (&config, &nodes), replace_disk);
     tokio::runtime::Runtime::new().unwrap().block_on(story).unwrap()
 }
 
 #[test]
 fn five_replicas_commit_nothing_on_a_forgotten_acknowledgement() {
-    assert!(!loses_a_revocation(""));
+    assert!(!loses_a_change(""));
 }
 
 #[cfg(feature = "planted-bugs")]
 #[test]
-fn those_steps_do_lose_a_revocation_when_such_an_acknowledgement_counts() {
-    assert!(loses_a_revocation("count-forgotten-replies"));
+fn those_steps_do_lose_a_change_when_such_an_acknowledgement_counts() {
+    assert!(loses_a_change("count-forgotten-replies"));
 }
 
 #[test]
@@ -242,7 +243,7 @@ fn a_core_that_reaches_no_replica_follows_another_core() {
 fn a_request_for_an_unknown_name_waits_a_whole_lease_for_the_registry() {
     let (overlay, _network) = start(|plan| plan.registries = 1);
     publish_and_fetch(&overlay);
-    overlay.pause("core-0").unwrap();
+    ["core-0", "origin-0"].iter().for_each(|id| overlay.pause(id).unwrap());
     let asked = std::time::Instant::now();
     assert_eq!(overlay.curl("edge-0", "/studio/unknown", &[]).0, 504);
     assert!(asked.elapsed() >= ridgeline_proof::limits::LEASE);
@@ -290,7 +291,7 @@ fn a_relay_that_wakes_cut_off_from_a_pause_of_its_machine_serves_nothing() {
     let (overlay, network) =
         start(|plan| plan.tweaks.push(clock::preload(folder.path(), &edge).unwrap()));
     publish_and_fetch(&overlay);
-    let _apart = network.part("edge-0", &["core-0"], Cut::All);
+    let _apart = network.part("edge-0", &["core-0", "origin-0"], Cut::All);
     let age = || metric(&overlay, "edge-0", "follower_lease_age_seconds");
     eventually("no round is still on its way", || age() > 1.0);
     clock::set(folder.path(), &edge, 1).unwrap();

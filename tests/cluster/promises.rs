@@ -55,7 +55,7 @@ fn assert_caught(arguments: &str, promise: &str) {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_checker_catches_a_commit_on_a_forgotten_acknowledgement() {
-    assert_caught("--plant count-forgotten-replies --faults forgotten-ack --registries 5", "P4");
+    assert_caught("--plant count-forgotten-replies --faults forgotten-ack --registries 5", "P2");
 }
 
 #[cfg(feature = "planted-bugs")]
@@ -81,6 +81,26 @@ fn the_checker_catches_a_thiefs_preload_that_is_trusted_by_name() {
 #[test]
 fn the_checker_catches_a_registry_that_is_founded_again() {
     assert_caught("--plant found-again --aim stale-seeds --faults pause", "P2");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_change_that_too_few_witnesses_hold() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command =
+        lab("check --seed 0 --plant ack-few-witnesses --aim split-witnesses --faults pause");
+    let outcome = Outcome::of(command.arg("--dir").arg(folder.path()));
+    for promise in ["P4", "P6", "Retire"] {
+        let broken = &outcome.json["failed"][0]["broken"];
+        assert!(broken[promise].is_u64(), "{promise} seemed to hold: {}", outcome.stderr);
+    }
+}
+
+#[test]
+fn the_promises_hold_with_the_registry_down_or_the_witnesses_split() {
+    let aims = "--aim dead-registry,two-replicas-down,split-witnesses";
+    let report = Outcome::of(&mut lab(&format!("check --seed 0 --runs 3 --registries 3 {aims}")));
+    assert!(count(&report.succeeds(), "faults", "cut-from") > 0);
 }
 
 /// Distance needs root, and only replicas that are apart sign local bulletins.

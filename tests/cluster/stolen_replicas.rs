@@ -51,7 +51,8 @@ async fn try_to_mislead(
     let everyone = Admission::members(|_| true);
     let listener = Listener::bind(address, thief.clone(), everyone, &mut Default::default()).await;
     let mut listener = listener.unwrap();
-    let alone = Certificate { endorsements: Vec::new(), ..certificate.clone() };
+    let mut alone = certificate.clone();
+    alone.endorsements.signatures.clear();
     let certificates = [None, Some(alone.into()), Some(certificate.clone().into())];
     let (tries, mut counted) = watch::channel((HashMap::<Role, usize>::new(), false));
     let answer = async move |mut link: Link| {

@@ -5,6 +5,7 @@
 #[cfg(unix)]
 pub mod cache;
 mod mount;
+pub mod outages;
 
 use std::ops::{Deref, DerefMut};
 use std::path::{Path, PathBuf};

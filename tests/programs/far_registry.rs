@@ -6,8 +6,8 @@ use std::{fs, thread};
 
 use ridgeline_bench::link::world::{Place, World};
 use ridgeline_proof::limits::LEASE;
-use ridgeline_proof::testing::may_fail;
 
+use crate::common::outages::{REPLICAS, Studio};
 use crate::common::{Outcome, Overlay, eventually, run, text};
 
 const FAR: Duration = Duration::from_millis(400);
@@ -143,8 +143,7 @@ fn delivery_outlasts_the_leader_after_a_full_commit() {
     assert_delivery_outlasts_the_leader(&mut overlay);
 }
 
-/// Commits wait for every voter that is heard, so only one that was away can be behind. This is a
-/// known issue: a seat signs only a state that it has applied.
+/// Commits wait for every voter that is heard, so only one that was away can be behind.
 #[test]
 fn delivery_outlasts_a_leader_whose_far_voter_is_behind() {
     let (_world, mut overlay) = start_with_one_far_voter();
@@ -154,7 +153,7 @@ fn delivery_outlasts_a_leader_whose_far_voter_is_behind() {
     overlay.resume("registry-2").unwrap();
     let entries = overlay.metrics("registry-2").unwrap().sum("registry_catalogue_entries");
     assert!(entries < 1000.0, "the far voter is not behind");
-    may_fail("delivery stopped", || assert_delivery_outlasts_the_leader(&mut overlay));
+    assert_delivery_outlasts_the_leader(&mut overlay);
 }
 
 fn assert_delivery_outlasts_the_leader(overlay: &mut Overlay) {
@@ -199,5 +198,43 @@ fn the_lead_does_not_go_back_to_a_central_replica_whose_publish_port_is_shut() {
     for _ in 0..50 {
         assert_ne!(overlay.leader(&FIVE), FIVE[0]);
         thread::sleep(Duration::from_millis(200));
+    }
+}
+
+/// Three regions, each with a replica, an origin and a core. Players are beside their edges.
+fn start_at_150_ms() -> (World, Studio) {
+    let round_trip =
+        |from: Place, to: Place| match from.region == to.region || from.is_user || to.is_user {
+            true => Duration::ZERO,
+            false => Duration::from_millis(150),
+        };
+    let world = World::enter(0.0, round_trip).unwrap();
+    let overlay = Overlay::start_with(|plan| {
+        (plan.cores, plan.regions) = (3, 3);
+        world.lay(plan).unwrap();
+    });
+    (world, Studio::on(overlay))
+}
+
+#[test]
+fn installs_and_updates_go_on_at_150_ms_when_every_replica_dies_just_after_a_move() {
+    let (_world, mut studio) = start_at_150_ms();
+    studio.lose_the_registry_after_a_move();
+    studio.revive("edge-0");
+    studio.play_once(2, "edge-0");
+}
+
+/// An election takes 1.6 s there. The goal of 0.5 s is for an idle machine, so the waits are printed.
+#[test]
+fn no_request_waits_for_an_election_at_150_ms() {
+    let (_world, studio) = start_at_150_ms();
+    println!("with no fault: {:?}", studio.longest_wait(|| ()));
+    for signal in ["STOP", "KILL"] {
+        let leader = studio.leader(&REPLICAS);
+        let pid = studio.node(leader).unwrap().pid.to_string();
+        let waited = studio.longest_wait(|| run("kill", &["-s", signal, &pid]));
+        println!("{leader} gets SIG{signal}: {waited:?}");
+        assert!(waited < Duration::from_millis(1400), "a request waited {waited:?}");
+        studio.resume(leader).unwrap();
     }
 }

@@ -340,7 +340,8 @@ impl Scenario {
         let (linger, target) = (Step::Wait(Duration::from_millis(1500)), node(TARGET));
         let cut = (Fault::CutOff, target.clone());
         let lying_parent = |switch| {
-            let is_other = |id: &Label| id.as_str().starts_with("core") && id.as_str() != "core-0";
+            let is_parent = |id: &str| id.starts_with("core") || id.starts_with("origin");
+            let is_other = |id: &Label| is_parent(id.as_str()) && id.as_str() != "core-0";
             let cuts = nodes.clone().filter(is_other).map(|id| (Fault::CutFrom(id), node(TARGET)));
             [(Fault::Switch(switch), node("core-0"))].into_iter().chain(cuts).collect()
         };

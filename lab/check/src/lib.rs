@@ -69,6 +69,8 @@ pub enum Bug {
     NeverAges,
     /// Edges serve paid names without a ticket
     FreeForAll,
+    /// A change is acknowledged while enough witnesses for a lease lack it
+    AckFewWitnesses,
 }
 
 /// What runs on local clusters have in common.

@@ -8,9 +8,9 @@ use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::testing::{TestFile, TestKey, content, label, member, name, operator, secret};
 use ridgeline_proof::{
-    Attestation, BoundFile, Bulletin, Certificate, ChannelRow, Hash, KeyId, KeyRow, Member, NameId,
-    NoncePath, PublicKey, Publisher, Revocation, Role, Seating, SecretKey, Signed, SignedSeating,
-    Tables, TablesHead,
+    Attestation, BoundFile, Bulletin, ChannelRow, Hash, KeyId, KeyRow, Member, NameId, NoncePath,
+    PublicKey, Publisher, Revocation, Role, Seating, SecretKey, Signed, SignedSeating, Tables,
+    TablesHead,
 };
 use ridgeline_wire::Span;
 use ridgeline_wire::follow::{Elsewhere, Round, RoundReply, RoundRequest};
@@ -203,13 +203,8 @@ pub fn attest(
     endorsers: impl IntoIterator<Item = usize>,
     bulletin: &Bulletin,
 ) -> Attestation {
-    let endorse = |replica: usize| {
-        let signature = Certificate::endorse(&CAST.secrets[replica], &CAST.seating, bulletin);
-        ((replica - REPLICAS.start) as u8, signature)
-    };
-    let endorsements = endorsers.into_iter().map(endorse).collect();
-    let certificate =
-        Certificate { seating: CAST.seating.clone(), endorsements, earlier_nonces: None };
+    let keys = endorsers.into_iter().chain([signer]).map(|node| &CAST.secrets[node]);
+    let certificate = ridgeline_proof::testing::certificate(bulletin, &CAST.seating, keys);
     Attestation {
         bulletin: CAST.secrets[signer].sign(bulletin),
         replica: CAST.credentials[shown].clone(),

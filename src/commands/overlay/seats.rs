@@ -148,6 +148,7 @@ pub fn offer(operator: &Operator) -> Result<Option<Change>> {
     Ok(operator.seating()?.map(Change::OfferSeating))
 }
 
-fn is_pending(operator: &Operator) -> bool {
+/// Whether the folder has signed a later seating than it knows to be in force.
+pub fn is_pending(operator: &Operator) -> bool {
     operator.seating().ok() != operator.config().seating().ok()
 }

@@ -67,10 +67,13 @@ fn a_lost_majority_pages_until_it_is_back() {
     let mut overlay = small_overlay();
     let prometheus = Prometheus::start(&mut overlay);
     let dead = kill_the_followers(&mut overlay);
-    let alerts = ["NoLeader", "NoEdgeServes"];
-    alerts.iter().for_each(|alert| eventually(alert, || prometheus.fires(alert)));
-    assert!(!prometheus.fires("OnlyCachedFiles"));
+    let alerts = ["NoLeader", "FewWitnesses", "NoEdgeServes"];
+    alerts[..2].iter().for_each(|alert| eventually(alert, || prometheus.fires(alert)));
+    assert!(!prometheus.fires("OnlyCachedFiles") && !prometheus.fires("NoEdgeServes"));
+    overlay.kill("origin-0").unwrap();
+    eventually("delivery stops", || prometheus.fires("NoEdgeServes"));
     dead.iter().for_each(|replica| overlay.restart(replica).unwrap());
+    overlay.restart("origin-0").unwrap();
     eventually("the alerts end", || !alerts.iter().any(|alert| prometheus.fires(alert)));
 }
 

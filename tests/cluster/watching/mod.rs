@@ -109,19 +109,24 @@ fn with_no_origin_relays_stay_in_service_say_what_works_and_recover_with_no_traf
 fn an_edge_with_no_core_leaves_service_and_comes_back_with_no_traffic() {
     let mut overlay = small_overlay();
     overlay.kill("core-0").unwrap();
-    status_says(&overlay, "Players are not being served, since ", " ago: no core answers.");
+    status_says(
+        &overlay,
+        "Players get only files that are cached, since ",
+        " ago: no core answers.",
+    );
     assert!(matches!(health(&overlay, "edge-0"), Health::Unhealthy(_)));
-    assert_eq!(overlay.curl("edge-0", "/studio/warm", &[]).0, 503);
+    assert_eq!(overlay.curl("edge-0", "/studio/warm", &[]).0, 200);
     overlay.revive("core-0");
     eventually("the edge is healthy", || health(&overlay, "edge-0") == Health::Healthy);
     assert_eq!(overlay.curl("edge-0", "/studio/cold", &[]).0, 200);
 }
 
 #[test]
-fn with_two_of_three_replicas_dead_no_leader_is_named() {
+fn with_two_of_three_replicas_and_the_origin_dead_no_leader_is_named() {
     let mut overlay = small_overlay();
     kill_the_followers(&mut overlay);
-    let cause = " ago: the registry has no leader, with 1 of 3 replicas answering.";
+    overlay.kill("origin-0").unwrap();
+    let cause = " ago: the registry has no leader, with 1 of 3 replicas answering, and only 1 of 4 witnesses count.";
     let status = status_says(&overlay, "Players are not being served, since ", cause);
     assert_eq!(overlay.curl("edge-0", "/studio/warm", &[]).0, 503);
     assert!(status["nodes"].as_array().unwrap().iter().all(|it| it["figures"]["leader"] != true));

@@ -38,6 +38,7 @@ fn the_page_follows_an_outage_and_says_when_it_is_itself_out_of_date() {
     tab.shows("#revocation", &["3 of 3", "revocation 1"]);
 
     kill_the_followers(&mut overlay);
+    overlay.kill("origin-0").unwrap();
     tab.shows("#verdict", &["Players are not being served, since ", "the registry has no leader"]);
     eventually("refusals show as failures", || {
         // A name under the revoked key would be refused only after a round has been tried, in 4 s.

@@ -123,6 +123,7 @@ impl Key {
         let bulletin = effort.bulletin(since).await?;
         if let Some(proof) = &mut self.known.lock().proof
             && proof.table == bulletin.bulletin().tables.keys.root
+            && bulletin.revoked_keys().all(|key| key != self.id)
         {
             proof.drawn = bulletin.drawn();
             return Ok(());
@@ -131,6 +132,7 @@ impl Key {
         let found = effort.inquire(Question::Key(self.id), since, |bytes, bulletin| {
             let head = &bulletin.bulletin().tables.keys;
             let row = codec::decode::<RowProof<KeyRow>>(bytes)?.check(&self.id, head)?;
+            let row = bulletin.complete(row, &anchor)?;
             let (granted, drawn) = (row.open(&anchor)?, bulletin.drawn());
             Ok((Proof { granted, table: head.root, drawn }, row.is_revoked()))
         });

@@ -8,6 +8,8 @@ mod cached_file;
 mod panics;
 mod reads;
 #[cfg(target_os = "linux")]
+pub mod seal;
+#[cfg(target_os = "linux")]
 mod space;
 pub mod state_file;
 

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{LEASE, LOCAL_AGE_MAX, NONCE_PATH_STEPS_MAX};
 use crate::merkle::{Side, Tree};
 use crate::{
-    Certificate, Hash, Invalid, Member, PublicKey, Record, Role, SecretKey, Signed, SignedSeating,
-    TablesHead, Time, catalogue, codec,
+    Certificate, Hash, Invalid, KeyId, KeyRow, Member, PublicKey, Record, Role, SecretKey, Signed,
+    SignedSeating, TablesHead, Time, catalogue, codec,
 };
 
 /// The registry's state, as it was at some moment after every nonce under `nonces` was drawn.
@@ -30,6 +30,25 @@ pub struct Bulletin {
 
 impl Record for Bulletin {
     const DOMAIN: &'static str = "ridgeline/1 bulletin";
+}
+
+/// A bulletin whose table of keys lacks revocations that its certificate has. It is signed under another
+/// label, so that nobody takes it without the certificate.
+#[derive(Serialize, Deserialize)]
+struct IncompleteBulletin(Bulletin);
+
+impl Record for IncompleteBulletin {
+    const DOMAIN: &'static str = "ridgeline/1 incomplete bulletin";
+}
+
+impl Bulletin {
+    /// Signs it as the issuer, for an [`Attestation`] with this certificate.
+    pub fn sign(&self, issuer: &SecretKey, certificate: Option<&Certificate>) -> Signed<Self> {
+        match certificate.is_some_and(Certificate::adds_revocations) {
+            true => issuer.sign(&IncompleteBulletin(*self)).cast(),
+            false => issuer.sign(self),
+        }
+    }
 }
 
 /// A bulletin from a replica that asked no other for it. It is as good as a full one whose nonces
@@ -108,7 +127,7 @@ impl NonceTree {
 pub struct Attestation {
     /// Signed by `replica`. For one who asked for that, it may be a [`LocalBulletin`].
     pub bulletin: Signed<Bulletin>,
-    /// The signer's credential.
+    /// The signer's credential. With a certificate, that may also be an origin.
     pub replica: Signed<Member>,
     /// From the receiver's nonce to [`Bulletin::nonces`].
     pub path: NoncePath,
@@ -138,16 +157,40 @@ impl Attestation {
         Ok(Self { certificate, ..attestation })
     }
 
+    /// Whether a node of this role may be given it.
+    pub fn is_for(&self, role: Role) -> bool {
+        let audience =
+            self.certificate.as_ref().map(|certificate| certificate.endorsements.audience);
+        role == Role::Origin || audience != Some(crate::Audience::OriginsOnly)
+    }
+
+    /// Whether it is of use without its certificate, as a launcher of version 0.3 gets it.
+    pub fn stands_alone(&self) -> bool {
+        self.is_by_replica() && !self.is_incomplete()
+    }
+
+    fn is_incomplete(&self) -> bool {
+        self.certificate.as_deref().is_some_and(Certificate::adds_revocations)
+    }
+
+    /// Whether it shows a replica's credential, and not an origin's.
+    pub fn is_by_replica(&self) -> bool {
+        self.replica.peek_unverified().is_ok_and(|issuer| issuer.role == Role::Registry)
+    }
+
     /// Checks that a replica signed this full bulletin after `nonce` was drawn, and that its
     /// certificate holds if it has one. The caller must also ask [`Confirmed::meets`].
     pub fn check(&self, anchor: &PublicKey, nonce: &Nonce) -> Result<Confirmed, Invalid> {
         let replica = self.signer(anchor, nonce, &self.bulletin.peek_unverified()?)?;
-        let bulletin = self.bulletin.open(&replica.key)?;
-        let mut seating = None;
-        if let Some(certificate) = &self.certificate {
-            seating = Some(certificate.check(anchor, &bulletin, &replica)?);
+        let bulletin = match self.is_incomplete() {
+            true => self.bulletin.clone().cast::<IncompleteBulletin>().open(&replica.key)?.0,
+            false => self.bulletin.open(&replica.key)?,
+        };
+        let certificate = self.certificate.clone();
+        if let Some(certificate) = &certificate {
+            certificate.check(anchor, &bulletin)?;
         }
-        Ok(Confirmed { bulletin, replica, seating, drawn: nonce.drawn, is_local: false })
+        Ok(Confirmed { bulletin, replica, certificate, drawn: nonce.drawn, is_local: false })
     }
 
     /// Like [`Attestation::check`], and also takes a [`LocalBulletin`]. A quorum has certified its
@@ -158,14 +201,13 @@ impl Attestation {
         let replica = self.signer(anchor, nonce, &unverified.bulletin)?;
         let LocalBulletin { bulletin, age } = signed.open(&replica.key)?;
         let drawn = LocalBulletin::as_of(nonce.drawn, age).ok_or(Invalid::Malformed)?;
-        let mut seating = None;
-        if let Some(certificate) = &self.certificate {
+        let certificate = self.certificate.clone();
+        if let Some(certificate) = &certificate {
             let nonces = certificate.earlier_nonces.ok_or(Invalid::Malformed)?;
-            seating =
-                Some(certificate.check(anchor, &Bulletin { nonces, ..bulletin }, &replica)?);
-            certificate.seating.seat_of(&replica).ok_or(Invalid::WrongSigner)?;
+            certificate.check(anchor, &Bulletin { nonces, ..bulletin })?;
+            certificate.endorsements.seating.seat_of(&replica).ok_or(Invalid::WrongSigner)?;
         }
-        Ok(Confirmed { bulletin, replica, seating, drawn, is_local: true })
+        Ok(Confirmed { bulletin, replica, certificate, drawn, is_local: true })
     }
 
     /// The replica that must have signed `bulletin`, if that holds `nonce`.
@@ -184,7 +226,8 @@ impl Attestation {
             return Err(Invalid::BadPath);
         }
         let replica = self.replica.open(anchor)?;
-        if replica.role != Role::Registry || replica.is_expelled() {
+        let is_certified_origin = replica.role == Role::Origin && self.certificate.is_some();
+        if replica.role != Role::Registry && !is_certified_origin || replica.is_expelled() {
             return Err(Invalid::WrongSigner);
         }
         Ok(replica)
@@ -196,7 +239,7 @@ impl Attestation {
 pub struct Confirmed {
     bulletin: Bulletin,
     replica: Member,
-    seating: Option<SignedSeating>,
+    certificate: Option<Arc<Certificate>>,
     drawn: Time,
     is_local: bool,
 }
@@ -207,14 +250,33 @@ impl Confirmed {
         &self.bulletin
     }
 
-    /// The replica that signed it.
+    /// The replica that signed it, or the origin that stood in for the replicas.
     pub fn replica(&self) -> &Member {
         &self.replica
     }
 
     /// The seating that it is certified under, if it is.
     pub fn seating(&self) -> Option<&SignedSeating> {
-        self.seating.as_ref()
+        Some(&self.certificate()?.endorsements.seating)
+    }
+
+    /// Its certificate, if it has one.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_deref()
+    }
+
+    /// The keys that witnesses call revoked, though the bulletin's table may not. Some may come twice.
+    pub fn revoked_keys(&self) -> impl Iterator<Item = KeyId> {
+        self.certificate().into_iter().flat_map(Certificate::revoked_keys)
+    }
+
+    /// A row of the bulletin's keys, with the revocation that a witness knows of. Trust no row without
+    /// this. It fails if a witness calls the key revoked, and nothing proves that.
+    pub fn complete(&self, row: KeyRow, anchor: &PublicKey) -> Result<KeyRow, Invalid> {
+        match self.certificate() {
+            Some(certificate) => certificate.complete(row, anchor),
+            None => Ok(row),
+        }
     }
 
     /// Whether it is good enough for one who knows that the seating `known` has been in force.

@@ -9,7 +9,8 @@
 //! | `erase-a-neighbour`, `erase-without-abort` | `sim --origins` | P2 |
 //! | `found-again` | `--aim stale-seeds` | P2 |
 //! | `lease-never-lapses` | `--scenario cut-off` | P4 |
-//! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P4 |
+//! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P2 |
+//! | `ack-few-witnesses` | `--aim split-witnesses` | P4, P6, Retire |
 //! | `never-ages`, `age-from-reply` | `sim --registry` | P4, P6 |
 //! | `one-seat-is-a-quorum` | `sim` | Seats |
 //! | `stale-not-found` | any run | P6 |

@@ -16,6 +16,7 @@ mod binding;
 mod budget;
 mod bulletin;
 pub mod catalogue;
+mod certificate;
 pub mod codec;
 mod digest;
 pub mod era;
@@ -34,6 +35,7 @@ mod tables;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod time;
+mod witnesses;
 
 pub use account::{Paywall, Publisher, SpreadFolder};
 pub use addresses::Addresses;
@@ -42,6 +44,7 @@ pub use binding::{
 };
 pub use budget::Budget;
 pub use bulletin::{Attestation, Bulletin, Confirmed, LocalBulletin, Nonce, NoncePath, NonceTree};
+pub use certificate::{Audience, Certificate, Endorsements};
 pub use digest::{Digester, PayloadHash};
 pub use hash::{Hash, random_bytes};
 pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
@@ -49,12 +52,11 @@ pub use name::{Label, Name, NameError, NameId};
 pub use receipt::{Challenge, Receipt, UploadId, Weight};
 pub use records::{ChannelRow, Grant, GrantedKey, KeyRow, Member, Revocation, Role, Standing};
 pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof};
-pub use seating::{
-    Branch, Certificate, Era, EraPermit, EraRequest, Seat, Seating, Seats, SignedSeating,
-};
+pub use seating::{Branch, Era, EraPermit, EraRequest, Seat, Seating, Seats, SignedSeating};
 pub use table::{Row, RowProof, Table, TableChanges, TableHead};
 pub use tables::{Tables, TablesChanges, TablesHead};
 pub use time::Time;
+pub use witnesses::{Panel, Places, WitnessOrigin, Word};
 
 /// Why received data was not believed. Small and `Copy`, because a flood makes millions.
 #[derive(

@@ -64,6 +64,17 @@ pub const MEMBERS_MAX: usize = 32_768;
 /// The active replicas in a seating, and as many drained ones.
 pub const SEATS_MAX: usize = 32;
 
+/// The origins that are witnesses beside the seats: enough to give a lease with one of them down.
+pub const WITNESS_ORIGINS_MAX: usize = LEASE_WITNESSES_MAX + 1;
+
+/// The witnesses whose words give a lease, unless there are few. So a change can be acknowledged with
+/// any two down.
+pub const LEASE_WITNESSES_MAX: usize = 3;
+
+/// The revocations that a bulletin can carry beside its tables, within a record of 16 KiB. A witness
+/// that knows of more gives no word until the registry has logged them.
+pub const UNLOGGED_REVOCATIONS_MAX: usize = 80;
+
 /// Publishers in the overlay. The registry refuses a new one past it.
 pub const PUBLISHERS_MAX: usize = 4096;
 

@@ -10,10 +10,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Head;
-use crate::limits::SEATS_MAX;
+use crate::limits::{SEATS_MAX, WITNESS_ORIGINS_MAX};
 use crate::{
-    Bulletin, Hash, Invalid, Label, Member, PublicKey, Record, Role, SecretKey, Signature, Signed,
-    Standing, codec, era, lab,
+    Invalid, Label, Member, PublicKey, Record, Role, SecretKey, Signed, Standing, WitnessOrigin,
+    codec, era, lab,
 };
 
 /// One replica, with the key that it signs with.
@@ -91,6 +91,12 @@ pub struct Seating {
     pub drained: Vec<Seat>,
     /// Whether every change needs its author's signature. No later seating of the era can take that back.
     pub signed_changes: bool,
+    /// The origins that are witnesses, beside the seats.
+    #[serde(deserialize_with = "codec::at_most::<WITNESS_ORIGINS_MAX, _, _>")]
+    pub origins: Vec<WitnessOrigin>,
+    /// Over all seatings up to this: the witnesses that have left, plus the growth of the number that a
+    /// lease needs. The difference bounds how much easier a lease is under an earlier seating.
+    pub turnover: u64,
 }
 
 impl Record for Seating {
@@ -98,14 +104,21 @@ impl Record for Seating {
 }
 
 impl Seating {
-    /// Seats the active replicas among `members`.
+    /// Seats the active replicas among `members`. They are its only witnesses so far.
     pub fn of<'a>(
         era: Option<Era>,
         number: u64,
         members: impl IntoIterator<Item = &'a Member>,
     ) -> Self {
-        let mut seating =
-            Self { era, number, seats: Vec::new(), drained: Vec::new(), signed_changes: true };
+        let mut seating = Self {
+            era,
+            number,
+            seats: Vec::new(),
+            drained: Vec::new(),
+            signed_changes: true,
+            origins: Vec::new(),
+            turnover: 0,
+        };
         for replica in members.into_iter().filter(|member| member.role == Role::Registry) {
             match replica.standing {
                 Standing::Active => seating.seats.push(Seat::of(replica)),
@@ -219,71 +232,5 @@ impl Seats {
     /// The later of the two.
     pub fn latest(&self) -> Option<&SignedSeating> {
         self.offered.as_ref().or(self.in_force.as_ref())
-    }
-}
-
-/// What a seat signs: that it has had exactly the bulletin's state.
-#[derive(Serialize, Deserialize)]
-struct Endorsement {
-    seating: (u64, u64),
-    bulletin: Bulletin,
-}
-
-impl Record for Endorsement {
-    const DOMAIN: &'static str = "ridgeline/1 endorsement";
-}
-
-/// The seats' signatures on one bulletin, beside that of the replica which issued it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Certificate {
-    /// Who may sign.
-    pub seating: SignedSeating,
-    /// Each with its signer's place among the seats, in the order of those places.
-    #[serde(deserialize_with = "codec::at_most::<SEATS_MAX, _, _>")]
-    pub endorsements: Vec<(u8, Signature)>,
-    /// For a local bulletin, the nonces of the full one with the same state, which they endorsed.
-    pub earlier_nonces: Option<Hash>,
-}
-
-impl Certificate {
-    /// One seat's signature on a bulletin.
-    pub fn endorse(seat: &SecretKey, seating: &Seating, bulletin: &Bulletin) -> Signature {
-        seat.sign_detached(&Endorsement { seating: seating.rank(), bulletin: *bulletin })
-    }
-
-    /// Whether the seat at `place` made this signature.
-    pub fn is_endorsed(
-        seating: &Seating,
-        bulletin: &Bulletin,
-        place: usize,
-        signature: &Signature,
-    ) -> bool {
-        let endorsement = Endorsement { seating: seating.rank(), bulletin: *bulletin };
-        let seat = seating.seats.get(place);
-        seat.is_some_and(|seat| seat.key.verify_detached(&endorsement, signature).is_ok())
-    }
-
-    /// Checks that a quorum of seats stands behind a bulletin that `issuer` has signed.
-    pub(crate) fn check(
-        &self,
-        anchor: &PublicKey,
-        bulletin: &Bulletin,
-        issuer: &Member,
-    ) -> Result<SignedSeating, Invalid> {
-        let Self { seating, endorsements, .. } = self;
-        let issuers_seat = seating.seat_of(issuer);
-        let are_distinct = endorsements.is_sorted_by(|one, next| one.0 < next.0)
-            && endorsements.iter().all(|(place, _)| Some(usize::from(*place)) != issuers_seat);
-        let signers = endorsements.len() + usize::from(issuers_seat.is_some());
-        if !seating.covers(bulletin.era) || !are_distinct || signers < seating.quorum() {
-            return Err(Invalid::WrongSigner);
-        }
-        seating.check(anchor)?;
-        for (place, signature) in endorsements {
-            if !Self::is_endorsed(seating, bulletin, usize::from(*place), signature) {
-                return Err(Invalid::BadSignature);
-            }
-        }
-        Ok(seating.clone())
     }
 }

@@ -99,25 +99,40 @@ pub fn seating(era: u64, number: u64, replicas: &[usize]) -> SignedSeating {
     SignedSeating::sign(&operator(), Seating::of(era, number, &replicas))
 }
 
-/// The bulletin as the first of the `signers` gives it for its own nonce root, with the others'
-/// endorsements.
+/// The bulletin as the first of the `signers` gives it for its own nonce root. Those of them that have
+/// a seat endorse it, and give their word for it.
 pub fn certify(bulletin: Bulletin, seating: &SignedSeating, signers: &[usize]) -> Attestation {
     let issuer = replica(signers[0]);
-    let mut endorsements = Vec::new();
-    for seat in signers[1..].iter().map(|&at| replica(at)) {
-        let place = seating.seat_of(&seat).expect("it has a seat") as u8;
-        let signature = Certificate::endorse(&secret(seat.id.as_str()), seating, &bulletin);
-        endorsements.push((place, signature));
-    }
-    endorsements.sort();
+    let keys = Vec::from_iter(signers.iter().map(|&at| secret(replica(at).id.as_str())));
     Attestation {
-        bulletin: secret(issuer.id.as_str()).sign(&bulletin),
+        bulletin: keys[0].sign(&bulletin),
         replica: operator().sign(&issuer),
         path: NoncePath::default(),
-        certificate: Some(
-            Certificate { seating: seating.clone(), endorsements, earlier_nonces: None }.into(),
-        ),
+        certificate: Some(certificate(&bulletin, seating, &keys).into()),
     }
+}
+
+/// All that the holders of these keys can sign for a bulletin, as seats and as witnesses.
+pub fn certificate<'a>(
+    bulletin: &Bulletin,
+    seating: &SignedSeating,
+    keys: impl IntoIterator<Item = &'a SecretKey>,
+) -> Certificate {
+    let audience = crate::Audience::All;
+    let mut signatures = Vec::new();
+    let mut words = Vec::new();
+    for key in keys {
+        let Some(word) = crate::Word::sign(key, seating, bulletin, Vec::new()) else { continue };
+        if usize::from(word.place) < seating.seats.len() {
+            signatures
+                .push((word.place, crate::Endorsements::sign(key, seating, bulletin, audience)));
+        }
+        words.push(word);
+    }
+    signatures.sort();
+    words.sort_by_key(|word| word.place);
+    let endorsements = crate::Endorsements { seating: seating.clone(), audience, signatures };
+    Certificate { endorsements, words, revocations: Vec::new(), earlier_nonces: None }
 }
 
 /// The bulletin as `registry-0` gives it, from the only seat.

@@ -57,6 +57,11 @@ impl RegistryClient {
         &self.transport.identity
     }
 
+    /// The publish ports of the replicas that it knows.
+    pub fn replicas(&self) -> &[SocketAddr] {
+        &self.transport.replicas
+    }
+
     /// Sets how long each call keeps trying before it fails with [`Error::Unavailable`].
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }

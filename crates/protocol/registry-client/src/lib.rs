@@ -21,6 +21,7 @@ mod retention;
 mod secrecy;
 mod transport;
 mod upkeep;
+mod witnesses;
 
 pub use acts::{actor, date};
 pub use channels::Sighting;
@@ -41,3 +42,4 @@ pub use records::{
 pub use refusal::{Error, Refusal};
 pub use retention::{AddOnlyGrant, Ages, Restrictions};
 pub use secrecy::Declaration;
+pub use witnesses::{Witnessed, tell_witness};

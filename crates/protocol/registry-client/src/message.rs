@@ -420,6 +420,9 @@ pub enum Reply {
     /// The change is still on its way through a log that is moving, and another reply follows. Since
     /// level 2.
     UnderWay,
+    /// Too few witnesses hold the registry's state, so the reply is held back. A change may be in force
+    /// already. Since level 3.
+    Unwitnessed,
 }
 
 impl Reply {

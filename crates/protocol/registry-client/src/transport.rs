@@ -20,9 +20,12 @@ use crate::limits::{
 };
 use crate::{Answer, Error, Refusal, Reply, Request};
 
+const UNWITNESSED: &str = "too few witnesses hold its latest changes, which may be in force at some \
+                           edges only. `ridgeline status` shows which replicas and origins are down";
+
 pub(crate) struct Transport {
     pub(crate) identity: Identity,
-    replicas: Vec<SocketAddr>,
+    pub(crate) replicas: Vec<SocketAddr>,
     /// Counts through `replicas` when nobody names a leader.
     turn: AtomicUsize,
     /// Links whose last request was answered, so probably to the leader.
@@ -147,6 +150,9 @@ impl Transport {
                     }
                     Ok((Reply::Elsewhere(_) | Reply::UnderWay, _)) => {
                         cause = "it has no leader".to_owned()
+                    }
+                    Ok((Reply::Unwitnessed, _)) => {
+                        cause = UNWITNESSED.to_owned();
                     }
                     Err(failure) => (cause, way) = (failure, named_by.map(Way::Through)),
                 }

@@ -50,7 +50,7 @@ pub(crate) struct Loans {
 
 impl Loans {
     pub fn heard(&mut self, head: Head) {
-        if self.heads.back() != Some(&head) {
+        if !self.heads.contains(&head) {
             let is_full = self.heads.len() >= BORROWED_HEADS_MAX;
             self.heads.pop_front_if(|_| is_full);
             self.heads.push_back(head);
@@ -81,7 +81,8 @@ impl Loans {
     }
 
     fn head(&self, size: u64) -> Option<Head> {
-        self.heads.iter().rev().find(|head| size == LATEST || head.size == size).copied()
+        let fitting = self.heads.iter().filter(|head| size == LATEST || head.size == size);
+        fitting.max_by_key(|head| head.size).copied()
     }
 
     /// Takes the names to ask for next. Whoever is not answered will want its name again.

@@ -15,10 +15,12 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::GapProof;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, GrantedKey, Hash, KeyId, Member, NameId, SignedSeating, Tables, Time, random_bytes,
+    Attestation, GrantedKey, Hash, KeyId, Member, NameId, Role, SignedSeating, Tables, Time,
+    random_bytes,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
+use ridgeline_witness::Witness;
 use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -86,6 +88,8 @@ pub(crate) struct Shared {
     pub late_replies: Semaphore,
     pub published: Published,
     pub children: Children,
+    /// Only an origin has one.
+    pub witness: Option<Witness>,
     pub unreported: Unreported,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
@@ -157,7 +161,14 @@ impl Follower {
         let upstream = Upstream::new(identity.clone(), seeds);
         rounds.set_parents(upstream.with_seeds(saved.parents.clone()));
         upstream.follow(rounds.route());
+        let mut witness = None;
+        if me.role == Role::Origin {
+            let metrics =
+                ridgeline_witness::Metrics::register(metrics.sub_registry_with_prefix("witness"));
+            witness = Some(Witness::open(identity.clone(), data_dir, metrics)?);
+        }
         Ok(Self(Arc::new_cyclic(|shared| Shared {
+            witness,
             me: me.clone(),
             identity: identity.clone(),
             names: Names::new(me.role, saved.era, catalogue, compaction),
@@ -177,7 +188,15 @@ impl Follower {
 
     /// See [`Lease::require`].
     pub fn require(&self, seating: &SignedSeating) {
-        self.0.rounds.lock().lease.require(seating);
+        let mut rounds = self.0.rounds.lock();
+        rounds.lease.require(seating);
+        if rounds.lease.mark().is_none() {
+            // It has only its seeds so far, and the registry may be down.
+            driver::choose_parents(&self.0, &mut rounds, &Tables::default());
+        }
+        if let Some(witness) = &self.0.witness {
+            witness.expect(seating);
+        }
     }
 
     /// Starts following, on a thread of its own. Call it once.
@@ -221,6 +240,16 @@ impl Follower {
         let era = self.view()?.bulletin.era;
         let has_switched = era == self.0.names.era.load(Ordering::Acquire);
         has_switched.then(|| crate::lost::path(&self.0.folder.path, era))
+    }
+
+    /// See [`Witness::is_starting`].
+    pub fn is_witness_starting(&self) -> bool {
+        let seating = self.view().and_then(|view| view.seating.clone());
+        self.0
+            .witness
+            .as_ref()
+            .zip(seating)
+            .is_some_and(|(witness, seating)| witness.is_starting(&seating))
     }
 
     /// The node's key and credential.
@@ -353,7 +382,7 @@ impl Follower {
 
     /// Whether the lease holds and the catalogue is as long as the latest bulletin says.
     pub fn caught_up(&self) -> bool {
-        let whole = |view: Arc<View>| self.applied() >= view.bulletin.catalogue.size;
+        let whole = |view: Arc<View>| self.applied() >= view.acknowledged.size;
         self.leased(Time::now()) && self.view().is_some_and(whole)
     }
 
@@ -361,14 +390,14 @@ impl Follower {
     /// it lacks was not acknowledged before the call. Many calls share one round.
     pub async fn catch_up(&self) -> Arc<View> {
         let view = self.next_view().await;
-        self.0.names.until_applied(view.bulletin.catalogue.size).await;
+        self.0.names.until_applied(view.acknowledged.size).await;
         view
     }
 
     /// The same, but it is enough to know which names the missing entries [will
     /// withdraw](Follower::will_withdraw).
     pub async fn foresee(&self) {
-        let size = self.next_view().await.bulletin.catalogue.size;
+        let size = self.next_view().await.acknowledged.size;
         while !self.0.names.completeness.lock().foresees(size) {
             sleep(BORROW_PAUSE).await;
         }
@@ -403,14 +432,17 @@ impl Follower {
         }
     }
 
-    /// Answers a child's link for rounds or pages until it ends.
+    /// Answers a link for rounds, pages or the witness until it ends.
     pub async fn serve(&self, link: Link) {
         self.0.stopping.run_until_cancelled(children::serve(&self.0, link)).await;
     }
 
-    /// Admits the addresses of members that are not expelled, and none before the first round.
+    /// Admits the addresses of members that are not expelled, and only witnesses before the first round.
     pub fn admission(&self) -> Admission {
         let shared = self.0.clone();
-        Admission::members(move |ip| shared.published.is_member(ip))
+        Admission::members(move |ip| {
+            let is_peer = |witness: &Witness| witness.is_peer(ip.to_canonical());
+            shared.published.is_member(ip) || shared.witness.as_ref().is_some_and(is_peer)
+        })
     }
 }

@@ -101,6 +101,8 @@ pub(crate) struct Lane<W> {
     latency: Duration,
     /// How long the last one took that was not.
     idle_latency: Duration,
+    /// Whether the last bulletin was an origin's. Launchers of version 0.3 take none of those.
+    lacks_replica: bool,
     urgent: bool,
     nonces: Vec<Hash>,
     waiters: Vec<W>,
@@ -123,6 +125,7 @@ impl<W> Lane<W> {
             homings: 0,
             latency: Duration::ZERO,
             idle_latency: Duration::ZERO,
+            lacks_replica: false,
             urgent: false,
             nonces: Vec::new(),
             waiters: Vec::new(),
@@ -182,11 +185,24 @@ impl<W> Lane<W> {
     ) {
         let Some(at) = self.flight_of(attempt) else { return };
         self.route.answered(attempt.parent);
+        self.lacks_replica = !outcome.0.is_by_replica();
+        if self.lacks_replica {
+            self.homing_at = self.homing_at.min(now + LOCAL_HOMING_INTERVAL);
+        }
         match asked.hurried {
             true => self.latency = now - asked.at,
             false => self.idle_latency = now - asked.at,
         }
         self.finish(at, Some(outcome));
+    }
+
+    /// Whether a true reply from this parent should win it the next rounds, even if it comes too late.
+    pub fn is_way_home(&self, parent: SocketAddr) -> bool {
+        self.lacks_replica && self.route.preferred().contains(&parent)
+    }
+
+    pub fn go_home(&mut self, parent: SocketAddr) {
+        self.route.answered(parent);
     }
 
     /// `base` is the tables to tell a parent of.

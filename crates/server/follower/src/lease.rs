@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use ridgeline_proof::catalogue::Signers;
+use ridgeline_proof::catalogue::{Head, Signers};
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
     Branch, Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Seats, SignedSeating, Tables,
     Time, era, lab,
 };
 use ridgeline_wire::Refusal;
+use ridgeline_witness::State;
 use serde::{Deserialize, Serialize};
 
 use crate::Failure;
@@ -22,6 +23,9 @@ pub struct View {
     pub tables: Tables,
     /// The bulletin.
     pub bulletin: Bulletin,
+    /// The catalogue of the latest round, which has every acknowledged entry. The bulletin's may be
+    /// longer, and if the registry has died, nobody may have the rest.
+    pub acknowledged: Head,
     /// It reflects everything that was acknowledged before this time, which is on the clock of
     /// [`Time::counting_pauses`].
     pub drawn: Time,
@@ -30,6 +34,31 @@ pub struct View {
 }
 
 impl View {
+    /// The state of one round. `tables` must be those of its bulletin.
+    pub(crate) fn of(confirmed: &Confirmed, tables: Tables) -> Self {
+        let bulletin = *confirmed.bulletin();
+        let seating = confirmed.seating().cloned();
+        Self {
+            tables,
+            bulletin,
+            acknowledged: bulletin.catalogue,
+            drawn: confirmed.drawn(),
+            seating,
+        }
+    }
+
+    /// Whether origins can give a lease without the replicas. They may then lack the last changes that
+    /// this node has seen, if those were never acknowledged.
+    pub(crate) fn may_be_behind(&self) -> bool {
+        self.seating.as_ref().is_some_and(|seating| !seating.origins.is_empty())
+    }
+
+    fn continues(&self, earlier: &Self) -> bool {
+        self.bulletin.era == earlier.bulletin.era
+            && self.bulletin.sequence >= earlier.bulletin.sequence
+            && self.bulletin.catalogue.size >= earlier.bulletin.catalogue.size
+    }
+
     /// Whether a compaction or a list of withdrawals with these signers counts.
     pub(crate) fn believes(&self, signers: &Signers) -> bool {
         self.tables.admits(&signers.issuer) && signers.suffice(self.seating.as_deref())
@@ -237,37 +266,80 @@ impl Lease {
             Some(view) if is_latest => view.drawn,
             _ => return Ok(()),
         };
-        let seating = confirmed.seating().cloned();
+        let news = View { drawn, ..View::of(confirmed, tables.clone()) };
+        let is_earlier = |mark: Mark| {
+            bulletin.sequence < mark.sequence && bulletin.catalogue.size <= mark.catalogue_size
+                || in_era.is_none() && bulletin.catalogue.size < mark.catalogue_size
+        };
+        let is_merely_behind = news.may_be_behind() && self.mark.is_some_and(is_earlier);
         let mut next = match in_era {
-            _ if is_latest => View { tables: tables.clone(), bulletin, drawn, seating },
+            _ if is_latest => news,
+            Some(view) if news.may_be_behind() && news.continues(view) => news,
             // Overlapping rounds can end in any order.
-            Some(view) if drawn <= self.marked => view.clone(),
+            Some(view) if drawn <= self.marked || is_merely_behind => view.clone(),
+            None if is_merely_behind => news,
             _ => return Err(Failure::WentBack),
         };
         // The later state is as fresh as the later nonce.
         next.drawn = in_era.map_or(drawn, |view| drawn.max(view.drawn));
+        next.acknowledged = match in_era {
+            Some(view) if drawn <= view.drawn => view.acknowledged,
+            _ => bulletin.catalogue,
+        };
+        let mut unlogged = Vec::new();
+        for key in confirmed.revoked_keys().collect::<BTreeSet<_>>() {
+            // A known one is checked too, since players are given the same proof.
+            if let Some(row) = tables.keys.get(&key).filter(|row| !row.is_revoked()) {
+                confirmed.complete(row.clone(), &self.anchor).or(Err(Failure::BadBulletin))?;
+                unlogged.push(key);
+            }
+        }
         if let Some(seating) = confirmed.seating() {
             self.require(seating);
         }
-        let mark = Some(Mark::of(&next.bulletin, &next.tables));
-        if mark != self.mark {
-            (self.mark, self.marked) = (mark, now);
-        }
-        let before = self.view.as_ref().map(|view| view.bulletin.tables);
-        if before.is_none_or(|before| before.keys != next.bulletin.tables.keys) {
-            self.read_keys(now, &next.tables);
-        }
-        self.view = Some(Arc::new(next));
-        self.extend();
+        self.move_to(now, next, &unlogged);
         Ok(())
     }
 
-    fn read_keys(&mut self, now: Time, tables: &Tables) {
+    /// Takes a later state that seats have endorsed. It brings news, but never time. Returns whether it was any.
+    pub(crate) fn hear(&mut self, now: Time, State { head, tables }: State) -> bool {
+        let Some(view) = self.view.as_deref() else { return false };
+        let next = View { tables, bulletin: head.bulletin, ..view.clone() };
+        let is_news = view.seating.as_ref() == Some(head.seating())
+            && next.bulletin.sequence > view.bulletin.sequence
+            && next.continues(view);
+        if is_news {
+            self.move_to(now, next, &[]);
+        }
+        is_news
+    }
+
+    /// `unlogged` are keys that are proved to be revoked, though the tables do not say so.
+    fn move_to(&mut self, now: Time, next: View, unlogged: &[KeyId]) {
+        let mark = Mark::of(&next.bulletin, &next.tables);
+        let is_behind = self.mark.is_some_and(|known| known.is_reached_by(mark) == Ok(false));
+        if Some(mark) != self.mark && (!is_behind || era::is_planted_away()) {
+            self.mark = Some(mark);
+            self.marked = now;
+        }
+        let before = self.view.as_ref().map(|view| view.bulletin.tables);
+        if before.is_none_or(|before| before.keys != next.bulletin.tables.keys)
+            || unlogged.iter().any(|key| !self.revoked.contains(key))
+        {
+            self.read_keys(now, &next.tables, unlogged);
+        }
+        self.view = Some(Arc::new(next));
+        self.extend();
+    }
+
+    fn read_keys(&mut self, now: Time, tables: &Tables, unlogged: &[KeyId]) {
         let last_leases = Arc::make_mut(&mut self.permits.last_leases);
         last_leases.retain(|_, until| now < *until);
         // These are kept for good, so a stolen replica must not be able to make one up.
         for row in tables.keys.rows() {
-            if !self.revoked.contains(&row.id) && row.proved_revocation(&self.anchor).is_some() {
+            let is_proved =
+                || unlogged.contains(&row.id) || row.proved_revocation(&self.anchor).is_some();
+            if !self.revoked.contains(&row.id) && is_proved() {
                 self.revoked.insert(row.id);
                 self.unpurged.insert(row.id);
                 last_leases.insert(row.id, self.permits.until);

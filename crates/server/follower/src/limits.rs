@@ -66,7 +66,7 @@ pub const RETRY_PAUSE_MAX: Duration = Duration::from_millis(160);
 /// How often a node that has failed over also tries one of the parents that it prefers.
 pub const HOMING_INTERVAL: Duration = Duration::from_secs(5);
 
-/// The same for local rounds, where any other parent may be an ocean away.
+/// The same for local rounds, where any other parent may be an ocean away, and while no replica answers.
 pub const LOCAL_HOMING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// How often a core measures its round trip to each replica.
@@ -77,6 +77,9 @@ pub const NEARNESS_STEP: Duration = Duration::from_millis(10);
 
 /// Parents kept, in memory and on disk. Those ranked lower are never asked.
 pub const PARENTS_MAX: usize = 64;
+
+/// How many parents a node tries before an origin. If all are silent, that takes under half a lease.
+pub const PARENTS_BEFORE_ORIGINS: usize = 4;
 
 /// A link to a parent that is no longer asked is closed after this.
 pub const LINK_IDLE_MAX: Duration = Duration::from_secs(10);

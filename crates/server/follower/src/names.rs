@@ -96,6 +96,11 @@ impl Names {
         }
     }
 
+    /// Ends at the first change of [`Names::applied`] after this call.
+    pub fn applied_changed(&self) -> impl Future<Output = ()> {
+        self.applied_changed.notified()
+    }
+
     pub async fn until_applied(&self, size: u64) {
         loop {
             let changed = self.applied_changed.notified();

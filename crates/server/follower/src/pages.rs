@@ -111,15 +111,19 @@ enum Progress {
 impl Pages {
     /// Does one piece of work. Returns whether there is no more until the next view.
     async fn step(&mut self, view: &View) -> io::Result<bool> {
-        let Bulletin { era, catalogue: head, .. } = view.bulletin;
+        let Bulletin { era, catalogue: latest, .. } = view.bulletin;
         let catalogue = self.shared.names.catalogue.current();
         let ours = catalogue.head();
+        // Some witness has the acknowledged entries, while later ones may have died with the registry.
+        let head = if ours.size < view.acknowledged.size { view.acknowledged } else { latest };
+        let is_ahead =
+            ours.size > head.size && view.may_be_behind() && begins_with(&catalogue, head).await;
         let obstacle = self.obstacle.take();
         let is_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
         // Otherwise it is the registry that has lost entries, and only a restore or a recovery ends that.
         let may_be_false = self.was_lone && !is_lone;
         let diverged = match ours.size >= head.size {
-            true => ours != head,
+            true => ours != head && !is_ahead,
             false => obstacle == Some(Obstacle::OtherHistory) && may_be_false,
         };
         let restored = era != self.shared.names.era.load(Ordering::Acquire);
@@ -143,8 +147,10 @@ impl Pages {
         {
             self.shared.names.set_applied(ours.size);
         }
-        if ours == head {
+        if ours.size >= view.acknowledged.size {
             self.shared.names.refilling.store(false, Ordering::Release);
+        }
+        if ours == head || is_ahead {
             self.shortlists = Some(Default::default());
             self.progress = Progress::Following;
             self.failing_since = None;
@@ -170,7 +176,7 @@ impl Pages {
         match shortcut.clone().filter(is_better) {
             Some(compaction) if compaction.size() > head.size => return Ok(true),
             Some(compaction) => return self.start_over(era, Some(compaction)).await,
-            None => self.fetch(view, ours.size).await?,
+            None => self.fetch(view, head, ours.size).await?,
         }
         // A node that is serving gives its parents time to send the entries first.
         let is_pressed = self.failing_since.is_some() && shortcut.is_some() && !self.is_serving();
@@ -225,8 +231,7 @@ impl Pages {
         Ok(false)
     }
 
-    async fn fetch(&mut self, view: &View, from: u64) -> io::Result<()> {
-        let head = view.bulletin.catalogue;
+    async fn fetch(&mut self, view: &View, head: Head, from: u64) -> io::Result<()> {
         let now = Time::now();
         let Shared { me, upstream, .. } = &*self.shared;
         let mut shortlists = self.shortlists.take().unwrap_or_else(|| {
@@ -239,7 +244,7 @@ impl Pages {
         let first = shortlists.iter_mut().find_map(|list| Some((list.next(now)?, list)));
         let outcome = match first {
             Some((parent, list)) => self.fetch_from_shortlist(list, parent, head).await,
-            None => self.fetch_from_parent(view).await,
+            None => self.fetch_from_parent(view, head).await,
         };
         self.shortlists = Some(shortlists);
         outcome
@@ -273,8 +278,8 @@ impl Pages {
         Ok(())
     }
 
-    async fn fetch_from_parent(&mut self, view: &View) -> io::Result<()> {
-        let (head, shared) = (view.bulletin.catalogue, &self.shared);
+    async fn fetch_from_parent(&mut self, view: &View, head: Head) -> io::Result<()> {
+        let shared = &self.shared;
         let of_rounds = shared.upstream.route();
         let catalogue = shared.names.catalogue.current();
         let (positions, gaps) = catalogue.next_page(head.size);
@@ -297,6 +302,10 @@ impl Pages {
             }
             shared.metrics.page_failures.inc();
             pause = race.failed(parent, leader);
+            let needed = shared.published.view().map_or(0, |view| view.acknowledged.size);
+            if (catalogue.size() + 1..head.size).contains(&needed) {
+                break;
+            }
         }
         drop(race);
         self.note_page(false);
@@ -330,6 +339,12 @@ async fn in_folder<T: Send + 'static>(
     let shared = shared.clone();
     let left = || Err(io::Error::other("the folder has been left to another process"));
     blocking(move || shared.folder.write(|| work(&shared)).unwrap_or_else(left)).await
+}
+
+async fn begins_with(catalogue: &Arc<Catalogue>, head: Head) -> bool {
+    let catalogue = catalogue.clone();
+    let start = blocking(move || catalogue.frontier(head.size)).await;
+    start.is_ok_and(|frontier| Head::of(&frontier) == head)
 }
 
 /// Empties the catalogue. It then fills again with the gaps of `compaction`.

@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ridgeline_proof::{Hash, Label, Member, Role, Standing, Tables};
+use ridgeline_proof::limits::WITNESS_ORIGINS_MAX;
+use ridgeline_proof::{Hash, Label, Member, Role, Seating, Standing, Tables};
 
-use crate::limits::{PARENTS_MAX, RETRY_PAUSE_MAX, RETRY_PAUSE_MIN};
+use crate::limits::{PARENTS_BEFORE_ORIGINS, PARENTS_MAX, RETRY_PAUSE_MAX, RETRY_PAUSE_MIN};
 
 /// Rendezvous order: everyone ranks the same members alike for one `key`, and removing a member
 /// moves only the keys that ranked it first. Draining members come last.
@@ -37,6 +38,37 @@ pub fn parents_of(me: &Member, tables: &Tables) -> Vec<SocketAddr> {
     let mut rows: Vec<_> = (0..).zip(usual).chain((1..).zip(spare)).collect();
     rows.sort_by_key(|&(turn, _)| turn);
     rows.iter().take(PARENTS_MAX).map(|(_, row)| row.addresses.control_for(&me.addresses)).collect()
+}
+
+/// Adds the origins that give rounds when the usual parents do not: the witnesses, or any few if none
+/// is one. An origin's own address stands for asking the witnesses itself.
+pub(crate) fn with_origins(
+    mut parents: Vec<SocketAddr>,
+    me: &Member,
+    tables: &Tables,
+    seating: Option<&Seating>,
+) -> Vec<SocketAddr> {
+    let Some(seating) = seating else { return parents };
+    let is_wanted = |origin: &&Member| {
+        origin.id != me.id
+            && (seating.origins.is_empty() || seating.witness_place(&origin.key).is_some())
+    };
+    let mut rows =
+        rank(me.id.as_str().as_bytes(), tables.serving_as(Role::Origin).filter(is_wanted));
+    rows.sort_by_key(|row| row.region != me.region);
+    rows.truncate(WITNESS_ORIGINS_MAX);
+    let unlisted = seating.origins.iter().map(|origin| &origin.seat);
+    let unlisted =
+        unlisted.filter(|seat| seat.id != me.id && tables.members.get(&seat.id).is_none());
+    let own = Some(me.addresses.control).filter(|_| me.role == Role::Origin);
+    let listed = rows.iter().map(|row| row.addresses.control_for(&me.addresses));
+    let origins =
+        Vec::from_iter(own.into_iter().chain(listed).chain(unlisted.map(|seat| seat.address)));
+    parents.retain(|parent| !origins.contains(parent));
+    for (turn, origin) in origins.into_iter().enumerate() {
+        parents.insert(parents.len().min(PARENTS_BEFORE_ORIGINS + 2 * turn), origin);
+    }
+    parents
 }
 
 /// The address of the replica that a parent says is leading.

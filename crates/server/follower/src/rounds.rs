@@ -102,6 +102,8 @@ pub struct Rounds<W> {
     pub lease: Lease,
     /// Our tables may be from before a restore, so ask for whole ones.
     resync: bool,
+    /// Those of the last full round, if they are behind the lease's. The next round will have them too.
+    earlier_tables: Option<Tables>,
     path_steps_max: usize,
     /// By [`Scope`].
     lanes: [Lane<W>; 2],
@@ -112,7 +114,13 @@ impl<W> Rounds<W> {
     pub fn new(lease: Lease, pace: Pace, secret: [u8; 32]) -> Self {
         let lanes =
             [Lane::new(Scope::Full, pace, secret), Lane::new(Scope::Local, pace.local(), secret)];
-        let mut rounds = Self { lease, resync: false, path_steps_max: pace.path_steps_max, lanes };
+        let mut rounds = Self {
+            lease,
+            resync: false,
+            earlier_tables: None,
+            path_steps_max: pace.path_steps_max,
+            lanes,
+        };
         rounds.hurry(Scope::Full);
         rounds
     }
@@ -132,7 +140,7 @@ impl<W> Rounds<W> {
         self.lanes[scope as usize].waiting()
     }
 
-    /// Whether the core `me` should pass on this child's nonce. It stands in for the registry only
+    /// Whether `me` should pass on this child's nonce. A core stands in for the registry only
     /// while it hears that itself, so that two cores never wait for each other.
     pub fn takes_nonce_of(&self, now: Time, me: &Member, child: &Member) -> bool {
         let hears_the_registry = |view: &Arc<View>| {
@@ -141,7 +149,10 @@ impl<W> Rounds<W> {
             now - view.drawn < FLIGHT_TIME_MAX
                 && replicas.any(|replica| Some(address(replica)) == self.route().current())
         };
-        child.role == Role::Edge || self.lease.view().is_some_and(hears_the_registry)
+        // An origin can ask the witnesses itself.
+        child.role == Role::Edge
+            || (me.role, child.role) == (Role::Origin, Role::Core)
+            || self.lease.view().is_some_and(hears_the_registry)
     }
 
     /// Puts a child's or player's nonce in the next round.
@@ -197,10 +208,16 @@ impl<W> Rounds<W> {
     /// little or no lease, but the next round need not wait for the same tables again.
     fn salvage(&mut self, now: Time, attempt: Attempt, round: Round) {
         let is_news = self.lease.view().is_none_or(|view| view.drawn < attempt.nonce.drawn);
-        if attempt.scope == Scope::Full && is_news {
+        let lane = attempt.scope as usize;
+        let is_way_home = self.lanes[lane].is_way_home(attempt.parent);
+        if attempt.scope == Scope::Full && is_news || is_way_home {
             // It may have been asked from other tables, so its failure shows nothing.
-            let (base, resync) = (self.base(), self.resync);
-            self.resync = self.accept(now, attempt, &base, round).is_err() && resync;
+            let resync = self.resync;
+            let is_true = self.accept(now, attempt, &self.base(), round).is_ok();
+            self.resync = resync && !is_true;
+            if is_true && is_way_home {
+                self.lanes[lane].go_home(attempt.parent);
+            }
         }
     }
 
@@ -227,13 +244,20 @@ impl<W> Rounds<W> {
         self.lease.install(now, &confirmed, &tables)?;
         // Not before, or a parent that is refused would undo it each time for the next.
         self.resync = false;
-        let seating = confirmed.seating().cloned();
-        Ok((attestation, View { tables, bulletin, drawn: confirmed.drawn(), seating }))
+        if scope == Scope::Full {
+            let is_behind = self.tables().head() != bulletin.tables;
+            self.earlier_tables = Some(tables.clone()).filter(|_| is_behind);
+        }
+        Ok((attestation, View::of(&confirmed, tables)))
     }
 
     /// The tables to tell a parent of.
     fn base(&self) -> Tables {
-        if self.resync { Tables::default() } else { self.tables() }
+        match &self.earlier_tables {
+            _ if self.resync => Tables::default(),
+            Some(earlier) => earlier.clone(),
+            None => self.tables(),
+        }
     }
 
     fn tables(&self) -> Tables {

@@ -33,13 +33,15 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -
     let mut frontier = blocking(move || catalogue.frontier(catalogue.size())).await.ok()?;
     let (mut views, mut suppliers, mut bytes) = (shared.published.watch(), Suppliers::default(), 0);
     while bytes < TAIL_BYTES_MAX {
-        let bulletin = views.borrow_and_update().as_ref()?.bulletin;
-        let head = (bulletin.era == era).then_some(bulletin.catalogue)?;
-        if frontier.size() >= head.size && Head::of(&frontier) != head {
+        let view = views.borrow_and_update().clone().filter(|view| view.bulletin.era == era)?;
+        let head = view.acknowledged;
+        if frontier.size() == head.size && Head::of(&frontier) != head
+            || frontier.size() > view.bulletin.catalogue.size && !view.may_be_behind()
+        {
             return None;
         }
         shared.names.set_applied(frontier.size());
-        if frontier.size() == head.size {
+        if frontier.size() >= head.size {
             views.changed().await.expect("`shared` holds the sender");
         } else if let Some(page) = fetch(shared, &mut suppliers, &frontier, head).await {
             let observer = observer.clone();

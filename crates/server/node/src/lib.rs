@@ -109,6 +109,9 @@ fn start_first(setup: &Setup, start: Start, runtime: &Handle) -> Result<Running>
         Err(refusal) => refusal,
     };
     let may_take_over = start == Start::TakingOver && refusal.is::<data_dir::InUse>();
+    if may_take_over {
+        setup.file.try_on_this_host().context("the running process stays as it is")?;
+    }
     let predecessor = if may_take_over { turn.take_over()? } else { None };
     let mut predecessor = predecessor.ok_or(refusal)?;
     let folder = claim(setup, FOLDER_RELEASE_TIME_MAX).map_err(|error| {

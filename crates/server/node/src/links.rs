@@ -43,7 +43,7 @@ impl Switchboard {
             let uploads = runtime("origin", threads)?;
             let publishers = bind(&uploads, address, board.follower.admission().and_strangers())?;
             uploads.spawn(origin.clone().run());
-            uploads.spawn(take_uploads(publishers, origin));
+            uploads.spawn(take_publishers(publishers, origin, board.follower.clone()));
             bulk = uploads.handle().clone();
             runtimes.push(uploads);
         }
@@ -61,24 +61,26 @@ impl Switchboard {
     /// A link for anything that this node does not offer is closed.
     fn connect(&self, link: Link, bulk: &Handle) {
         match (link.purpose(), &self.origin) {
-            (
-                Purpose::Rounds | Purpose::LocalRounds | Purpose::Catalogue | Purpose::Served,
-                None,
-            ) => {
+            (Purpose::Repair, Some(origin)) => drop(bulk.spawn(origin.clone().serve(link))),
+            (Purpose::Revocation, _) => {}
+            _ => {
                 let follower = self.follower.clone();
                 tokio::spawn(async move { follower.serve(link).await });
             }
-            (Purpose::Repair, Some(origin)) => drop(bulk.spawn(origin.clone().serve(link))),
-            _ => {}
         }
     }
 }
 
-async fn take_uploads(mut listener: Listener, origin: Origin) {
+async fn take_publishers(mut listener: Listener, origin: Origin, follower: Follower) {
     loop {
         let link = listener.accept().await;
-        if link.purpose() == Purpose::Upload {
-            tokio::spawn(origin.clone().serve(link));
+        match link.purpose() {
+            Purpose::Upload => drop(tokio::spawn(origin.clone().serve(link))),
+            Purpose::Revocation => {
+                let follower = follower.clone();
+                tokio::spawn(async move { follower.serve(link).await });
+            }
+            _ => {}
         }
     }
 }

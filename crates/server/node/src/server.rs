@@ -125,6 +125,9 @@ impl Server {
         if is_behind || !self.relay.directory().is_ready(now) {
             return Health::Unhealthy("catching up with the catalogue".to_owned());
         }
+        if self.follower.is_witness_starting() {
+            return Health::Unhealthy("catching up with the witnesses".to_owned());
+        }
         let health = match &self.origin {
             Some(origin) => match (origin.health(), origin.has_room().and(origin.can_be_whole())) {
                 (Ok(()), Err(why)) => Health::Degraded(why),

@@ -136,6 +136,8 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     let end = replica.follower.applied().min(size).min(catalogue.size());
     // The follower fetches a catalogue again that has gaps ahead of the index.
     let is_ready = (catalogue.compacted_size()..=end).contains(&from.size.min(size));
+    // After a restart with the registry down, the witnesses may lack changes that were never acknowledged.
+    let is_ready = is_ready && !(size + 1..=replica.follower.applied()).contains(&from.size);
     // A tree that salvage found after its retire had been indexed would pass for an upload.
     if !is_ready || replica.store.awaits_salvage() {
         return Ok(false);

@@ -17,6 +17,8 @@
 //! trust its leader, publishers, relays, or that its own disk is as new as when it stopped.
 
 mod allocator;
+mod announce;
+mod attest;
 mod certify;
 mod compare;
 mod cosign;

@@ -225,6 +225,23 @@ pub const ROUND_NONCES_MAX: usize = 4096;
 /// round trips. An honest replica may have read that state just before the change.
 pub const ENDORSED_LAG_MAX: Duration = Duration::from_secs(1);
 
+/// How often a replica whose disk is full looks for room.
+pub const ROOM_POLL: Duration = Duration::from_secs(1);
+
+/// The room that it then starts again with.
+pub const ROOM_BYTES_MIN: u64 = 32 << 20;
+
+/// States that a leader has on their way to the witnesses at once. Further changes go with the next.
+pub const ANNOUNCEMENTS_MAX: usize = 4;
+
+/// How long a change waits while too few witnesses answer, beside the round trips. Then its client is
+/// told so, and asks again.
+pub const WITNESSES_ABSENCE_MAX: Duration = Duration::from_secs(1);
+
+/// The same while enough of them answer, and have yet to copy or store it. A full commit can take half
+/// as long over a far and lossy path.
+pub const WITNESSES_LAG_MAX: Duration = Duration::from_secs(60);
+
 /// Reads for bulletins that are under way at once. Further nonces wait.
 pub const READS_MAX: usize = 8;
 

@@ -11,9 +11,12 @@ use parking_lot::Mutex;
 use ridgeline_control::Identity;
 use ridgeline_proof::{Label, Member, Time, random_bytes};
 use ridgeline_registry_client::ChangeId;
+use ridgeline_witness::Witness;
 use tokio::sync::{Notify, RwLock, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::announce::{self, Announcements};
+use crate::attest::Fresh;
 use crate::certify::Certifier;
 use crate::compare::{self, Verdict};
 use crate::cosign::Cosigner;
@@ -44,6 +47,8 @@ pub(crate) struct Node {
     pub(crate) state: Arc<State>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) certifier: Certifier,
+    pub(crate) witness: Witness,
+    pub(crate) announcements: Announcements,
     pub(crate) cosigner: Cosigner,
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
@@ -59,6 +64,8 @@ pub(crate) struct Node {
     pub(crate) callers: Callers,
     pub(crate) verdict: watch::Sender<Verdict>,
     pub(crate) freshness: Mutex<Freshness>,
+    /// The state that `freshness` is of.
+    pub(crate) last_fresh: Mutex<Option<Fresh>>,
     started: tokio::time::Instant,
     phase: Mutex<Phase>,
     phase_changed: Notify,
@@ -101,6 +108,7 @@ impl Node {
         log: Log,
         state: State,
         metrics: Metrics,
+        of_witness: ridgeline_witness::Metrics,
     ) -> io::Result<Self> {
         log.fit_to(&state.ledger().applied)?;
         let state = Arc::new(state);
@@ -112,6 +120,9 @@ impl Node {
             (Mutex::new(Phase::Asking("asking the others".to_owned())), OnceLock::new());
         let (started, phase_changed) = (tokio::time::Instant::now(), Notify::new());
         Ok(Self {
+            witness: Witness::open(identity.clone(), state.folder(), of_witness)?,
+            announcements: Announcements::default(),
+            last_fresh: Mutex::default(),
             identity,
             me,
             served: ServedBook::in_folder(state.folder()),
@@ -144,6 +155,7 @@ impl Node {
         tokio::select! {
             biased;
             () = self.take_part(beginning) => {}
+            never = self.witness.run() => match never {},
             never = distances::measure(&self) => match never {},
         }
     }
@@ -160,6 +172,8 @@ impl Node {
             error = startup::recall(self) => self.fail(error),
             never = compare::run(self, &joined) => match never {},
             never = self.steer(&joined) => match never {},
+            never = announce::run(self, &joined) => match never {},
+            never = announce::log_revocations(self) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = overdue::watch(self, &joined) => match never {},
             never = callers::watch(self, &joined) => match never {},
@@ -206,6 +220,12 @@ impl Node {
     /// Stops the replica for good. The first cause is kept.
     pub(crate) fn fail(&self, error: io::Error) {
         self.failure.get_or_init(|| explain(&error, self.state.folder()));
+    }
+
+    /// Whether it has stopped because its disk is full. Raft passes that on only as text.
+    pub(crate) fn has_full_disk(&self) -> bool {
+        let full = io::Error::from(rustix::io::Errno::NOSPC).to_string();
+        self.failure.get().is_some_and(|failure| failure.contains(&full))
     }
 
     pub(crate) fn failure(&self) -> Option<String> {
@@ -261,6 +281,9 @@ impl Node {
     }
 
     pub(crate) fn health(&self) -> Result<(), String> {
+        if self.has_full_disk() {
+            return Err("its disk is full, so it takes no changes until there is room".to_owned());
+        }
         self.failure().map_or(Ok(()), Err)?;
         hung_disk::fault(self).map_or(Ok(()), Err)?;
         let joined = match self.phase.lock().clone() {
@@ -273,6 +296,10 @@ impl Node {
         let applied = self.state.ledger().applied.clone();
         let is_level = applied.is_some() && applied >= joined.found && self.memory.remembers();
         is_level.then_some(()).ok_or("catching up")?;
+        if self.state.ledger().seats().latest().is_some_and(|seats| self.witness.is_starting(seats))
+        {
+            return Err("catching up with the witnesses".to_owned());
+        }
         if self.peers.headway.has_stopped() {
             return Err("it leads, but its log has stopped committing".to_owned());
         }

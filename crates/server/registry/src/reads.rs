@@ -2,7 +2,6 @@
 //! that it can reach. Neither rests on a clock; only [`Node::read_local`] does.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use openraft::Instant;
 use openraft::async_runtime::WatchReceiver;
@@ -10,8 +9,6 @@ use openraft::{LinearizerOption, ReadPolicy};
 use ridgeline_proof::Label;
 use tokio::time::{sleep, timeout};
 
-use crate::certify::Certified;
-use crate::freshness;
 use crate::limits::{CALL_TIMEOUT, POLL_PAUSE};
 use crate::node::{Joined, Node, NotLeading};
 use crate::state::Ledger;
@@ -81,19 +78,6 @@ impl Node {
             }
         };
         timeout(patience, attempts).await.unwrap_or(Err(NotLeading))
-    }
-
-    /// The latest state that was certified, and a bound on its age, if this replica may sign a local
-    /// bulletin of it.
-    pub(crate) fn read_local(&self) -> Option<(Certified, Duration)> {
-        let age = self.freshness.lock().age(freshness::now())?;
-        self.trusted_ledger().ok()?;
-        let certified = self.certifier.latest()?;
-        let seating = certified.ledger.seats().in_force.as_ref();
-        if seating.is_some_and(|seating| seating.seat_of(&self.me).is_none()) {
-            return None;
-        }
-        Some((certified, age))
     }
 
     /// The leader confirms its state, and this replica applies at least as much.

@@ -15,7 +15,7 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
 use crate::allocator;
 use crate::compare::Verdict;
-use crate::limits::BULK_THREADS;
+use crate::limits::{BULK_THREADS, ROOM_BYTES_MIN, ROOM_POLL};
 use crate::metrics::Metrics;
 use crate::node::{Node, explain};
 use crate::raft::Log;
@@ -46,6 +46,7 @@ struct Shared {
     identity: Identity,
     data_dir: PathBuf,
     metrics: Metrics,
+    witness_metrics: ridgeline_witness::Metrics,
     quotas: QuotaGauges,
     /// Of the control port, and of the publish port.
     drops: [Labelled; 2],
@@ -89,6 +90,9 @@ impl Replica {
             identity,
             data_dir: data_dir.to_owned(),
             metrics: Metrics::register(metrics.sub_registry_with_prefix("registry")),
+            witness_metrics: ridgeline_witness::Metrics::register(
+                metrics.sub_registry_with_prefix("witness"),
+            ),
             quotas: register_quotas(metrics),
             drops: [false, true].map(|strangers| Listener::register(strangers, metrics)),
             node: Mutex::new(Err(Absence::StartingOver)),
@@ -130,9 +134,10 @@ impl Replica {
     }
 
     /// Why the replica has stopped for good, such as a failed disk. The process should then exit.
+    /// With a full disk it still answers rounds and pages, and starts again by itself.
     pub fn failure(&self) -> Option<String> {
         match &*self.shared.node.lock() {
-            Ok(node) => node.failure(),
+            Ok(node) => node.failure().filter(|_| !node.has_full_disk()),
             Err(Absence::StartingOver) => None,
             Err(Absence::Failed(cause)) => Some(cause.clone()),
         }
@@ -169,7 +174,14 @@ impl Shared {
         let log = Log::open(data_dir).map_err(cannot_open(data_dir))?;
         let state =
             State::open(data_dir, *self.identity.anchor()).map_err(cannot_open(data_dir))?;
-        let node = Node::new(self.identity.clone(), me, log, state, self.metrics.clone());
+        let node = Node::new(
+            self.identity.clone(),
+            me,
+            log,
+            state,
+            self.metrics.clone(),
+            self.witness_metrics.clone(),
+        );
         let node = Arc::new(node.map_err(cannot_open(data_dir))?);
         beginning.introduce(&node)?;
         let threads = Threads::listen(&node, self.drops.clone())?;
@@ -180,7 +192,8 @@ impl Shared {
         Ok((node, threads))
     }
 
-    /// Waits for the end, and replaces the node whenever the other replicas have outvoted it.
+    /// Waits for the end, and replaces the node whenever the other replicas have outvoted it, or
+    /// its full disk has room again.
     fn keep(
         &self,
         (mut node, mut threads): (Arc<Node>, Threads),
@@ -197,6 +210,7 @@ impl Shared {
                 tokio::select! {
                     order = inbox.recv() => Some(order.unwrap_or(Order::Crash)),
                     () = outvoted => None,
+                    () = until_there_is_room(&node, &self.data_dir) => None,
                 }
             });
             match order {
@@ -212,19 +226,36 @@ impl Shared {
         }
     }
 
-    /// Goes on as a replica that has lost its disk.
+    /// Goes on as a new process would, after a full disk. Otherwise as a replica that has lost its disk.
     fn start_over(&self, node: Arc<Node>, threads: Threads) -> io::Result<(Arc<Node>, Threads)> {
-        self.is_copying.store(true, Ordering::Relaxed);
+        let is_outvoted = !node.has_full_disk();
+        self.is_copying.fetch_or(is_outvoted, Ordering::Relaxed);
         *self.node.lock() = Err(Absence::StartingOver);
-        count_reason(&self.metrics.rebuilds, "state_differed");
         threads.control.block_on(node.resign());
         // The seeds may be as old as the overlay.
         let seeds = node.state.ledger().tables.members.rows().cloned().collect();
         let seating = node.directory.seating();
         drop((threads, node));
-        let aside = state::set_aside(&self.data_dir)?;
-        tracing::warn!("the old state is in {}; copying the others'", aside.display());
+        if is_outvoted {
+            count_reason(&self.metrics.rebuilds, "state_differed");
+            let aside = state::set_aside(&self.data_dir)?;
+            tracing::warn!("the old state is in {}; copying the others'", aside.display());
+        }
         self.launch(Beginning { seeds, seating, permit: None })
+    }
+}
+
+/// Never returns unless the replica has stopped for a full disk.
+async fn until_there_is_room(node: &Node, data_dir: &Path) {
+    while !node.has_full_disk() {
+        tokio::time::sleep(ROOM_POLL).await;
+    }
+    tracing::error!("the disk is full; answering only rounds and pages until there is room");
+    loop {
+        tokio::time::sleep(ROOM_POLL).await;
+        if ridgeline_durable::space(data_dir).is_ok_and(|space| space.free >= ROOM_BYTES_MIN) {
+            return;
+        }
     }
 }
 

@@ -37,7 +37,7 @@ impl SimulatedReplica {
     ) -> io::Result<Self> {
         let (me, metrics) = (own_record(&identity)?, Metrics::register(&mut Registry::default()));
         let (log, state) = (Log::open(data_dir)?, State::open(data_dir, *identity.anchor())?);
-        let node = Arc::new(Node::new(identity, me, log, state, metrics)?);
+        let node = Arc::new(Node::new(identity, me, log, state, metrics, Default::default())?);
         let beginning = Beginning { seeds, seating, permit: Some(permit) };
         beginning.introduce(&node)?;
         let [(control, members_port), (publish, public_port)] =
@@ -78,6 +78,11 @@ impl SimulatedReplica {
             memory.remembers(),
             or_none(voters),
         )
+    }
+
+    /// The sequence of the last state that it may have acknowledged.
+    pub fn acknowledged(&self) -> u64 {
+        self.node.announcements.acknowledged().unwrap_or(0)
     }
 
     /// What it has applied, confirmed or not.

@@ -147,7 +147,8 @@ impl Operator {
         signed_changes: bool,
     ) -> Result<SignedSeating> {
         let members = self.members()?;
-        let mut seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
+        let seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
+        let mut seating = seating.with_witnesses(&members, last.as_deref());
         seating.signed_changes = signed_changes;
         if let Some(last) = last.filter(|last| **last == seating) {
             if last.is_later_than(self.last_signed()?.as_ref()) {

@@ -15,6 +15,7 @@ mod survey;
 mod testing;
 mod traffic;
 mod verdict;
+mod witnesses;
 
 pub use dashboard::Dashboard;
 pub use discovery::prometheus_targets;
@@ -22,3 +23,4 @@ pub use metrics::Metrics;
 pub use overview::{Overview, Spread};
 pub use survey::{Figures, Reading, in_parallel};
 pub use verdict::{Delivery, Verdict};
+pub use witnesses::Witnesses;

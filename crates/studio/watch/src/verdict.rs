@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 use ridgeline_proof::{Role, Standing};
 use serde::Serialize;
 
-use crate::Reading;
 use crate::limits::FLOOD_RATE_MIN;
 use crate::overview::Node;
 use crate::probe::Health;
+use crate::{Reading, Witnesses};
 
 /// What players get.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -173,14 +173,23 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Stopped, "Delivery is held back", cause.into(), &edges);
     }
 
-    // Fresh leases prove a leader, even one that the watcher cannot reach. A node whose metrics
-    // are closed has only its health to show, which it soon loses with no leader.
+    // Fresh leases show that enough run, even if the watcher cannot reach them. A node whose metrics
+    // are closed has only its health to show, which it loses with its lease.
     let is_led = |node: &Node| node.reading.is_current() || (is_unread(node) && serves(node));
     let leads = |node: &Node| node.reading.figures.as_ref().is_some_and(|figures| figures.leader);
     let no_leader = (!all.with(|node| leads(node) || is_led(node)).any()).then(|| {
         let (answering, of) = (replicas.with(|node| !is_down(node)).0.len(), replicas.0.len());
         format!("the registry has no leader, with {answering} of {of} replicas answering")
     });
+    let witnesses = Witnesses::of(nodes.iter().map(|node| &node.reading));
+    let too_few =
+        witnesses.filter(|seen| seen.failures_to_spare.is_none() && !all.with(is_led).any());
+    let too_few =
+        too_few.map(|seen| format!("only {} of {} witnesses count", seen.counting, seen.total));
+    let no_leader = match (no_leader, too_few) {
+        (Some(no_leader), Some(too_few)) => Some(format!("{no_leader}, and {too_few}")),
+        (no_leader, too_few) => no_leader.or(too_few),
+    };
     let no_core = (!cores.with(|node| !is_down(node)).any()).then(|| "no core answers".to_owned());
     let has_lease = |node: &Node| {
         node.reading.metrics.as_ref().is_some_and(|metrics| metrics.sum("follower_leased") > 0.0)

@@ -15,14 +15,13 @@ const CORE: &str = "core-0";
 const SETTLE: Step = Step::Wait(Duration::from_secs(3));
 
 pub fn cut_off(rig: &Rig, replica: Label) -> Script {
-    let apart = around(cuts(rig, &replica, Role::Registry, &replica));
+    let apart = around(alone(rig, &replica));
     within(funnel(rig, &replica), apart)
 }
 
 pub fn paused(rig: &Rig, replica: Label) -> Script {
     let Script { before, after } = around(vec![(Fault::Pause, replica.clone())]);
-    let after =
-        during(cuts(rig, &replica, Role::Registry, &replica), [after, vec![SETTLE]].concat());
+    let after = during(alone(rig, &replica), [after, vec![SETTLE]].concat());
     within(funnel(rig, &replica), Script { before, after })
 }
 
@@ -39,10 +38,17 @@ fn funnel(rig: &Rig, replica: &Label) -> Vec<(Fault, Label)> {
     let core = node(CORE);
     [
         cuts(rig, &node(TARGET), Role::Core, &core),
+        cuts(rig, &node(TARGET), Role::Origin, &core),
         cuts(rig, &core, Role::Core, &core),
+        cuts(rig, &core, Role::Origin, &core),
         cuts(rig, &core, Role::Registry, replica),
     ]
     .concat()
+}
+
+/// Cuts a replica from every other witness.
+fn alone(rig: &Rig, replica: &Label) -> Vec<(Fault, Label)> {
+    [Role::Registry, Role::Origin].map(|role| cuts(rig, replica, role, replica)).concat()
 }
 
 /// Cuts `id` from every node of a role but the `spared` one.

@@ -7,6 +7,7 @@ mod disks;
 mod founding;
 mod isolation;
 mod moves;
+mod outages;
 mod recovery;
 mod retiring;
 
@@ -55,6 +56,12 @@ pub enum Aim {
     LargeFiles,
     /// Relays compact their catalogues
     Compaction,
+    /// Every replica dies just after a move and a retire, and players must still be served
+    DeadRegistry,
+    /// The key is revoked while two replicas are down
+    TwoReplicasDown,
+    /// Origins give an edge its leases while they are cut off from the replicas and the studio
+    SplitWitnesses,
     /// An edge hears only of a replica that is cut off from the others
     LoneReplica,
     /// The same, and that replica leads
@@ -84,7 +91,8 @@ impl Aim {
     pub(crate) fn nodes(self) -> &'static [&'static str] {
         match self {
             Self::FullDisks => &disks::NODES,
-            Self::StaleSeeds => &["registry"],
+            Self::StaleSeeds | Self::TwoReplicasDown => &["registry"],
+            Self::DeadRegistry | Self::SplitWitnesses => &["registry", "origin", "core"],
             Self::MissedPurges => &["origin"],
             Self::ReplayedRetires => &["registry", "core", "edge"],
             Self::LoneReplica | Self::LoneLeader | Self::PausedLeader => &["registry", "core-0"],
@@ -121,6 +129,7 @@ impl Aim {
             Self::LoneLeader => isolation::cut_off(rig, rig.replicas().await?[0].clone()),
             Self::PausedLeader => isolation::paused(rig, rig.replicas().await?[0].clone()),
             Self::LocalForFull => isolation::local_for_full(rig),
+            Self::TwoReplicasDown => outages::two_replicas_down(rig).await?,
             _ => return Ok(None),
         }))
     }
@@ -138,7 +147,13 @@ impl Aim {
             Self::StaleSeeds => founding::play(rig, load).await.map(|()| None)?,
             Self::Compaction => compaction::play(rig, load).await.map(|()| None)?,
             Self::LargeFiles => read_large(load, random).await.map(|()| None)?,
-            Self::LoneReplica | Self::LoneLeader | Self::PausedLeader | Self::LocalForFull => None,
+            Self::DeadRegistry => Some(outages::kill_the_registry(rig, load, random).await?),
+            Self::SplitWitnesses => Some(outages::split_the_witnesses(rig, load, random).await?),
+            Self::TwoReplicasDown
+            | Self::LoneReplica
+            | Self::LoneLeader
+            | Self::PausedLeader
+            | Self::LocalForFull => None,
         };
         Ok(Remains { publisher, purged: Vec::new() })
     }

@@ -18,9 +18,9 @@ impl Rig {
         let members = self.scene.config.members()?;
         let replicas = members.iter().filter(|member| member.role == Role::Registry);
         join_all(replicas.map(async |replica| {
-            if let Ok(tables) = self.local_round(&self.network.behind(replica)).await {
+            if let Ok(is_revoked) = self.shows_revoked(&self.network.behind(replica), key).await {
                 let goal = format!("{}'s bulletin has a revocation of 10 s ago", replica.id);
-                self.scene.require(Promise::P4, &goal, tables.is_revoked(key));
+                self.scene.require(Promise::P4, &goal, is_revoked);
             }
         }))
         .await;
@@ -28,7 +28,7 @@ impl Rig {
     }
 
     /// It calls from the replica's own host, which no cut parts from it.
-    async fn local_round(&self, replica: &Member) -> Result<Tables> {
+    async fn shows_revoked(&self, replica: &Member, key: KeyId) -> Result<bool> {
         let (scene, address) = (&self.scene, replica.addresses.control);
         let core = child_of(scene, replica, address.ip())?;
         let nonce = Nonce { value: Hash(random_bytes()), drawn: Time::now() };
@@ -38,6 +38,7 @@ impl Rig {
         let reply: RoundReply = within(scene.ask_patience, call).await?;
         let round = reply.ok().context("it signs nothing")?;
         let confirmed = round.attestation.check_local(&scene.config.anchor, &nonce)?;
-        Ok(Tables::default().apply(round.changes, &confirmed.bulletin().tables)?)
+        let tables = Tables::default().apply(round.changes, &confirmed.bulletin().tables)?;
+        Ok(tables.is_revoked(key) || confirmed.revoked_keys().any(|revoked| revoked == key))
     }
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ridgeline_config::{ClusterNode, Config};
 use ridgeline_control::{Identity, LinkError, Purpose, dial, within};
-use ridgeline_proof::{KeyId, Name, Revocation, Role, random_bytes};
+use ridgeline_proof::{Grant, Name, Role, SecretKey, random_bytes};
 use ridgeline_registry_client::{Change, ChangeId, RegistryClient, Reply, Request};
 use ridgeline_watch::probe::{self, Health};
 use tokio::task::block_in_place;
@@ -19,13 +19,14 @@ use crate::scene::persist;
 /// Time for a follower to sync an entry and answer, or to get the next if another client's came first.
 const REPLICATION: Duration = Duration::from_millis(400);
 
-/// Revokes `key` so that the leader and one follower store it, and has `wipe` restart that follower
+/// Grants a key so that the leader and one follower store it, and has `wipe` restart that follower
 /// with nothing. The follower then helps to elect another leader, while a third replica gives the
-/// first one its majority. Returns whether the revocation was acknowledged and then lost.
+/// first one its majority. Returns whether the grant was acknowledged and then lost.
+///
+/// A revocation would not show this, since the witnesses would keep it.
 pub async fn forget_an_acknowledgement(
     network: &Network,
     (config, nodes): (&Config, &[ClusterNode]),
-    key: KeyId,
     wipe: impl AsyncFnOnce(&str) -> Result<()>,
 ) -> Result<bool> {
     let replicas = leader_first(nodes).await?;
@@ -33,6 +34,8 @@ pub async fn forget_an_acknowledgement(
     let [leader, forgetful, late, c, d] = ids[..].try_into().context("it takes five replicas")?;
     let (root, address) = (config.root_key()?, replicas[0].publish.context("no publish port")?);
     let operator = Identity::operator(root.clone());
+    let tables = RegistryClient::new(operator.clone(), vec![address]).tables().await?;
+    let publisher = tables.publishers.rows().next().map(|account| account.name.clone());
     let call = || dial(&operator, address, Purpose::Registry);
     let links = tokio::try_join!(call(), call());
     let (mut bulky, mut link) =
@@ -47,9 +50,10 @@ pub async fn forget_an_acknowledgement(
     let signer = RegistryClient::new(operator.clone(), vec![address]);
     let retire = signer.request(ChangeId(random_bytes()), Change::Retire(names)).await?;
     until_logged(replicas[1], bulky.send(&retire)).await?;
-    let revocation = Change::Revoke(root.sign(&Revocation { key }));
-    let revocation = Request::Change(ChangeId(random_bytes()), revocation);
-    until_logged(replicas[1], link.send(&revocation)).await?;
+    let key = SecretKey::generate().public();
+    let publisher = publisher.context("there is no publisher")?;
+    let grant = Change::Grant(root.sign(&Grant { key, publisher, folder: None }));
+    until_logged(replicas[1], link.send(&Request::Change(ChangeId(random_bytes()), grant))).await?;
 
     let apart =
         [network.part(leader, &[forgetful, c, d], Cut::All), network.part(late, &[c, d], Cut::All)];
@@ -72,7 +76,7 @@ pub async fn forget_an_acknowledgement(
             others.with_patience(RECOVERY_PATIENCE).tables().await?
         }
     };
-    Ok(!tables.is_revoked(key))
+    Ok(tables.keys.get(&key.id()).is_none())
 }
 
 /// Sends a change, and waits until the log of `follower` has grown.

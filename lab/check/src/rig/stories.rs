@@ -10,7 +10,6 @@ use tokio::time::sleep;
 
 use super::Rig;
 use super::forgetting::{forget_an_acknowledgement, is_healthy, leader_first};
-use crate::clients::publisher::Publisher;
 use crate::content::STAMP;
 use crate::faults::Fault;
 use crate::history::What;
@@ -83,7 +82,6 @@ impl Rig {
     }
 
     pub(super) async fn forget_an_acknowledgement(&self) -> Result<()> {
-        let key = Publisher::add(&self.scene, "doomed").await?.key;
         let wipe = async |id: &str| {
             let node = id.parse::<Label>()?;
             self.scene
@@ -92,9 +90,9 @@ impl Rig {
             self.empty_disk(&node).await
         };
         let cluster = (&self.scene.config, &self.nodes[..]);
-        let lost = forget_an_acknowledgement(&self.network, cluster, key, wipe).await?;
-        let goal = format!("the acknowledged revocation of {key} is kept");
-        self.scene.recorder.note(What::Demand { promise: Promise::P4, goal, met: !lost });
+        let lost = forget_an_acknowledgement(&self.network, cluster, wipe).await?;
+        let goal = "an acknowledged grant is kept".to_owned();
+        self.scene.recorder.note(What::Demand { promise: Promise::P2, goal, met: !lost });
         // A registry that has forked may never answer again.
         anyhow::ensure!(!lost, "the registry has forked");
         Ok(())

@@ -30,16 +30,18 @@ pub struct Record {
     pub violation: Option<String>,
     /// Tells the writers to stop.
     pub closing: bool,
+    /// No witness can be heard sooner, so no local bulletin that rests on another's word is younger.
+    pub shortest_round_trip: Duration,
     /// Each with when it was acknowledged.
     revoked: Vec<(KeyId, Time)>,
     /// Whether each name is live. One with a change that was never answered is left out.
     names: BTreeMap<Name, bool>,
-    /// When each state was first applied. From then on it may have been acknowledged.
+    /// Each state, and from when on a client may have been told of it.
     sequences: Vec<(u64, Time)>,
 }
 
 impl Record {
-    /// Takes note of the latest state that any replica has applied.
+    /// Takes note of the latest state that any replica may have acknowledged.
     pub fn reach(&mut self, sequence: u64) {
         if self.sequences.last().is_none_or(|&(last, _)| last < sequence) {
             self.sequences.push((sequence, Time::now()));
@@ -56,6 +58,7 @@ pub struct Clients {
     key: Arc<TestKey>,
     /// The operator's latest records.
     replicas: Arc<Mutex<BTreeMap<Label, Member>>>,
+    seating: Arc<Mutex<Seating>>,
 }
 
 impl Clients {
@@ -64,6 +67,7 @@ impl Clients {
         let key = Arc::new(TestKey::new("studio", 0));
         let addresses =
             Vec::from_iter(replicas.iter().filter_map(|replica| replica.addresses.publish));
+        let seating = Arc::new(Mutex::new(Seating::of(None, 1, replicas)));
         let records = replicas.iter().map(|replica| (replica.id.clone(), replica.clone()));
         let replicas = Arc::new(Mutex::new(records.collect()));
         let client = |me| RegistryClient::new(me, addresses.clone()).with_patience(patience);
@@ -76,6 +80,7 @@ impl Clients {
             origin: client(identity(origin)),
             key,
             replicas,
+            seating,
         }
     }
 
@@ -178,7 +183,9 @@ impl Clients {
             let mut replicas = self.replicas.lock();
             replicas.insert(replica.id.clone(), replica.clone());
             let number = replicas.values().map(|replica| replica.serial).sum();
-            SignedSeating::sign(&operator(), Seating::of(None, number, replicas.values()))
+            let mut last = self.seating.lock();
+            *last = Seating::of(None, number, replicas.values()).with_witnesses(&[], Some(&last));
+            SignedSeating::sign(&operator(), last.clone())
         };
         while let Err(Error::Unavailable { .. }) =
             self.operator.offer_seating(seating.clone()).await
@@ -240,13 +247,19 @@ impl Clients {
         };
         let (bulletin, drawn) = (*confirmed.bulletin(), confirmed.drawn());
         let tables = Tables::default().apply(round.changes, &bulletin.tables)?;
+        let rests_on_others = confirmed.certificate().is_some_and(|proof| proof.words.len() > 1);
+        let is_revoked =
+            |key| tables.is_revoked(key) || confirmed.revoked_keys().any(|one| one == key);
         let mut record = self.record.lock();
         record.operations.add(if confirmed.is_local() { "local round" } else { "round" }, 1);
         if confirmed.seating().is_none() {
             record.violation = Some("a bulletin has no certificate".into());
-        } else if record.revoked.iter().any(|&(key, at)| at < drawn && !tables.is_revoked(key)) {
+        } else if record.revoked.iter().any(|&(key, at)| at < drawn && !is_revoked(key)) {
             record.violation = Some("broke P4: a bulletin lacks an earlier revocation".into());
         } else if record.sequences.iter().any(|&(seen, at)| at < drawn && bulletin.sequence < seen)
+            || rests_on_others
+                && confirmed.is_local()
+                && nonce.drawn - drawn < record.shortest_round_trip
         {
             record.violation = Some("broke P6: a bulletin is older than it claims".into());
         }

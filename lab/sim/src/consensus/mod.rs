@@ -79,6 +79,7 @@ impl<'a> World<'a> {
 
         let wires = Wires::lay(if is_far { &[180..220, 0..400] } else { &[0..1, 0..20, 0..80] });
         let clients = Clients::new(&members[..replicas], &members[replicas], is_far);
+        clients.record.lock().shortest_round_trip = 2 * wires.borrow().latency.start;
         let (users, (now, steps, drawn, states, faults)) = (hosts::runtime(), Default::default());
         Self { now, members, hosts, wires, clients, users, steps, drawn, states, faults, trace }
     }
@@ -161,11 +162,9 @@ impl<'a> World<'a> {
             self.inspect(at)?;
         }
         self.switch_to(self.hosts.len());
-        self.states
-            .keys()
-            .last()
-            .into_iter()
-            .for_each(|&last| self.clients.record.lock().reach(last));
+        for (replica, _) in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
+            self.clients.record.lock().reach(replica.acknowledged());
+        }
         hosts::run_for(&self.users, TICK);
         self.now += TICK;
         self.wires.borrow_mut().carry(self.now);

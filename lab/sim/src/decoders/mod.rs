@@ -16,6 +16,7 @@ mod records;
 mod releases;
 mod state_files;
 mod tickets;
+mod witnesses;
 
 use std::io::Write;
 use std::path::Path;
@@ -39,7 +40,12 @@ pub struct Decoder {
 pub fn all() -> impl Iterator<Item = Decoder> {
     let of_peers = [packets::ALL, proofs::ALL, control::ALL, releases::ALL, tickets::ALL];
     let of_disks = [files::ALL, state_files::ALL, edges::ALL, catalogue::ALL, records::ALL];
-    of_peers.into_iter().chain([datagrams::ALL, paid::ALL]).chain(of_disks).flatten().copied()
+    of_peers
+        .into_iter()
+        .chain([datagrams::ALL, paid::ALL, witnesses::ALL])
+        .chain(of_disks)
+        .flatten()
+        .copied()
 }
 
 /// Decodes a message, and checks that its encoding is then stable.

@@ -51,7 +51,7 @@ pub struct Wires {
     pub running: usize,
     pub frames: u64,
     /// One way, for each frame.
-    latency: Range<Duration>,
+    pub latency: Range<Duration>,
     ports: Vec<Port>,
     lanes: Vec<Lane>,
 }

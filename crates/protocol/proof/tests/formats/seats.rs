@@ -69,8 +69,9 @@ fn certificate_is_optional(attestation: &Attestation, known: &SignedSeating) -> 
 }
 
 fn same_era_is_enough(attestation: &Attestation, known: &SignedSeating) -> bool {
-    let is_of_era =
-        |certificate: &Certificate| certificate.seating.era_number() >= known.era_number();
+    let is_of_era = |certificate: &Certificate| {
+        certificate.endorsements.seating.era_number() >= known.era_number()
+    };
     any_seating(attestation, known) && attestation.certificate.as_deref().is_some_and(is_of_era)
 }
 
@@ -130,8 +131,9 @@ fn an_endorsement_fits_one_bulletin_and_one_seating() {
         &Attestation { certificate: honest.certificate.clone(), ..other },
         &history[0]
     ));
-    let certificate = Certificate::clone(honest.certificate.as_ref().unwrap());
-    let certificate = Some(Certificate { seating: history[1].clone(), ..certificate }.into());
+    let mut certificate = Certificate::clone(honest.certificate.as_ref().unwrap());
+    certificate.endorsements.seating = history[1].clone();
+    let certificate = Some(certificate.into());
     assert!(!current(&Attestation { certificate, ..honest }, &history[0]));
 }
 

@@ -17,8 +17,8 @@ use ridgeline_proof::testing::{
     TestKey, bulletin, member, name, operator, replica, seating, secret,
 };
 use ridgeline_proof::{
-    Attestation, Binding, Bulletin, Certificate, KeyId, Member, NoncePath, Record, Role, Seat,
-    Seating, SignedSeating, Tables, codec,
+    Attestation, Binding, Bulletin, KeyId, Member, NoncePath, Record, Role, Seat, Seating,
+    SignedSeating, Tables, codec,
 };
 use ridgeline_wire::follow::{
     BindingsReply, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply, RoundRequest,
@@ -133,15 +133,9 @@ impl Registry {
             Seating { seats: vec![Seat::of(signer)], ..Seating::clone(&seating(era, 1, &[])) };
         let (seating, others) =
             seats.clone().unwrap_or((SignedSeating::sign(&operator(), alone), Vec::new()));
-        let endorse = |at: usize| {
-            let key = secret(replica(at).id.as_str());
-            (
-                seating.seat_of(&replica(at)).unwrap() as u8,
-                Certificate::endorse(&key, &seating, &bulletin),
-            )
-        };
-        let endorsements = others.into_iter().map(endorse).collect();
-        let certificate = Certificate { seating, endorsements, earlier_nonces: None };
+        let others = others.into_iter().map(|at| secret(replica(at).id.as_str()));
+        let keys = Vec::from_iter(others.chain([secret(signer.id.as_str())]));
+        let certificate = ridgeline_proof::testing::certificate(&bulletin, &seating, &keys);
         let attestation = Attestation {
             certificate: Some(certificate.into()).filter(|_| *is_certified),
             bulletin: secret(signer.id.as_str()).sign(&bulletin),

@@ -28,8 +28,13 @@ impl Beginning {
     pub(crate) fn introduce(&self, node: &Node) -> io::Result<()> {
         node.directory.learn(&self.seeds);
         let learned = node.directory.learn_signed_seating(self.seating.as_ref());
-        learned
-            .map_err(|_| io::Error::other("its seating was not signed by this overlay's operator"))
+        learned.map_err(|_| {
+            io::Error::other("its seating was not signed by this overlay's operator")
+        })?;
+        if let Some(seating) = &self.seating {
+            node.witness.expect(seating);
+        }
+        Ok(())
     }
 
     /// Whether `me` had a permit. It has none afterwards.

@@ -14,13 +14,13 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogIdOptionExt, LogState, RaftLogReader};
 use parking_lot::Mutex;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition, WriteTransaction};
+use ridgeline_durable::seal::{Seal, Stamp};
 use ridgeline_durable::{folder_of, is_single_threaded, sync_folder};
 use ridgeline_proof::{Label, codec, lab, random_bytes};
 use serde::de::DeserializeOwned;
 use tokio::sync::{mpsc, oneshot};
 
 use super::restarts::{Incarnation, Incarnations};
-use super::seal::{Seal, Stamp};
 use super::{LogEntry, LogId, StoredMembership, Types, Vote};
 use crate::limits::{
     APPEND_BYTES, ARCHIVED_BYTES_MAX, ARCHIVED_ENTRIES_MAX, LEADER_SILENCE, LOG_CACHE_BYTES,
@@ -129,6 +129,7 @@ impl Log {
         // redb syncs the file, but not its name.
         folder.canonicalize()?.ancestors().take(2).try_for_each(sync_folder)?;
         let (seal, sealed) = Seal::open(folder, stamps)?;
+        let sealed = sealed.map(Incarnation::from);
         let (jobs, queue) = mpsc::unbounded_channel();
         let (contents, stamp) = (Arc::new(Mutex::new(contents)), stamps[1]);
         let database = Arc::new(database);
@@ -416,7 +417,7 @@ impl Writer {
         commit(&self.database, writes.clone(), Some([before, self.stamp]))?;
         for write in writes {
             if let Write::Seal(incarnation) = write {
-                self.seal.set(*incarnation, self.stamp)?;
+                self.seal.set(incarnation.map(Into::into), self.stamp)?;
             }
         }
         Ok(self.seal.update(self.stamp)?)

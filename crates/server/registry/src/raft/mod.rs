@@ -20,7 +20,6 @@ pub(crate) mod placement;
 mod restarts;
 mod runtime;
 mod screening;
-mod seal;
 pub(crate) mod server;
 pub(crate) mod startup;
 #[cfg(test)]

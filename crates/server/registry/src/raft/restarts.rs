@@ -33,6 +33,18 @@ pub(crate) struct Incarnation {
     draw: u64,
 }
 
+impl From<[u64; 2]> for Incarnation {
+    fn from([number, draw]: [u64; 2]) -> Self {
+        Self { number, draw }
+    }
+}
+
+impl From<Incarnation> for [u64; 2] {
+    fn from(incarnation: Incarnation) -> Self {
+        [incarnation.number, incarnation.draw]
+    }
+}
+
 /// The latest incarnation known of each replica.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Incarnations<Id: Ord>(BTreeMap<Id, Incarnation>);

@@ -37,7 +37,7 @@ pub(crate) fn open_node(folder: &Path) -> Node {
     let (log, state) =
         (Log::open(folder).unwrap(), State::open(folder, operator().public()).unwrap());
     let metrics = Metrics::register(&mut Registry::default());
-    Node::new(identity(), me(), log, state, metrics).unwrap()
+    Node::new(identity(), me(), log, state, metrics, Default::default()).unwrap()
 }
 
 #[tokio::test]

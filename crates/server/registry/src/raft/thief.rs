@@ -71,7 +71,10 @@ impl Thief {
         let term = log.vote().map_or(0, |vote| vote.leader_id.term);
         let vote = Vote::new_committed(term + 1000, me.id.clone());
         let metrics = Metrics::register(&mut Registry::default());
-        Ok(Self { node: Arc::new(Node::new(identity, me, log, state, metrics)?), vote })
+        Ok(Self {
+            node: Arc::new(Node::new(identity, me, log, state, metrics, Default::default())?),
+            vote,
+        })
     }
 
     /// Answers the others' questions about its state, for as long as the runtime lasts.

@@ -152,16 +152,14 @@ impl Followers {
         mut in_order: mpsc::Receiver<Pending>,
     ) -> Result<(), DropReason> {
         while let Some((attested, have)) = in_order.recv().await {
-            let attested = attested.await.ok();
-            let allowed = attested
-                .filter(|(_, ledger)| role == Role::Origin || !ledger.holds_back_delivery());
-            let Some((attestation, ledger)) = allowed else {
+            let allowed = attested.await.ok().filter(|(attestation, _)| attestation.is_for(role));
+            let Some((attestation, tables)) = allowed else {
                 within(TRANSFER_TIMEOUT, writer.send::<RoundReply>(&Err(self.elsewhere()))).await?;
                 continue;
             };
-            let is_long = ledger.tables.is_far_ahead_of(&have);
+            let is_long = tables.is_far_ahead_of(&have);
             let reply = move || {
-                let changes = ledger.tables.changes_since(&have);
+                let changes = tables.changes_since(&have);
                 RoundReply::Ok(Round { attestation, changes }.for_level(level))
             };
             if is_long {
@@ -229,7 +227,10 @@ impl Followers {
     }
 
     fn admit(&self, peer: &Member, kind: &'static str) -> Result<Arc<Allowance>, DropReason> {
-        if peer.role == Role::Edge || !self.node.state.ledger().tables.admits(peer) {
+        // The witness may know more than a replica that has yet to catch up.
+        let is_admitted = self.node.state.ledger().tables.admits(peer)
+            && self.node.witness.latest().is_none_or(|state| state.tables.admits(peer));
+        if peer.role == Role::Edge || !is_admitted {
             let why = "it is expelled, has a newer key, or is an edge";
             ridgeline_control::warn_refused("control", &peer.id, why);
             return Err(DropReason::NotAdmitted);

@@ -16,6 +16,7 @@ mod room;
 mod rounds;
 mod secrecy;
 mod served;
+mod witnessing;
 
 use std::sync::Arc;
 
@@ -51,6 +52,7 @@ pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
                 }
                 Purpose::Rounds | Purpose::LocalRounds => followers.serve_rounds(&peer, link).await,
                 Purpose::Catalogue => followers.serve_pages(&peer, link).await,
+                Purpose::Witness => Ok(node.witness.serve(link).await?),
                 Purpose::Served => served::take(&node, &report_threads, &peer, link).await,
                 _ => Err(DropReason::NotAdmitted),
             }
@@ -66,6 +68,7 @@ pub(crate) async fn publish(node: Arc<Node>, listener: Listener) {
         async move {
             match link.purpose() {
                 Purpose::Detour => return detour::carry(&node, link).await,
+                Purpose::Revocation => return Ok(node.witness.serve_revocation(link).await?),
                 Purpose::Proxy => detour::arrive(&node, &mut link).await?,
                 _ => {}
             }

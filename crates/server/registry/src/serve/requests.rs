@@ -19,7 +19,9 @@ use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
 use super::secrecy::UnmarkedSecrets;
+use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_image, served};
+use crate::announce::Unwitnessed;
 use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
@@ -31,6 +33,13 @@ use crate::state::{ImageWriter, Ledger, Names};
 pub(super) enum Unanswered {
     Refused(Refusal),
     NotLeading,
+    Unwitnessed,
+}
+
+impl From<Unwitnessed> for Unanswered {
+    fn from(_: Unwitnessed) -> Self {
+        Self::Unwitnessed
+    }
 }
 
 impl From<Refusal> for Unanswered {
@@ -144,7 +153,9 @@ impl Desk {
         loop {
             let is_under_way = async {
                 sleep(UNDER_WAY_PAUSE).await;
-                self.node.peers.headway.is_moving() && self.node.confirm().await.is_ok()
+                self.node.peers.headway.is_moving()
+                    && !self.node.are_witnesses_stalled()
+                    && self.node.confirm().await.is_ok()
             };
             tokio::select! {
                 biased;
@@ -166,7 +177,10 @@ impl Desk {
                 }
                 Reply::Refused(refusal)
             }
-            Unanswered::NotLeading => Reply::Elsewhere(
+            Unanswered::Unwitnessed if asker.level >= 3 && self.node.other_leader().is_none() => {
+                Reply::Unwitnessed
+            }
+            Unanswered::NotLeading | Unanswered::Unwitnessed => Reply::Elsewhere(
                 self.node.other_leader().and_then(|leader| leader.addresses.publish),
             ),
         }
@@ -189,6 +203,13 @@ impl Desk {
             Request::Query(Query::Moment) if self.node.leads() => self.node.trusted_ledger()?,
             _ => self.node.confirm().await?,
         };
+        if let Peer::Publisher(key) = &asker.peer
+            && !matches!(request, Request::Change(_, Change::Revoke(_)))
+            && self.node.witness.is_revoked(key.id())
+            && !ledger.tables.is_revoked(key.id())
+        {
+            return Err(Refusal::KeyRevoked(key.id()).into());
+        }
         if turns.is_none() && is_costly(&request) {
             *turns = Some(asker.allowance.take_turns(1).await.or(Err(NotLeading))?);
         }
@@ -208,8 +229,12 @@ impl Desk {
                 self.query(asker, &ledger, query).await
             }
             Request::Change(id, change) => {
-                self.change(asker, id, change).await?;
-                Ok(encode(Answer::Done))
+                let duty = Duty::of(&change);
+                let outcome = self.change(asker, id, change).await;
+                if matches!(outcome, Ok(()) | Err(Unanswered::Refused(_))) {
+                    asker.wait(duty.fulfil(&self.node)).await??;
+                }
+                outcome.map(|()| encode(Answer::Done))
             }
         }
     }
@@ -236,7 +261,11 @@ impl Desk {
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
             Query::Outlook(names) => {
-                Answer::Outlook(self.outlook(&asker.peer, ledger, names).await?)
+                let answer = Answer::Outlook(self.outlook(&asker.peer, ledger, names).await?);
+                if shows_changes(&answer) {
+                    asker.wait(self.node.until_names_are_witnessed()).await??;
+                }
+                answer
             }
             Query::PurgeOrder(position) => {
                 let state = self.node.state.clone();
@@ -282,7 +311,17 @@ impl Desk {
             Query::CheckSecrecy { declared, allow_kind_change } => {
                 self.foresee_secrecy(declared, allow_kind_change).await.map(|()| Answer::Done)?
             }
-            query => return self.read(move |it, names| read(it, names, &query).map(encode)).await,
+            query => {
+                let answer = move |ledger: &Ledger, names: &Names| {
+                    read(ledger, names, &query)
+                        .map(|answer| (shows_changes(&answer), encode(answer)))
+                };
+                let (must_wait, answer) = self.read(answer).await?;
+                if must_wait {
+                    asker.wait(self.node.until_names_are_witnessed()).await??;
+                }
+                return Ok(answer);
+            }
         }))
     }
 

@@ -4,20 +4,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_control::Credential;
-use ridgeline_proof::{Attestation, Certificate, Hash, LocalBulletin, NoncePath, NonceTree, Time};
+use ridgeline_proof::{
+    Attestation, Bulletin, Certificate, Hash, LocalBulletin, NoncePath, NonceTree, Tables, Time,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::certify::Certified;
+use crate::attest::Fresh;
 use crate::limits::{LOCAL_READ_INTERVAL, NEARBY, READ_PAUSE, READS_MAX, ROUND_NONCES_MAX};
 use crate::node::Node;
-use crate::state::Ledger;
 
-/// A nonce's attestation, and exactly the state that its bulletin describes.
-pub(super) type Attested = (Attestation, Arc<Ledger>);
+/// A nonce's attestation, and exactly the tables that its bulletin describes.
+pub(super) type Attested = (Attestation, Tables);
 
-/// A nonce, and where its attestation goes. It is dropped if this replica cannot reach a
-/// leader and a quorum of seats.
+/// A nonce, and where its attestation goes. It is dropped if this replica cannot reach enough
+/// witnesses.
 pub(super) type Waiter = (Hash, oneshot::Sender<Attested>);
 
 /// Reads overlap, so that a nonce does not first wait for one that is crossing an ocean.
@@ -53,13 +54,13 @@ pub(super) async fn run_local(
         }
         // Both promises rest on this order: the age is taken after every nonce has arrived.
         match node.read_local().filter(|_| node.peers.distances.longest() > NEARBY) {
-            Some((certified, age)) => {
+            Some((fresh, age)) => {
                 let (nonces, waiters) = batch.into_iter().unzip();
-                sign(&node, &NonceTree::new(nonces), waiters, certified, Some(age));
+                sign(&node, &NonceTree::new(nonces), waiters, fresh, Some(age));
                 if age > LOCAL_READ_INTERVAL && node.now() >= read_at {
                     read_at = node.now() + LOCAL_READ_INTERVAL;
                     let node = node.clone();
-                    tokio::spawn(async move { node.certify(Hash::ZERO).await.is_some() });
+                    tokio::spawn(async move { node.attest(Hash::ZERO).await.is_some() });
                 }
             }
             None => {
@@ -78,8 +79,8 @@ async fn attest(node: Arc<Node>, batch: Vec<Waiter>) -> Duration {
     // Promise P4 rests on this order: the read begins after every nonce has arrived.
     let (nonces, waiters) = batch.into_iter().unzip();
     let tree = NonceTree::new(nonces);
-    if let Some(certified) = node.certify(tree.root()).await {
-        sign(&node, &tree, waiters, certified, None);
+    if let Some(fresh) = node.attest(tree.root()).await {
+        sign(&node, &tree, waiters, fresh, None);
     }
     node.now() - began
 }
@@ -89,18 +90,18 @@ fn sign(
     node: &Node,
     tree: &NonceTree,
     waiters: Vec<oneshot::Sender<Attested>>,
-    certified: Certified,
+    fresh: Fresh,
     age: Option<Duration>,
 ) {
     let Credential::Node(replica) = node.identity.credential() else { return };
-    let Certified { ledger, nonces, certificate } = certified;
-    let earlier_nonces = age.map(|_| nonces);
+    let Fresh { bulletin, tables, certificate } = fresh;
+    let earlier_nonces = age.map(|_| bulletin.nonces);
     let certificate = certificate.map(|full| Arc::new(Certificate { earlier_nonces, ..full }));
     let secret = node.identity.secret();
-    let bulletin = ledger.bulletin(tree.root());
+    let bulletin = Bulletin { nonces: tree.root(), ..bulletin };
     let bulletin = match age {
         Some(age) => LocalBulletin { bulletin, age }.sign(secret),
-        None => secret.sign(&bulletin),
+        None => bulletin.sign(secret, certificate.as_deref()),
     };
     node.metrics.bulletins.inc();
     node.metrics.local_bulletins.inc_by(age.is_some().into());
@@ -108,6 +109,6 @@ fn sign(
         Attestation { bulletin, replica: replica.clone(), path: NoncePath::default(), certificate };
     for (index, waiter) in waiters.into_iter().enumerate() {
         // Its link may have closed meanwhile.
-        let _ = waiter.send((tree.attest(index, &of_root), ledger.clone()));
+        let _ = waiter.send((tree.attest(index, &of_root), tables.clone()));
     }
 }

@@ -43,7 +43,7 @@ use parking_lot::{Mutex, RwLock};
 use ridgeline_catalogue::Catalogue;
 use ridgeline_durable::{if_present, state_file, sync_folder};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Bulletin, Hash, PublicKey, Time};
+use ridgeline_proof::{Audience, Bulletin, Hash, PublicKey, Time};
 use ridgeline_registry_client::{Refusal, SignedOrder};
 use tempfile::TempPath;
 
@@ -117,6 +117,7 @@ struct Applied {
     outline: Outline,
     /// With no nonces.
     bulletin: Bulletin,
+    audience: Audience,
     at: Time,
 }
 
@@ -229,11 +230,11 @@ impl State {
         &self,
         sequence: u64,
         nonces: Hash,
-    ) -> Option<(Bulletin, Option<Time>)> {
+    ) -> Option<(Bulletin, Audience, Option<Time>)> {
         let digests = self.digests.lock();
         let place = digests.iter().rposition(|kept| kept.bulletin.sequence == sequence)?;
         let replaced = digests.get(place + 1).map(|next| next.at);
-        Some((Bulletin { nonces, ..digests[place].bulletin }, replaced))
+        Some((Bulletin { nonces, ..digests[place].bulletin }, digests[place].audience, replaced))
     }
 
     /// Reads the ledger and the names between two changes.
@@ -355,7 +356,13 @@ impl State {
             let bulletin = ledger.bulletin(Hash::ZERO);
             let digest = ledger.digest();
             let outline = Outline::of(&ledger, digest);
-            digests.push_back(Applied { digest, outline, bulletin, at: Time::now() });
+            digests.push_back(Applied {
+                digest,
+                outline,
+                bulletin,
+                audience: ledger.audience(),
+                at: Time::now(),
+            });
         }
         self.ledger.store(ledger);
     }

@@ -3,12 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ridgeline_proof::{Label, Role};
+use ridgeline_proof::{Audience, Label, Role};
 use ridgeline_registry_client::Refusal;
 
 use super::Ledger;
 
 impl Ledger {
+    pub(crate) fn audience(&self) -> Audience {
+        if self.holds_back_delivery() { Audience::OriginsOnly } else { Audience::All }
+    }
+
     /// For the state that an era begins from. Only origins know what came after it.
     pub(crate) fn await_origins(&mut self) {
         let origins = self.tables.serving_as(Role::Origin).map(|origin| origin.id.clone());

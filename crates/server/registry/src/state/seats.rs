@@ -40,7 +40,18 @@ impl Ledger {
             votes(seat) && row.is_some_and(|row| row.key == seat.key && !row.is_expelled())
         };
         let are_voters_settled = self.membership.get_joint_config().len() == 1;
-        if are_voters_settled && takes_over(offered, in_force.as_deref(), votes, can_sign) {
+        // A new witness that has never run would only count as one that is down.
+        let awaits_an_origin = in_force.as_ref().is_some_and(|in_force| {
+            let is_new = |seat: &Seat| in_force.witness_place(&seat.key).is_none();
+            let only_adds = in_force.seats == offered.seats
+                && in_force.witnesses().all(|seat| offered.witness_place(&seat.key).is_some());
+            only_adds
+                && offered.witnesses().any(|seat| is_new(seat) && self.incarnation(&seat.id) == 0)
+        });
+        if are_voters_settled
+            && !awaits_an_origin
+            && takes_over(offered, in_force.as_deref(), votes, can_sign)
+        {
             self.sections.seats.in_force = self.sections.seats.offered.take();
         }
     }

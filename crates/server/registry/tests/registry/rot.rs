@@ -129,7 +129,10 @@ async fn two_replicas_that_differ_both_wait_for_the_third() {
         let says_so = || group.replica(at).health().is_err_and(|why| why.contains("differs"));
         eventually(async || (says_so() && group.metric(at, "in_doubt") == 1).then_some(())).await;
     }
-    group.assert_no_bulletins().await;
+    for at in [0, 1] {
+        // Their witnesses still hold what a quorum endorsed before.
+        assert_eq!(eventually(async || group.round(at).await).await.0.tables, truth);
+    }
     group.start_each([2]);
     rebuilt(&group, 0, "state_differed").await;
     assert_eq!(group.next_round().await.1.tables, truth);

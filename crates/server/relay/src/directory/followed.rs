@@ -52,7 +52,7 @@ impl Followed {
 
     /// Looks at how the catalogue keeps up. Call it at least once a second.
     pub fn watch_lag(&self, now: Time) -> Lag {
-        let size = self.follower.view().map_or(0, |view| view.bulletin.catalogue.size);
+        let size = self.follower.view().map_or(0, |view| view.acknowledged.size);
         let lag = self.progress.lock().observe(now, self.follower.applied(), size);
         if self.lookups.give_up_late(now) { Lag::Hung } else { lag }
     }

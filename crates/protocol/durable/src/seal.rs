@@ -1,22 +1,24 @@
-//! Proof that a replica's process has restarted and its disk is as it left it.
+//! Proof that a process has restarted and its disk is as it left it.
 //!
-//! Each commit to the log stores a new random stamp, which is then copied to a small file in the
-//! kernel's memory. That file outlives the process, but no disk snapshot holds it and a reboot
-//! clears it. So a log with the same stamp has lost nothing.
+//! Each write stores a new random stamp, which is then copied to a small file in the kernel's
+//! memory. That file outlives the process, but no disk snapshot holds it and a reboot clears it. So
+//! a folder with the same stamp has lost nothing.
 
 use std::fs::{self, DirBuilder, DirEntry, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::if_present;
 use ridgeline_proof::{Hash, codec, random_bytes};
 use serde::{Deserialize, Serialize};
 
-use super::restarts::Incarnation;
+use crate::{folder_of, if_present};
 
-/// Names one state of the log.
-pub(super) type Stamp = [u8; 16];
+/// Names one state of the folder.
+pub type Stamp = [u8; 16];
+
+/// The owner's name for the span of its life in which it has forgotten nothing.
+pub type Incarnation = [u64; 2];
 
 #[derive(Serialize, Deserialize)]
 struct Contents {
@@ -27,7 +29,8 @@ struct Contents {
 }
 
 /// The seal of one data folder.
-pub(super) struct Seal {
+#[derive(Debug)]
+pub struct Seal {
     data_dir: PathBuf,
     /// `None` if this machine has no place for seals.
     path: Option<PathBuf>,
@@ -35,16 +38,16 @@ pub(super) struct Seal {
 }
 
 impl Seal {
-    /// Also returns the incarnation that goes on, if the seal matches the log. A crash can come
+    /// Also returns the incarnation that goes on, if the seal matches the folder. A crash can come
     /// between a commit and its seal, before anyone is told, so the stamp before is as good.
-    pub(super) fn open(
+    pub fn open(
         data_dir: &Path,
         [before, last]: [Stamp; 2],
     ) -> io::Result<(Self, Option<Incarnation>)> {
         let data_dir = data_dir.canonicalize()?;
         let name = Hash::of(data_dir.as_os_str().as_encoded_bytes()).to_string();
         let folder = folder(Path::new("/dev/shm")).inspect_err(|error| {
-            tracing::warn!(%error, "every restart of this replica will count as a lost disk");
+            tracing::warn!(%error, "every restart of this node will count as a lost disk");
         });
         let path = folder.ok().map(|folder| folder.join(name));
         let found = path.as_deref().and_then(read);
@@ -55,22 +58,22 @@ impl Seal {
         Ok((seal, incarnation))
     }
 
-    /// Seals the log for an incarnation, or with `None` breaks the seal.
-    pub(super) fn set(&mut self, incarnation: Option<Incarnation>, stamp: Stamp) -> io::Result<()> {
+    /// Seals the folder for an incarnation, or with `None` breaks the seal.
+    pub fn set(&mut self, incarnation: Option<Incarnation>, stamp: Stamp) -> io::Result<()> {
         let Some(path) = &self.path else { return Ok(()) };
-        let _no_sweep = lock(ridgeline_durable::folder_of(path))?;
+        let _no_sweep = lock(folder_of(path))?;
         if_present(fs::remove_file(path))?;
         self.file = incarnation.and_then(|incarnation| {
             let contents = Contents { stamp, incarnation, data_dir: self.data_dir.clone() };
             let write = |mut file: File| file.write_all(&codec::encode(&contents)).map(|()| file);
             let written = File::create_new(path).and_then(write);
-            written.inspect_err(|error| tracing::warn!(%error, "cannot seal the log")).ok()
+            written.inspect_err(|error| tracing::warn!(%error, "cannot seal the data folder")).ok()
         });
         Ok(())
     }
 
-    /// Must succeed before a commit is acknowledged, or an older copy of the log would match.
-    pub(super) fn update(&self, stamp: Stamp) -> io::Result<()> {
+    /// Must succeed before a commit is acknowledged, or an older copy of the folder would match.
+    pub fn update(&self, stamp: Stamp) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(&stamp, 0))
     }
 }

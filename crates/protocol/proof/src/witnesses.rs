@@ -1,0 +1,218 @@
+//! Witnesses: who says that a state is the latest, and how many of them must.
+//!
+//! Every seat is a witness, and so are the few origins that the seating names. A change is acknowledged
+//! only once those witnesses which lack it are too few to give a lease. So a state is fresh if enough
+//! of them hold no later one.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::{
+    LEASE_WITNESSES_MAX, SEATS_MAX, UNLOGGED_REVOCATIONS_MAX, WITNESS_ORIGINS_MAX,
+};
+use crate::{
+    Bulletin, Hash, KeyId, Member, PublicKey, Record, Role, Seat, Seating, SecretKey, Signature,
+    Standing, codec, lab,
+};
+
+/// An origin that is a witness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WitnessOrigin {
+    /// Its id, key and control port.
+    pub seat: Seat,
+    /// Where it takes revocations.
+    pub publish: Option<SocketAddr>,
+    /// That of the record which these are from.
+    pub serial: u64,
+}
+
+impl WitnessOrigin {
+    fn of(origin: &Member) -> Self {
+        Self { seat: Seat::of(origin), publish: origin.addresses.publish, serial: origin.serial }
+    }
+}
+
+/// Some of a seating's witnesses, by their places in [`Seating::witnesses`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Places(u64);
+
+const _: () = assert!(SEATS_MAX + WITNESS_ORIGINS_MAX < u64::BITS as usize);
+
+impl Places {
+    /// Adds one.
+    pub fn insert(&mut self, place: usize) {
+        self.0 |= 1 << place;
+    }
+
+    /// How many they are.
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+}
+
+impl FromIterator<usize> for Places {
+    fn from_iter<I: IntoIterator<Item = usize>>(places: I) -> Self {
+        Self(places.into_iter().fold(0, |bits, place| bits | 1 << place))
+    }
+}
+
+/// How many witnesses of each kind there are, and so which of them are enough.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Panel {
+    /// The replicas, which have the first places.
+    pub seats: usize,
+    /// The origins.
+    pub origins: usize,
+}
+
+impl Panel {
+    /// The number of witnesses.
+    pub fn size(self) -> usize {
+        self.seats + self.origins
+    }
+
+    /// The fewest that give a lease: three, or half of a small panel. One gives it only if it is alone,
+    /// since otherwise it could go on doing so after it has left.
+    pub fn lease_size(self) -> usize {
+        if self.size() <= 1 { 1 } else { self.size().div_ceil(2).clamp(2, LEASE_WITNESSES_MAX) }
+    }
+
+    /// Whether the words of these give a lease. They must also include half of the seats or half of
+    /// the origins, so that most seats with most origins can always acknowledge.
+    pub fn gives_lease(self, places: Places) -> bool {
+        self.spare(places).is_some() || lab::planted("one-seat-is-a-quorum") && places.count() > 0
+    }
+
+    /// How many of these may fail, whichever they are, so that the rest still give a lease.
+    pub fn spare(self, places: Places) -> Option<usize> {
+        let origins = Places(places.0 >> self.seats).count();
+        let seats = places.count() - origins;
+        let to_lose_half =
+            |here: usize, all: usize| (here + 1).saturating_sub(all.div_ceil(2).max(1));
+        let to_lose_both = to_lose_half(seats, self.seats) + to_lose_half(origins, self.origins);
+        Some(places.count().checked_sub(self.lease_size())?.min(to_lose_both.checked_sub(1)?))
+    }
+
+    /// All but these.
+    pub fn others(self, places: Places) -> Places {
+        Places(!places.0 & ((1 << self.size()) - 1))
+    }
+}
+
+impl Seating {
+    /// The seats, and then the origins.
+    pub fn witnesses(&self) -> impl Iterator<Item = &Seat> {
+        self.seats.iter().chain(self.origins.iter().map(|origin| &origin.seat))
+    }
+
+    /// The place of the witness with this key.
+    pub fn witness_place(&self, key: &PublicKey) -> Option<usize> {
+        self.witnesses().position(|witness| witness.key == *key)
+    }
+
+    /// The numbers of its witnesses.
+    pub fn panel(&self) -> Panel {
+        Panel { seats: self.seats.len(), origins: self.origins.len() }
+    }
+
+    /// Names the origins among `members` that witness. Those of the `last` seating stay until they are
+    /// expelled. Others fill the free places, from the regions that have the fewest witnesses.
+    pub fn with_witnesses(mut self, members: &[Member], last: Option<&Self>) -> Self {
+        let record = |seat: &Seat| members.iter().find(|member| member.id == seat.id);
+        let renew = |origin: &WitnessOrigin| match record(&origin.seat) {
+            Some(member) if member.is_expelled() => None,
+            Some(member) if member.serial > origin.serial => {
+                let renewed = WitnessOrigin::of(member);
+                let is_same = renewed.seat == origin.seat && renewed.publish == origin.publish;
+                Some(if is_same { origin.clone() } else { renewed })
+            }
+            _ => Some(origin.clone()),
+        };
+        self.origins = last.iter().flat_map(|last| &last.origins).filter_map(renew).collect();
+        // Beside fewer seats, origins would be needed for a lease, and could stop delivery by failing.
+        while self.seats.len() >= LEASE_WITNESSES_MAX && self.origins.len() < WITNESS_ORIGINS_MAX {
+            let is_free = |member: &&Member| {
+                (member.role, member.standing) == (Role::Origin, Standing::Active)
+                    && self.witnesses().all(|witness| witness.id != member.id)
+            };
+            let crowding = |origin: &&Member| {
+                let near = self.witnesses().filter_map(record);
+                let near = Vec::from_iter(near.filter(|other| other.region == origin.region));
+                let origins = near.iter().filter(|other| other.role == Role::Origin).count();
+                (near.len(), origins, origin.id.clone())
+            };
+            let Some(origin) = members.iter().filter(is_free).min_by_key(crowding) else { break };
+            self.origins.push(WitnessOrigin::of(origin));
+        }
+        if let Some(last) = last {
+            let gone = last.witnesses().filter(|old| self.witness_place(&old.key).is_none());
+            let easing = gone.count() + self.panel().lease_size();
+            self.turnover = last.turnover + easing.saturating_sub(last.panel().lease_size()) as u64;
+        }
+        self
+    }
+}
+
+/// What a witness signs.
+#[derive(Serialize, Deserialize)]
+struct Testimony {
+    seating: (u64, u64),
+    era: u64,
+    nonces: Hash,
+    sequence: u64,
+    revoked: Vec<KeyId>,
+}
+
+impl Record for Testimony {
+    const DOMAIN: &'static str = "ridgeline/1 word";
+}
+
+/// One witness's word on what it held after some nonces were drawn.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Word {
+    /// Its place in [`Seating::witnesses`].
+    pub place: u8,
+    /// It held no later state.
+    pub sequence: u64,
+    /// The keys that are valid in that state, and that it knew to be revoked.
+    #[serde(deserialize_with = "codec::at_most::<UNLOGGED_REVOCATIONS_MAX, _, _>")]
+    pub revoked: Vec<KeyId>,
+    signature: Signature,
+}
+
+impl Word {
+    /// Says that `held` has the latest state that is known. `None` if `key` is no witness's.
+    pub fn sign(
+        key: &SecretKey,
+        seating: &Seating,
+        held: &Bulletin,
+        revoked: Vec<KeyId>,
+    ) -> Option<Self> {
+        let place = seating.witness_place(&key.public())? as u8;
+        let mut word =
+            Self { place, sequence: held.sequence, revoked, signature: Signature([0; 64]) };
+        word.signature = key.sign_detached(&word.testimony(seating, held));
+        Some(word)
+    }
+
+    /// Whether it is a true word for the bulletin's nonces, of a witness that held nothing later.
+    pub fn vouches_for(&self, seating: &Seating, bulletin: &Bulletin) -> bool {
+        let Some(witness) = seating.witnesses().nth(self.place.into()) else { return false };
+        self.sequence <= bulletin.sequence
+            && witness
+                .key
+                .verify_detached(&self.testimony(seating, bulletin), &self.signature)
+                .is_ok()
+    }
+
+    fn testimony(&self, seating: &Seating, bulletin: &Bulletin) -> Testimony {
+        Testimony {
+            seating: seating.rank(),
+            era: bulletin.era,
+            nonces: bulletin.nonces,
+            sequence: self.sequence,
+            revoked: self.revoked.clone(),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! What a witness does unasked: it stores what it holds, and copies what the others do.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ridgeline_control::OUTGOING;
+use ridgeline_durable::blocking;
+use ridgeline_proof::{Hash, Places, PublicKey, Role, Seat};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::Witness;
+use crate::limits::{
+    DISK_RETRY_PAUSE, GOSSIP_INTERVAL, GOSSIP_INTERVAL_URGENT, REPORT_AGE_MAX,
+    TABLES_SAVE_INTERVAL, URGENCY_MAX,
+};
+use crate::memory::{Kept, Memory};
+use crate::message::Want;
+
+impl Witness {
+    /// Run it for as long as the node does.
+    pub async fn run(&self) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.keep_stored() => never,
+            never = self.gossip() => never,
+            never = self.keep_tables_stored() => never,
+        }
+    }
+
+    async fn gossip(&self) -> Infallible {
+        let mut calls = FuturesUnordered::new();
+        let mut called = BTreeSet::new();
+        let mut urgent_until = Instant::now() + URGENCY_MAX;
+        loop {
+            for peer in self.peers() {
+                if called.insert(peer.key) {
+                    calls.push(self.copy_from(peer));
+                }
+            }
+            let began = Instant::now();
+            let mut pause = self.gossip_pause(began < urgent_until);
+            loop {
+                self.update_gauges();
+                tokio::select! {
+                    biased;
+                    Some(key) = calls.next() => {
+                        called.remove(&key);
+                    }
+                    () = sleep_until(began + pause) => break,
+                    () = self.is_behind.notified() => {
+                        pause = GOSSIP_INTERVAL_URGENT;
+                        urgent_until = Instant::now() + URGENCY_MAX;
+                    }
+                }
+            }
+        }
+    }
+
+    fn gossip_pause(&self, is_recent: bool) -> Duration {
+        let memory = self.memory.lock();
+        match memory.counts() && memory.held().is_some() {
+            true => GOSSIP_INTERVAL,
+            false if is_recent => GOSSIP_INTERVAL_URGENT,
+            false => GOSSIP_INTERVAL / 4,
+        }
+    }
+
+    /// The other witnesses of each seating that names this one.
+    fn peers(&self) -> Vec<Seat> {
+        let memory = self.memory.lock();
+        let held = memory.kept().head.as_ref().map(|head| head.seating());
+        let known = Vec::from_iter(held.into_iter().chain(memory.seating()).cloned());
+        drop(memory);
+        let is_named = |key: &PublicKey| known.iter().any(|one| one.witness_place(key).is_some());
+        let is_drained = |key: &PublicKey| {
+            known.iter().flat_map(|one| &one.drained).any(|seat| seat.key == *key)
+        };
+        self.contacts.lock().retain(|key, _| is_named(key) || is_drained(key));
+        if !is_named(&self.me.key) {
+            return Vec::new();
+        }
+        let all = known.iter().flat_map(|seating| seating.witnesses());
+        all.filter(|witness| witness.id != self.me.id).cloned().collect()
+    }
+
+    async fn copy_from(&self, peer: Seat) -> PublicKey {
+        // The word keeps the link for rounds open, since a far one takes long to open.
+        let keep_open = self.ask(&peer, Want::Word(Hash::ZERO), None);
+        let copy = async {
+            let reply = self.ask(&peer, Want::News, None).await?.reply;
+            self.update(|memory| {
+                let held = memory.kept().head.as_ref().map(|head| head.position());
+                let theirs = reply.news.holdings.position;
+                let is_same_era = held.map(|ours| ours.era) == theirs.map(|theirs| theirs.era);
+                if held >= theirs && is_same_era {
+                    memory.hear(peer.key, reply.report);
+                }
+            });
+            Some(())
+        };
+        tokio::join!(biased; copy, keep_open);
+        peer.key
+    }
+
+    fn update_gauges(&self) {
+        let memory = self.memory.lock();
+        let held = memory.kept().head.as_ref().map(|head| head.seating());
+        let Some(seating) = held.or(memory.seating()).cloned() else { return };
+        let counts = memory.counts() && memory.held().is_some();
+        let rule = memory.rule(&seating);
+        self.metrics.unlogged_revocations.set(memory.unlogged().count() as i64);
+        drop(memory);
+        let contacts = self.contacts.lock();
+        let mut heard = Places::default();
+        for (place, witness) in seating.witnesses().enumerate() {
+            let is_heard = contacts.get(&witness.key).is_some_and(|contact| {
+                let has_tables = contact.holdings.is_some_and(|theirs| theirs.tables.is_some());
+                let report = contact.report.filter(|(_, came)| came.elapsed() < REPORT_AGE_MAX);
+                let counted_under = report.and_then(|(report, _)| report.counted_under);
+                has_tables && !contact.is_silent && counted_under == Some(seating.rank())
+            });
+            if if witness.key == self.me.key { counts } else { is_heard } {
+                heard.insert(place);
+            }
+        }
+        let is_named = seating.witness_place(&self.me.key).is_some();
+        self.metrics.panel.set(if is_named { rule.panel.size() as i64 } else { 0 });
+        self.metrics.heard.set(heard.count() as i64);
+        self.metrics.spare.set(rule.panel.spare(heard).map_or(-1, |spare| spare as i64));
+        self.metrics.counts.set(counts.into());
+        self.metrics.can_acknowledge.set(rule.acknowledges(heard, 0).into());
+    }
+
+    fn is_named_in(&self, kept: &Kept) -> bool {
+        kept.head.as_ref().is_some_and(|head| head.seating().witness_place(&self.me.key).is_some())
+    }
+
+    async fn keep_stored(&self) -> Infallible {
+        let unstored = |memory: &Memory| {
+            let is_named = self.is_named_in(memory.kept()) || self.is_named_in(&memory.stored);
+            Some(memory.kept()).filter(|kept| is_named && **kept != memory.stored).cloned()
+        };
+        loop {
+            let kept = self.until(unstored).await;
+            let store = self.store.clone();
+            match blocking(move || store.lock().write(&kept).map(|()| kept)).await {
+                Ok(kept) => {
+                    self.metrics.saves.inc();
+                    self.update(|memory| memory.stored = kept);
+                }
+                Err(error) => {
+                    let kind = error.kind();
+                    OUTGOING.warn(format_args!("the witness cannot save its state: {kind}"));
+                    sleep(DISK_RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// With these, delivery resumes after a power cut that the registry does not come back from.
+    async fn keep_tables_stored(&self) -> Infallible {
+        if self.me.role != Role::Origin {
+            return std::future::pending().await;
+        }
+        let mut saved = None;
+        loop {
+            let unsaved = |memory: &Memory| {
+                let tables = memory.held().filter(|_| self.is_named_in(&memory.stored))?.tables;
+                Some(tables).filter(|tables| Some(tables.head()) != saved)
+            };
+            let tables = self.until(unsaved).await;
+            let folder = self.folder.clone();
+            let write =
+                move || crate::store::write_tables(&folder, &tables).map(|()| tables.head());
+            saved = blocking(write).await.ok();
+            sleep(TABLES_SAVE_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! What witnesses send each other. Each call has a number, and its reply may overtake earlier ones.
+
+use std::sync::Arc;
+
+use ridgeline_proof::limits::KEYS_MAX;
+use ridgeline_proof::{Hash, KeyId, KeyRow, TablesChanges, TablesHead, Word, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::head::{Head, Position};
+use crate::rule::{Rank, Settled};
+
+/// Drawn at each start.
+pub(crate) type Life = [u8; 8];
+
+/// Changes when a witness starts, and when it first answers one that may have forgotten.
+pub(crate) type Stamp = (Life, u32);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Request {
+    pub news: News,
+    /// Set while the asker may have forgotten something.
+    pub recovering: Option<Life>,
+    pub want: Want,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Want {
+    /// All that the asker lacks, however long that is.
+    News,
+    /// A word for these nonces.
+    Word(Hash),
+    /// That this state is stored, and its catalogue of so many entries copied.
+    State(Position, u64),
+    /// That this key's revocation is stored, with a state that has the key.
+    Revocation(KeyId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub news: News,
+    pub report: Report,
+    /// It is of the state that the sender holds.
+    pub word: Option<Word>,
+    /// Whether it has stored what the asker wants held.
+    pub holds: bool,
+}
+
+/// What the sender has, and what of that the receiver lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub holdings: Holdings,
+    pub head: Option<Arc<Head>>,
+    /// They lead to that head's tables.
+    pub rows: Option<Rows>,
+    #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
+    pub revocations: Vec<KeyRow>,
+    pub acknowledged: Acknowledged,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Rows {
+    Changed(TablesChanges),
+    All(TablesChanges),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    pub position: Option<Position>,
+    /// `None` if it lacks that state's tables, or wants whole ones.
+    pub tables: Option<TablesHead>,
+    /// Over the revoked keys' ids.
+    pub revocations: Option<Hash>,
+}
+
+/// The latest state that is known to be acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Acknowledged {
+    pub seating: Settled,
+    pub era: u64,
+    pub catalogue_size: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub stamp: Stamp,
+    /// The latest seating under which it has counted, if it has forgotten nothing since.
+    pub counted_under: Option<Rank>,
+    /// The seating of the state on its disk.
+    pub stored_under: Option<Rank>,
+}

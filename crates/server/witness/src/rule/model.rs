@@ -1,0 +1,414 @@
+//! Explores every order of one revocation's spread, reboots, lost disks and one change of witnesses,
+//! under the real [`Rule`]. A revocation is the hard case, since the registry's log may lack it.
+//!
+//! Any number of witnesses may be rebooted at once, which includes a power cut to all. One at a time
+//! copies from the others. In larger panels nothing else happens meanwhile, which keeps the tests quick.
+
+use stateright::{Checker, Model, Property};
+
+use super::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Variant {
+    Real,
+    /// One witness fewer acknowledges.
+    FewerHolders,
+    /// A witness that comes back goes on counting.
+    TrustTheDisk,
+    /// An answer counts whatever its stamp.
+    NoStamps,
+    /// After a power cut, two may stay unheard.
+    TwoUnheard,
+    /// A new seating is treated as settled from the start.
+    IgnoreTurnover,
+    /// A witness of a new seating counts without asking anyone.
+    NoHandOver,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Witness {
+    is_origin: bool,
+    /// Whether each of the two seatings names it.
+    is_named: [bool; 2],
+    /// The later seating that it holds.
+    held: usize,
+    counted_under: Option<usize>,
+    has_revocation: bool,
+    has_lost_disk: bool,
+    /// Its stamp is the one that the poll began with.
+    is_steady: bool,
+    /// The poll has counted it.
+    has_answered: bool,
+    is_copying: bool,
+    /// What it told the one that is copying: `held` and `counted_under`.
+    report: Option<(usize, Option<usize>)>,
+}
+
+impl Witness {
+    fn knows_that_it_has_left(&self) -> bool {
+        !self.is_named[1] && self.held == 1 && self.counted_under.is_some()
+    }
+
+    fn counts_under(&self, seating: usize) -> bool {
+        self.held == seating && self.counted_under == Some(seating)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct World {
+    /// Sorted, since witnesses of one kind are interchangeable.
+    witnesses: Vec<Witness>,
+    /// The seating under which a poll is under way.
+    poll: Option<usize>,
+    settled: usize,
+    /// The same, when the poll began.
+    settled_before: usize,
+    is_acknowledged: bool,
+}
+
+impl World {
+    fn places(&self, seating: usize, is_wanted: impl Fn(&Witness) -> bool) -> Places {
+        let named = self.witnesses.iter().filter(|witness| witness.is_named[seating]);
+        named
+            .enumerate()
+            .filter(|(_, witness)| is_wanted(witness))
+            .map(|(place, _)| place)
+            .collect()
+    }
+
+    fn panel(&self, seating: usize) -> Panel {
+        let seats = self.places(seating, |witness| !witness.is_origin).count();
+        Panel { seats, origins: self.places(seating, |witness| witness.is_origin).count() }
+    }
+
+    fn rule(&self, seating: usize, settled: usize) -> Rule {
+        let gone = self.places(0, |witness| !witness.is_named[1]).count();
+        let turnover = gone + self.panel(1).lease_size() - self.panel(0).lease_size();
+        let numbers = |seating: usize| Settled {
+            rank: (0, seating as u64),
+            turnover: (seating * turnover) as u64,
+        };
+        let settled = numbers(settled.min(seating));
+        Rule { panel: self.panel(seating), seating: numbers(seating), settled }
+    }
+
+    /// Fewer than half of the seats, and fewer than half of the origins, may be without their disks.
+    fn is_within_fault_model(&self) -> bool {
+        (0..2).all(|seating| {
+            [false, true].into_iter().all(|is_origin| {
+                let all = self.places(seating, |one| one.is_origin == is_origin).count();
+                let lost =
+                    self.places(seating, |one| one.is_origin == is_origin && one.has_lost_disk);
+                lost.count() == 0 || 2 * lost.count() < all
+            })
+        })
+    }
+
+    fn end_copying(&mut self) {
+        for witness in &mut self.witnesses {
+            witness.is_copying = false;
+            witness.report = None;
+        }
+    }
+
+    fn set_poll(&mut self, poll: Option<usize>) {
+        self.poll = poll;
+        self.settled_before = poll.map_or(0, |seating| seating.min(self.settled));
+        for witness in &mut self.witnesses {
+            witness.is_steady =
+                poll.is_some_and(|seating| witness.is_named[seating] || seating == 1);
+            witness.has_answered = false;
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    BeginPoll(usize),
+    Answer(usize),
+    Reboot(usize),
+    LoseDisk(usize),
+    HearOfSeating(usize),
+    /// Something else is acknowledged under the new seating.
+    Settle,
+    BeginCopying(usize),
+    CopyFrom(usize),
+    /// From each witness whose bit is set.
+    CopyAtOnce(usize, u16),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Copying {
+    CallByCall,
+    AtOnce,
+}
+
+struct Witnesses {
+    variant: Variant,
+    copying: Copying,
+    first: World,
+    seatings: usize,
+}
+
+impl Witnesses {
+    /// `panel` has `r` for each replica and `o` for each origin. One after `-` leaves, and one after `+` joins.
+    fn new(panel: &str, variant: Variant, copying: Copying) -> Self {
+        let witness = |word: &str| {
+            let is_named = [!word.starts_with('+'), !word.starts_with('-')];
+            let counted_under = Some(0).filter(|_| is_named[0]);
+            Witness {
+                is_origin: word.ends_with('o'),
+                is_named,
+                counted_under,
+                ..Witness::default()
+            }
+        };
+        let mut witnesses = Vec::from_iter(panel.split(' ').map(witness));
+        witnesses.sort();
+        let first =
+            World { witnesses, poll: None, settled: 0, settled_before: 0, is_acknowledged: false };
+        Self { variant, copying, first, seatings: 1 + usize::from(panel.contains(['+', '-'])) }
+    }
+
+    fn answer(&self, world: &mut World, at: usize) -> Option<()> {
+        let seating =
+            world.poll.filter(|&seating| world.witnesses[at].is_named[seating] || seating == 1)?;
+        let witness = &mut world.witnesses[at];
+        witness.has_revocation = true;
+        witness.held = witness.held.max(seating);
+        let is_steady = std::mem::take(&mut witness.is_steady) || self.variant == Variant::NoStamps;
+        witness.has_answered |= is_steady
+            && (witness.counts_under(seating) || seating == 1 && witness.knows_that_it_has_left());
+        let told = world.places(0, |one| one.has_answered && !one.is_named[seating]).count();
+        let holders = world.places(seating, |witness| witness.has_answered);
+        let rule = world.rule(seating, world.settled_before);
+        world.is_acknowledged = match self.variant {
+            Variant::FewerHolders => holders.count() + rule.panel.lease_size() >= rule.panel.size(),
+            Variant::IgnoreTurnover => {
+                Rule { settled: rule.seating, ..rule }.acknowledges(holders, told)
+            }
+            _ => rule.acknowledges(holders, told),
+        };
+        if world.is_acknowledged {
+            world.set_poll(None);
+        }
+        Some(())
+    }
+
+    fn copy(&self, world: &mut World, from: usize) -> Option<()> {
+        let at = world.witnesses.iter().position(|witness| witness.is_copying)?;
+        let source = world.witnesses[from];
+        let copier = &mut world.witnesses[at];
+        copier.has_revocation |= source.has_revocation;
+        copier.held = copier.held.max(source.held);
+        copier.report = Some((copier.held, copier.counted_under));
+        let Witness { held: seating, counted_under: former, is_named, .. } = *copier;
+        world.witnesses[from].is_steady &= former.is_some();
+        world.witnesses[from].report = Some((source.held, source.counted_under));
+        let said = |panel, report| world.places(panel, |witness| witness.report == Some(report));
+        let heard = Heard {
+            has_registry: true,
+            all: world.places(seating, |one| one.report.is_some_and(|(held, _)| held == seating)),
+            counting: said(seating, (seating, Some(seating))),
+            former: former
+                .map(|former| (world.panel(former), said(former, (seating, Some(former))))),
+        };
+        let rule = world.rule(seating, world.settled);
+        let is_lax = match self.variant {
+            Variant::TwoUnheard => rule.panel.others(heard.all).count() <= 2,
+            Variant::NoHandOver => seating == 1 && (former.is_some() || !is_named[0]),
+            _ => false,
+        };
+        if is_named[seating] && (is_lax || rule.lets_count(&heard)) {
+            world.witnesses[at].counted_under = Some(seating);
+            world.witnesses[at].has_lost_disk = false;
+            world.end_copying();
+        }
+        Some(())
+    }
+
+    fn reboot(&self, world: &mut World, at: usize) {
+        if world.witnesses[at].is_copying {
+            world.end_copying();
+        }
+        let witness = &mut world.witnesses[at];
+        witness.is_steady = false;
+        witness.counted_under.take_if(|_| self.variant != Variant::TrustTheDisk);
+    }
+}
+
+impl Model for Witnesses {
+    type State = World;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![self.first.clone()]
+    }
+
+    fn actions(&self, world: &World, steps: &mut Vec<Step>) {
+        if !world.is_acknowledged {
+            steps.extend((0..self.seatings).map(Step::BeginPoll));
+        }
+        let is_anyone_copying = world.witnesses.iter().any(|witness| witness.is_copying);
+        for (at, witness) in world.witnesses.iter().enumerate() {
+            if at > 0 && world.witnesses[at - 1] == *witness {
+                continue;
+            }
+            steps.extend([
+                Step::Answer(at),
+                Step::Reboot(at),
+                Step::LoseDisk(at),
+                Step::CopyFrom(at),
+            ]);
+            if !is_anyone_copying && !witness.counts_under(witness.held) {
+                let sets = 1..1 << world.witnesses.len();
+                match self.copying {
+                    Copying::CallByCall => steps.push(Step::BeginCopying(at)),
+                    Copying::AtOnce => {
+                        steps.extend(
+                            sets.filter(|set| set >> at & 1 == 1)
+                                .map(|set| Step::CopyAtOnce(at, set)),
+                        );
+                    }
+                }
+            }
+            if self.seatings == 2 {
+                steps.extend([Step::HearOfSeating(at), Step::Settle]);
+            }
+        }
+    }
+
+    fn next_state(&self, world: &World, step: Step) -> Option<World> {
+        let mut world = world.clone();
+        match step {
+            Step::BeginPoll(seating) => world.set_poll(Some(seating)),
+            Step::Answer(at) => self.answer(&mut world, at)?,
+            Step::Reboot(at) => self.reboot(&mut world, at),
+            Step::LoseDisk(at) => {
+                self.reboot(&mut world, at);
+                let witness = &mut world.witnesses[at];
+                *witness =
+                    Witness { held: 0, has_revocation: false, has_lost_disk: true, ..*witness };
+                if !world.is_within_fault_model() {
+                    return None;
+                }
+            }
+            Step::HearOfSeating(at) => world.witnesses[at].held = 1,
+            Step::Settle => {
+                let holders = world.places(1, |witness| witness.counts_under(1));
+                let told = world.places(0, Witness::knows_that_it_has_left).count();
+                world.settled |=
+                    usize::from(world.rule(1, world.settled).acknowledges(holders, told));
+            }
+            Step::BeginCopying(at) => world.witnesses[at].is_copying = true,
+            Step::CopyAtOnce(at, set) => {
+                world.witnesses[at].is_copying = true;
+                for from in (0..world.witnesses.len()).filter(|from| set >> from & 1 == 1) {
+                    self.copy(&mut world, from);
+                }
+                world.end_copying();
+            }
+            Step::CopyFrom(from) => self.copy(&mut world, from)?,
+        }
+        world.witnesses.sort();
+        Some(world)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let is_safe = |_: &Self, world: &World| {
+            let hides_it = |seating| {
+                let lacking =
+                    world.places(seating, |one| one.counts_under(seating) && !one.has_revocation);
+                world.panel(seating).gives_lease(lacking)
+            };
+            !world.is_acknowledged || !(0..2).any(hides_it)
+        };
+        let is_done = |model: &Self, world: &World| {
+            let last = model.seatings - 1;
+            world.is_acknowledged && world.places(last, |one| !one.counts_under(last)).count() == 0
+        };
+        vec![Property::always(SAFE, is_safe), Property::sometimes("all end up counting", is_done)]
+    }
+}
+
+const SAFE: &str = "no lease hides an acknowledged revocation";
+
+fn holds_for(copying: Copying, panels: &[&str]) {
+    for panel in panels {
+        let checked = Witnesses::new(panel, Variant::Real, copying).checker().spawn_bfs().join();
+        println!("{panel}: {} states", checked.unique_state_count());
+        checked.assert_properties();
+    }
+}
+
+#[test]
+fn no_lease_hides_an_acknowledged_revocation() {
+    holds_for(Copying::AtOnce, &["r r r o o o"]);
+}
+
+#[test]
+fn nor_in_a_small_overlay() {
+    holds_for(Copying::CallByCall, &["r", "r r", "r r r", "r r r o"]);
+    holds_for(Copying::AtOnce, &["r r r o o"]);
+}
+
+#[test]
+fn nor_while_the_witnesses_change() {
+    holds_for(Copying::CallByCall, &["r +r", "r -r", "r r -r", "r r +r"]);
+    holds_for(Copying::AtOnce, &["r r +r +o", "r r r -o", "r r r +o"]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn nor_in_a_larger_panel() {
+    holds_for(
+        Copying::AtOnce,
+        &["r r r o o o o", "r r r o +o", "r r r o -o", "r r r -o +o", "r r r -r -r"],
+    );
+    holds_for(Copying::CallByCall, &["r r r o o", "r r r o o o"]);
+}
+
+#[test]
+fn each_weaker_rule_lets_one_be_hidden() {
+    for (variant, panel) in [
+        (Variant::FewerHolders, "r r r o o o"),
+        (Variant::TrustTheDisk, "r r r o o o"),
+        (Variant::NoStamps, "r r r o o o"),
+        (Variant::TwoUnheard, "r r r o o o"),
+        (Variant::IgnoreTurnover, "r r r -o"),
+        (Variant::NoHandOver, "r r r +o"),
+    ] {
+        let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker();
+        let checked =
+            checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+        assert!(checked.discovery(SAFE).is_some(), "{variant:?}");
+    }
+}
+
+#[test]
+fn any_two_may_be_down_and_so_may_a_minority_of_each_kind() {
+    // The seats and origins in all and up; whether they acknowledge; how many more delivery can lose.
+    for (all, up, acknowledges, spare) in [
+        ((3, 3), (3, 3), true, Some(3)),
+        ((3, 3), (1, 3), true, Some(1)),
+        ((3, 3), (0, 3), false, Some(0)),
+        ((3, 3), (2, 0), false, None),
+        ((3, 4), (0, 4), false, Some(1)),
+        ((3, 4), (1, 2), false, Some(0)),
+        ((5, 3), (3, 2), true, Some(1)),
+        ((5, 3), (0, 3), false, Some(0)),
+        ((5, 3), (2, 1), false, None),
+        ((3, 1), (2, 0), false, Some(0)),
+        ((3, 1), (3, 0), true, Some(1)),
+        ((1, 0), (1, 0), true, Some(0)),
+    ] {
+        let panel = Panel { seats: all.0, origins: all.1 };
+        let places = Places::from_iter((0..up.0).chain(all.0..all.0 + up.1));
+        let rule = Rule { panel, seating: Settled::default(), settled: Settled::default() };
+        assert_eq!(
+            (rule.acknowledges(places, 0), panel.spare(places)),
+            (acknowledges, spare),
+            "{up:?} of {all:?}"
+        );
+    }
+}

@@ -1,0 +1,270 @@
+//! Delivery outlives the registry: players are served while replicas, origins and cores are down.
+//!
+//! Each outage lasts 30 s, or as many as `RIDGELINE_OUTAGE_SECONDS` says.
+
+use std::fs;
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use ridgeline_check::Cut;
+use ridgeline_proof::Hash;
+use ridgeline_proof::limits::REVOCATION_WINDOW;
+
+use crate::common::outages::{ORIGINS, REPLICAS, Studio};
+use crate::common::{Overlay, eventually};
+
+fn start() -> Studio {
+    Studio::on(Overlay::start())
+}
+
+/// Restarts a node without its seals, as after its machine's reboot.
+fn reboot(overlay: &mut Overlay, id: &str) {
+    overlay.kill(id).unwrap();
+    let folder = overlay.node(id).unwrap().data_dir.canonicalize().unwrap();
+    for sealed in [folder.join("witness"), folder] {
+        let user = rustix::process::geteuid().as_raw();
+        let seal = format!("/dev/shm/ridgeline-{user}/{}", Hash::of(sealed.as_os_str().as_bytes()));
+        ridgeline_durable::if_present(fs::remove_file(seal)).unwrap();
+    }
+    overlay.restart(id).unwrap();
+}
+
+fn metric(overlay: &Overlay, id: &str, name: &str) -> f64 {
+    overlay.metrics(id).map_or(f64::NAN, |page| page.sum(name))
+}
+
+fn wait_for_spare(overlay: &Overlay, spare: u64) {
+    let said = || overlay.line("status").succeeds()["witnesses"]["failures_to_spare"].as_u64();
+    eventually("status counts the witnesses", || said() == Some(spare));
+}
+
+#[track_caller]
+fn assert_stops_in_time(overlay: &Overlay, since: Instant) {
+    thread::sleep(REVOCATION_WINDOW.saturating_sub(since.elapsed()));
+    for edge in ["edge-0", "edge-1"] {
+        assert_eq!(overlay.curl(edge, "/studio/game-1/data", &[]).0, 410);
+        assert_eq!(overlay.curl(edge, "/other/a", &[]).0, 200);
+    }
+    assert_eq!(overlay.get("/studio/game-1/data", &[]), Err(4));
+}
+
+fn add_another_publisher(overlay: &Overlay) {
+    overlay.add_publisher("other").unwrap();
+    overlay.publish("/other/a", b"a");
+}
+
+#[test]
+fn installs_and_updates_go_on_when_every_replica_dies_just_after_a_move() {
+    let mut studio = start();
+    wait_for_spare(&studio, 3);
+    studio.lose_the_registry_after_a_move();
+    wait_for_spare(&studio, 0);
+    assert_eq!(studio.curl("edge-0", "/studio/unknown", &[]).0, 404);
+
+    REPLICAS.iter().for_each(|id| studio.restart(id).unwrap());
+    studio.ship(3);
+    studio.play_once(3, "edge-0");
+}
+
+/// Relays may then have heard of entries that no survivor has.
+#[test]
+fn the_registry_may_die_in_the_middle_of_publishes() {
+    let mut studio = start();
+    fs::write(studio.path("piece"), "piece").unwrap();
+    for turn in 0..3 {
+        let has_died = AtomicBool::new(false);
+        let acknowledged = thread::scope(|scope| {
+            let publish = |writer| {
+                let names = (0..).map(|number| format!("/studio/live/{turn}-{writer}-{number}"));
+                let names = names.take_while(|_| !has_died.load(Ordering::Relaxed));
+                names.filter(|name| studio.line(&format!("publish piece {name}")).code == 0).last()
+            };
+            let writers = [0, 1, 2, 3].map(|writer| scope.spawn(move || publish(writer)));
+            let entries = || metric(&studio, "registry-0", "registry_catalogue_entries");
+            let before = entries();
+            eventually("they are under way", || entries() > before + 12.0);
+            REPLICAS.iter().for_each(|id| studio.pause(id).unwrap());
+            has_died.store(true, Ordering::Relaxed);
+            writers.map(|writer| writer.join().unwrap())
+        });
+        studio.play_once(1, "edge-0");
+        for name in acknowledged.into_iter().flatten() {
+            assert_eq!(studio.get(&name, &[]).unwrap(), b"piece");
+        }
+        REPLICAS.iter().for_each(|id| studio.restart(id).unwrap());
+        studio.leader(&REPLICAS);
+    }
+}
+
+#[test]
+fn relays_that_have_seen_a_change_which_no_origin_holds_go_on_without_the_replicas() {
+    let mut network = None;
+    let mut studio =
+        Studio::on(Overlay::start_with(|plan| network = ridgeline_check::Network::lay(plan).ok()));
+    studio.publish("/studio/doubtful", b"doubtful");
+    let network = network.unwrap();
+    let apart = ORIGINS
+        .map(|id| network.part(id, &[&REPLICAS[..], &["core-0", "core-1"]].concat(), Cut::Control));
+    let unanswered = studio.line("retire /studio/doubtful").fails_with(5);
+    assert!(unanswered.contains("too few witnesses"), "{unanswered}");
+    // Nor may a rerun say that there is nothing left to do.
+    studio.line("retire /studio/doubtful").fails_with(5);
+    assert_eq!(studio.curl("edge-0", "/studio/doubtful", &[]).0, 404);
+    REPLICAS.iter().for_each(|id| studio.kill(id).unwrap());
+    // What the cuts hold back must die with the replicas.
+    let _apart = ORIGINS.map(|id| network.part(id, &REPLICAS, Cut::Control));
+    drop(apart);
+
+    studio.revive("edge-1");
+    studio.play(1, REVOCATION_WINDOW);
+}
+
+#[test]
+fn relays_and_origins_start_again_with_the_registry_dead_and_a_key_still_stops() {
+    let mut studio = start();
+    add_another_publisher(&studio);
+    REPLICAS.iter().for_each(|id| studio.kill(id).unwrap());
+    ["core-1", "edge-1"].iter().for_each(|id| studio.wipe(id));
+    for id in ["origin-0", "core-0", "core-1", "edge-0", "edge-1"] {
+        studio.restart(id).unwrap();
+    }
+    for edge in ["edge-0", "edge-1"] {
+        studio.wait_until_healthy(edge).unwrap();
+        studio.play_once(1, edge);
+    }
+
+    let asked = Instant::now();
+    let revoke = format!("key revoke {}", studio.key);
+    thread::scope(|scope| {
+        let revoking = scope.spawn(|| studio.line(&revoke).fails_with(5));
+        assert_stops_in_time(&studio, asked);
+        let said = revoking.join().unwrap();
+        assert!(said.contains("not acknowledged: only 3"), "{said}");
+    });
+    studio.restart("registry-0").unwrap();
+    assert_eq!(studio.line(&revoke).succeeds()["logged"], false);
+}
+
+#[test]
+fn a_revocation_is_acknowledged_with_two_replicas_down_and_outlives_a_restore() {
+    let mut studio = start();
+    add_another_publisher(&studio);
+    studio.line("registry backup backup").succeeds();
+    REPLICAS[1..].iter().for_each(|id| studio.kill(id).unwrap());
+    let revoked = studio.line(&format!("key revoke {}", studio.key)).succeeds();
+    assert_eq!((&revoked["revoked"], &revoked["logged"]), (&true.into(), &false.into()));
+    assert_stops_in_time(&studio, Instant::now());
+
+    for id in REPLICAS.into_iter().chain(["core-0", "core-1", "edge-0", "edge-1"]) {
+        studio.wipe(id);
+    }
+    studio.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    REPLICAS.iter().for_each(|id| studio.restart(id).unwrap());
+    let is_logged = || {
+        let keys = studio.line("key list studio").json["keys"].take();
+        keys[0]["revoked"] == true
+    };
+    eventually("the registry has logged it", is_logged);
+}
+
+#[test]
+fn delivery_goes_on_with_any_two_down_while_a_third_reboots() {
+    let mut studio = start();
+    let turns = [
+        ["registry-0", "registry-1", "registry-2"],
+        ["registry-0", "registry-1", "origin-0"],
+        ["registry-2", "origin-1", "origin-2"],
+        ["origin-0", "origin-1", "origin-2"],
+    ];
+    for [first, second, third] in turns {
+        [first, second, third].iter().for_each(|id| studio.kill(id).unwrap());
+        studio.play(1, Studio::outage() / 3);
+        reboot(&mut studio, third);
+        wait_for_spare(&studio, 1);
+        studio.play_once(1, "edge-0");
+        [first, second].iter().for_each(|id| studio.restart(id).unwrap());
+        wait_for_spare(&studio, 3);
+    }
+}
+
+#[test]
+fn delivery_resumes_after_a_power_cut_that_one_replica_does_not_come_back_from() {
+    let mut studio = start();
+    studio.ship(2);
+    // An origin saves changed tables within 2 s, and only they are left to give them.
+    let tables = |id| fs::read(studio.node(id).unwrap().data_dir.join("witness/tables"));
+    let has_the_move =
+        |id| tables(id).is_ok_and(|bytes| bytes.windows(6).any(|it| it == b"game-2"));
+    eventually("they are saved", || ORIGINS.into_iter().all(has_the_move));
+    // It syncs its catalogue every 5 s.
+    thread::sleep(Duration::from_secs(12));
+    let all = Vec::from_iter(studio.nodes().iter().map(|node| node.id.to_string()));
+    all.iter().for_each(|id| studio.kill(id).unwrap());
+    for id in all.iter().filter(|id| !["registry-0", "origin-0"].contains(&id.as_str())) {
+        reboot(&mut studio, id);
+    }
+    // Those four could have lost what only the other two still have.
+    thread::sleep(Duration::from_secs(3));
+    assert_eq!(metric(&studio, "core-0", "follower_leased"), 0.0);
+
+    reboot(&mut studio, "origin-0");
+    studio.wait_until_healthy("edge-0").unwrap();
+    studio.play_once(2, "edge-0");
+}
+
+#[test]
+fn edges_keep_their_leases_with_every_core_dead() {
+    let mut studio = start();
+    add_another_publisher(&studio);
+    for edge in ["edge-0", "edge-1"] {
+        assert_eq!(studio.curl(edge, "/other/a", &[]).0, 200);
+    }
+    ["core-0", "core-1"].iter().for_each(|id| studio.kill(id).unwrap());
+    studio.play(1, Studio::outage());
+    studio.revoke_key();
+    assert_stops_in_time(&studio, Instant::now());
+}
+
+#[test]
+fn a_relay_that_reaches_too_few_witnesses_stops() {
+    let mut studio = start();
+    REPLICAS.iter().chain(&ORIGINS[..1]).for_each(|id| studio.kill(id).unwrap());
+    thread::sleep(REVOCATION_WINDOW);
+    assert_eq!(studio.curl("edge-0", "/studio/game-1/data", &[]).0, 503);
+    let status = studio.line("status").succeeds();
+    assert!(status["delivery"]["sentence"].to_string().contains("2 of 6 witnesses"), "{status}");
+}
+
+#[cfg(feature = "program-tests")]
+#[test]
+fn replicas_whose_disks_are_all_full_stay_up_and_go_on_once_there_is_room() {
+    // With one origin, a lease needs a replica.
+    let mut studio = Studio::on(Overlay::start_with(|plan| plan.origins = 1));
+    let disks = REPLICAS.map(|id| {
+        studio.wipe(id);
+        let disk = crate::common::Mount::tmpfs(studio.node(id).unwrap().data_dir.clone(), 64);
+        studio.revive(id);
+        disk
+    });
+    for disk in &disks {
+        assert!(fs::write(disk.0.join("filler"), vec![1; 65 << 20]).is_err());
+    }
+    let is_full = |id| {
+        let health = ridgeline_watch::probe::health(studio.node(id).unwrap().admin);
+        format!("{health:?}").contains("disk is full")
+    };
+    fs::create_dir(studio.path("many")).unwrap();
+    (0..300).for_each(|number| fs::write(studio.path(&format!("many/{number}")), "x").unwrap());
+    let refused =
+        (0..50).find(|number| studio.line(&format!("publish many /studio/{number}")).code != 0);
+    assert!(refused.is_some() && REPLICAS.into_iter().filter(|id| is_full(id)).count() >= 2);
+
+    studio.play(1, Studio::outage());
+    disks.iter().for_each(|disk| fs::remove_file(disk.0.join("filler")).unwrap());
+    REPLICAS.iter().for_each(|id| studio.wait_until_healthy(id).unwrap());
+    studio.ship(2);
+    studio.play_once(2, "edge-0");
+    REPLICAS.iter().for_each(|id| studio.kill(id).unwrap());
+}
