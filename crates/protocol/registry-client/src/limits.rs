@@ -5,7 +5,7 @@ use std::time::Duration;
 use postcard::ser_flavors::Size;
 use ridgeline_control::limits::REQUEST_FRAME_BYTES_MAX;
 use ridgeline_proof::limits::{ENTRY_BYTES_MAX, NAME_BYTES_MAX};
-use ridgeline_proof::{Binding, Name, random_bytes};
+use ridgeline_proof::{Binding, Name};
 
 /// The most names in one commit, retire, look-up or page of a listing. The registry refuses a
 /// larger request; at this size a revocation waits a few milliseconds behind a commit.
@@ -109,8 +109,8 @@ const _: () = assert!(NAMES_MAX * (NAME_BYTES_MAX + 8) < REQUEST_FRAME_BYTES_MAX
 /// not come back together.
 pub fn back_off(least: Duration, failing_for: Duration) -> Duration {
     let pause = (failing_for / 6).min(RETRY_PAUSE_MAX / 2).max(least);
-    let [share] = random_bytes();
-    pause + pause * share.into() / 256
+    // A simulation seeds this generator.
+    pause + pause * fastrand::u32(..256) / 256
 }
 
 /// Counts bindings into one commit or reply.
