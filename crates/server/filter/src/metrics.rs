@@ -53,6 +53,7 @@ impl Collector for Reader {
         let drops = [
             ("datagram", counted(Verdict::Datagram) + at_socket),
             ("hello", counted(Verdict::Welcome)),
+            ("copy", counted(Verdict::Copy)),
             ("too_many_requests", counted(Verdict::TooManyRequests)),
             ("fragment", counted(Verdict::Fragment)),
             ("malformed", counted(Verdict::Malformed)),

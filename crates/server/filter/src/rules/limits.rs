@@ -94,6 +94,12 @@ pub const HELLOS: Rate = Rate::new(5000, 5000);
 /// Requests with a false token that the edge gets to answer with a true one. The rest are dropped.
 pub const FALSE_TOKENS: Rate = Rate::new(200, 200);
 
+/// Datagrams that are remembered, so that their copies can be dropped. The edge drops any that pass.
+pub const PASSED_DATAGRAMS: usize = 512;
+
+/// Each is forgotten within 8 ms, so one that a player sends again after a time-out passes.
+pub const COPY_PERIOD: u64 = 1 << 23;
+
 /// Places for the rates of the sources of datagrams.
 pub const SOURCES: usize = 1 << 17;
 

@@ -105,6 +105,8 @@ pub enum Verdict {
     Welcome,
     /// Dropped: any other datagram.
     Datagram,
+    /// Dropped: a player's copy of a datagram that has just passed.
+    Copy,
     /// Dropped: it has a true token, but the edge is overrun and its source sends more than others.
     TooManyRequests,
     /// Dropped: a fragment of an IP packet.

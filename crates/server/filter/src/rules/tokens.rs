@@ -8,7 +8,9 @@ use core::hash::Hasher;
 
 use siphasher::sip::SipHasher13;
 
-use super::limits::{FALSE_TOKENS, HELLOS, SECOND, SOURCES, TOKEN_PERIOD};
+use super::limits::{
+    COPY_PERIOD, FALSE_TOKENS, HELLOS, PASSED_DATAGRAMS, SECOND, SOURCES, TOKEN_PERIOD,
+};
 use super::packet::{Address, Frame};
 use super::tables::{Bucket, Rate};
 use super::word::{Word, mix};
@@ -20,10 +22,14 @@ pub const HELLO: [u8; 4] = *b"\x80RD\x02";
 pub const WELCOME: [u8; 4] = *b"\x81RD\x02";
 /// Those of requests.
 pub const REQUESTS: [u8; 4] = *b"\x82RD\x02";
-/// Where in a datagram its session id is.
+/// Where in a datagram its challenge is.
+const CHALLENGE_AT: usize = 4;
+/// Where its session id is.
 pub const SESSION_AT: usize = 8;
 /// Where its token is.
 pub const TOKEN_AT: usize = 16;
+/// Where its requests begin.
+const REQUESTS_AT: usize = 24;
 /// The length of UDP's own header.
 pub const UDP_BYTES: usize = 8;
 
@@ -38,9 +44,14 @@ pub struct DatagramRules {
     false_tokens: Bucket,
 }
 
-/// The datagrams that each source has lately sent. Sources that fall in one place share it.
-#[repr(transparent)]
-pub struct Sources([Bucket; SOURCES]);
+/// What has lately come with true tokens.
+#[repr(C)]
+pub struct Sources {
+    /// The rate of each source. Sources that fall in one place share it.
+    rates: [Bucket; SOURCES],
+    /// Secret hashes of the last datagrams.
+    passed: [Word; PASSED_DATAGRAMS],
+}
 
 /// The token for an address and port.
 #[inline(always)]
@@ -83,7 +94,7 @@ impl Case<'_> {
         } else if start != u32::from_le_bytes(REQUESTS) {
             Verdict::Datagram
         } else if check(key, packet.remote, packet.remote_port, u64::from_be_bytes(token), now) {
-            self.with_true_token()
+            if self.is_copy(frame, token) { Verdict::Copy } else { self.with_true_token() }
         } else if rules.false_tokens.take(FALSE_TOKENS, now) {
             // The edge answers with a welcome, which heals a player whose address has changed.
             Verdict::Hello
@@ -106,6 +117,27 @@ impl Case<'_> {
         }
     }
 
+    /// Whether the same datagram has just passed. In a flood, players send each several times.
+    #[inline(always)]
+    fn is_copy(&self, frame: &impl Frame, token: [u8; 8]) -> bool {
+        let udp_at = self.packet.tcp_at;
+        let at = udp_at + UDP_BYTES;
+        // UDP's length and checksum, the challenge, and the first request as far as its number.
+        let (Some(udp), Some(challenge), Some(request)) =
+            (frame.get(udp_at), frame.get::<4>(at + CHALLENGE_AT), frame.get(at + REQUESTS_AT))
+        else {
+            return false;
+        };
+        let challenge = u64::from(u32::from_le_bytes(challenge));
+        let start = self.slot.salt.get() ^ challenge << 32 ^ (self.now / COPY_PERIOD);
+        let print = [token, udp, request].into_iter().map(u64::from_le_bytes).fold(start, mix);
+        let place = &self.tables.sources.passed[(print >> 40) as usize % PASSED_DATAGRAMS];
+        let was_there = place.get() == print;
+        place.set(print);
+        // Those that open a session all begin with the same credential.
+        was_there && challenge != 0
+    }
+
     /// Only a true token takes from a source's rate, so a forger cannot use that up.
     #[inline(always)]
     fn with_true_token(&self) -> Verdict {
@@ -118,7 +150,7 @@ impl Case<'_> {
         let [leading, trailing] = packet.remote.0;
         let source = if packet.remote.stands_for_v4() { trailing } else { leading << 16 };
         let place = mix(mix(slot.salt.get(), source), 0) >> 40;
-        let bucket = &tables.sources.0[place as usize % SOURCES];
+        let bucket = &tables.sources.rates[place as usize % SOURCES];
         match bucket.take(Rate::within(interval, SECOND / 10), now) {
             true => Verdict::Requests,
             false => Verdict::TooManyRequests,

@@ -46,6 +46,21 @@ fn in_a_flood_a_token_passes_only_from_its_own_address_and_port_and_only_while_i
 }
 
 #[test]
+fn copies_are_dropped_but_not_a_new_request_nor_a_later_repeat() {
+    in_both_families(&Settings::default(), |model, player| {
+        let mut first = requests(player, model.token(player));
+        let header_at = first.len() - 80;
+        first[header_at + 7] = 1;
+        let mut next = first.clone();
+        next[header_at + HEADER_BYTES + 6] = 1;
+        let verdicts = [&first, &first, &next, &first].map(|frame| model.judge(frame.clone()).0);
+        assert_eq!(verdicts, [Requests, Copy, Requests, Copy].map(Some));
+        model.now += SECOND / 100;
+        assert_eq!(model.judge(first).0, Some(Requests));
+    });
+}
+
+#[test]
 fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
     in_both_families(&Settings::default(), |model, player| {
         let edge = node(player, DATA_PORT);

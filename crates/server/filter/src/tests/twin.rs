@@ -152,7 +152,12 @@ fn random_frame(segment: Segment, token: u64, rng: &mut Rng) -> Vec<u8> {
     let mut frame = match rng.u8(..19) {
         0 => datagram(from, to),
         16 => message(from, to, (Kind::Hello, 0), rng.usize(20..60)),
-        17 | 18 => message(from, to, (Kind::Requests, token ^ rng.u64(..3)), 80),
+        17 | 18 => {
+            let mut frame = message(from, to, (Kind::Requests, token ^ rng.u64(..3)), 80);
+            let challenge_at = frame.len() - 80 + 4;
+            frame[challenge_at] = rng.u8(..2);
+            frame
+        }
         1 => too_big(from.ip(), to.ip(), &datagram(to, from)),
         2 => too_big(from.ip(), to.ip(), &Segment { from: to, to: from, ..segment }.frame()),
         3 | 4 => segment.frame_with(&WITH_TIMESTAMPS[..rng.usize(..=WITH_TIMESTAMPS.len())]),
