@@ -116,6 +116,10 @@ impl OpenAsks {
         records.chain(files).chain(self.misses.waiting_numbers())
     }
 
+    pub fn has_fetched_ahead(&self) -> bool {
+        self.misses.is_ahead()
+    }
+
     /// The notice for those that wait for their turn.
     pub fn in_line(&self) -> Option<Notice> {
         let numbers = self.queue.iter().map(|job| job.number);

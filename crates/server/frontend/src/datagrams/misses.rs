@@ -54,6 +54,11 @@ impl Misses {
         self.waiting.len() + self.intents.len()
     }
 
+    /// Whether bytes have been fetched that the session has yet to be sent.
+    pub fn is_ahead(&self) -> bool {
+        self.ahead > 0
+    }
+
     pub fn waiting_numbers(&self) -> impl Iterator<Item = u32> {
         self.waiting.iter().map(|job| job.number)
     }

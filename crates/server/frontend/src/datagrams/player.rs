@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 use std::rc::Rc;
 use std::task::Context;
+use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
@@ -16,7 +17,7 @@ use super::challenges::Challenges;
 use super::numbers::SeenNumbers;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
-use crate::limits::{IN_LINE_AFTER, LAP_TIME, QUIET_MAX};
+use crate::limits::{IN_LINE_AFTER, LAP_TIME, QUIET_MAX, UNCHARGED_TIME_MAX};
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
 use crate::session::Session;
@@ -38,7 +39,7 @@ pub(super) struct Player {
     in_line_notice_at: Option<Time>,
     /// Whether a datagram of its has come since it was last sent notices.
     is_owed_notices: bool,
-    /// Whether it has been told of a refusal or a wait. One that just downloads is swept once a lap.
+    /// Whether it has been told of a refusal or a wait since the last sweep, or was in debt then.
     has_had_news: bool,
     /// When it was last sent content, or began.
     sent_content_at: Time,
@@ -47,6 +48,8 @@ pub(super) struct Player {
     /// The bytes sent up to the end of its newest content.
     content_end: u64,
     reported_at: Time,
+    /// The time and the bytes that its payer has yet to be charged for.
+    uncharged: (Duration, u64),
 }
 
 impl Player {
@@ -79,6 +82,7 @@ impl Player {
             unconfirmed_from: None,
             content_end: 0,
             reported_at: now,
+            uncharged: Default::default(),
         })
     }
 
@@ -142,12 +146,28 @@ impl Player {
             self.send_notices(now, output);
         }
         output.clock = Time::now();
-        let time = output.outbox.cost_of(output.clock - began);
-        self.session.charge(output.clock, time, self.challenges.sent() - sent);
+        self.uncharged.0 += output.outbox.cost_of(output.clock - began);
+        self.uncharged.1 += self.challenges.sent() - sent;
+        if !self.just_downloads()
+            || self.uncharged.0 >= UNCHARGED_TIME_MAX
+            || self.session.local.turns.is_uplink_full(now)
+        {
+            self.charge(output.clock);
+        }
         match pause {
             Pause::Until(time) => Some(time),
             _ => self.in_line_notice_at,
         }
+    }
+
+    /// Whether its account can be kept less closely, which saves much of what a request costs.
+    fn just_downloads(&self) -> bool {
+        self.challenges.is_established() && !self.has_had_news && !self.asks.has_fetched_ahead()
+    }
+
+    fn charge(&mut self, now: Time) {
+        let (time, bytes) = std::mem::take(&mut self.uncharged);
+        self.session.charge(now, time, bytes);
     }
 
     fn send_notices(&mut self, now: Time, output: &mut Output) {
@@ -171,13 +191,14 @@ impl Player {
             return Err(None);
         }
         let is_lap_over = now - self.reported_at >= LAP_TIME;
-        if !is_lap_over
-            && self.challenges.is_established()
-            && !std::mem::take(&mut self.has_had_news)
-        {
+        if !is_lap_over && self.just_downloads() {
             return Ok(());
         }
         let is_kept_waiting = self.asks.len() > 0 && self.pause != Pause::Unconfirmed;
+        self.has_had_news = self.session.asker.is_debtor();
+        if !self.uncharged.0.is_zero() {
+            self.charge(now);
+        }
         if is_lap_over {
             self.reported_at = now;
             self.asks.report(&self.session);
@@ -240,6 +261,7 @@ impl Player {
 
     /// Settles what is left, as its session ends.
     pub fn finish(mut self, now: Time, cut: Option<Cut>) {
+        self.charge(now);
         self.asks.report(&self.session);
         let asker = &self.session.asker;
         if cut == Some(Cut::Malformed) {

@@ -38,6 +38,9 @@ pub const CHALLENGES_MAX: usize = 16;
 /// An established session is challenged this often. A new one is each lap.
 pub const CHALLENGE_EVERY: Duration = Duration::from_secs(4);
 
+/// A session that just downloads is charged once it has cost this much, and at least once a lap.
+pub const UNCHARGED_TIME_MAX: Duration = super::CONNECTION_COST.saturating_mul(2);
+
 /// A session that waits this long for its payer's turn is told so.
 pub const IN_LINE_AFTER: Duration = Duration::from_millis(10);
 
