@@ -263,18 +263,23 @@ fn a_true_token_draws_one_window_however_its_holder_asks_unless_it_receives() {
         bot.send(&[Request::Close]);
         eventually(|| sent() > UNCONFIRMED_BYTES_MIN * 9 / 10);
     }
-    // Its socket has overflowed, and the edge repeats this notice.
-    let challenge = loop {
-        if let Ok(Datagram::Message(header, _)) = Datagram::decode(&bot.datagram())
-            && header.session == bot.header.session
-        {
-            break header.challenge;
+    // Its socket has overflowed, but the edge repeats its notices. A busy edge may have turned the last
+    // sessions away. A welcome shows that it has read them all.
+    let mut hello = Vec::new();
+    Header::hello(0).encode(&mut hello);
+    let mut is_all_read = false;
+    let notices = loop {
+        match Datagram::decode(&bot.datagram()).unwrap() {
+            Datagram::Frame(_) => {}
+            Datagram::Message(Header { kind: Kind::Welcome, .. }, _) => is_all_read = true,
+            Datagram::Message(header, _) if is_all_read => break header,
+            Datagram::Message(..) => _ = bot.socket.send(&hello).unwrap(),
         }
     };
     let blind = sent();
     assert!(blind < UNCONFIRMED_BYTES_MIN + (64 << 10), "{blind}");
 
-    bot.header.challenge = challenge;
+    bot.header = Header { kind: Kind::Requests, ..notices };
     bot.send(&[]);
     eventually(|| sent() > blind);
 }
