@@ -38,10 +38,10 @@ fn files_and_ranges_come_back_identical_over_links_that_lose_packets() {
     let across_trees = bytes[16_700_000..=16_800_000].to_vec();
     assert!(overlay.get(name, &["--range", "16700000-16800000"]) == Ok(across_trees));
     assert!(overlay.curl("edge-1", name, &[]) == (200, bytes.clone()));
-    for via in ["direct", "http"] {
+    for via in ["direct", "tcp", "http"] {
         assert!(overlay.get(name, &["--via", via]) == Ok(bytes.clone()), "via {via}");
     }
-    // The three downloads alone are 80,000 packets.
+    // The three downloads by TCP alone are 80,000 packets.
     assert!(retransmitted_segments() > 1000);
     drop(loss);
     assert_eq!(output_of(Command::new("nft").args(["list", "tables"])), "");

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use wine::{built, compile};
 
 const MIB: usize = 1 << 20;
-const TRANSPORTS: [&str; 2] = ["direct", "http"];
+const TRANSPORTS: [&str; 3] = ["direct", "tcp", "http"];
 
 fn start() -> Overlay {
     Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1))

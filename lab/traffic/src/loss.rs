@@ -31,7 +31,7 @@ impl Loss {
         let rules = format!(
             "add table ip {table} {{ flags owner; chain input {{ \
              type filter hook input priority filter; \
-             ip saddr . tcp sport {{ {ports} }} {drop}; ip daddr . tcp dport {{ {ports} }} {drop}; \
+             ip saddr . th sport {{ {ports} }} {drop}; ip daddr . th dport {{ {ports} }} {drop}; \
              }}; }}\nlist chains ip\ndescribe meta mark"
         );
         let (output, written) = std::io::pipe()?;

@@ -34,11 +34,13 @@ pub(crate) struct Datagrams {
     pace: Mutex<Pace>,
     /// Until then they are taken to be blocked, and no connection waits for them.
     blocked_until: Mutex<Time>,
+    /// Until then connections are known to do better, and no datagram is sent.
+    outgrown_until: Mutex<Time>,
 }
 
 impl Datagrams {
     pub fn new(config: &crate::Config) -> Self {
-        Self { pace: Mutex::new(Pace::new(config.line_rate)), blocked_until: Mutex::default() }
+        Self { pace: Mutex::new(Pace::new(config.line_rate)), ..Self::default() }
     }
 }
 
@@ -53,6 +55,7 @@ impl Journey<'_> {
     pub async fn run(&self) -> io::Result<()> {
         let mut sessions_lost = 0;
         let is_allowed = !self.plan.datagram_ports.is_empty()
+            && Time::now() >= *self.plan.datagrams.outgrown_until.lock()
             && self.exchange.lock().ticket.len() <= CREDENTIAL_BYTES_MAX;
         while is_allowed && sessions_lost < SESSIONS_LOST_MAX {
             let Some(greeted) = Box::pin(self.race()).await? else { return Ok(()) };
@@ -69,6 +72,10 @@ impl Journey<'_> {
                 Ending::Failed(fault) => {
                     exchange.end(fault);
                     return Ok(());
+                }
+                Ending::Outgrown => {
+                    *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
+                    sessions_lost = SESSIONS_LOST_MAX;
                 }
                 Ending::Silent if exchange.traffic.received == before => sessions_lost += 2,
                 Ending::Silent | Ending::Forgotten => sessions_lost += 1,

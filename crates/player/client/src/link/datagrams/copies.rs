@@ -25,7 +25,12 @@ impl Copies {
         self.count
     }
 
-    /// The same for requests that a caller is waiting for.
+    /// Whether more are sent than a session starts with.
+    pub fn are_needed(&self) -> bool {
+        self.count > Self::of_hello(0)
+    }
+
+    /// The copies of requests that a caller is waiting for.
     pub fn count_if_urgent(&self) -> u32 {
         self.count.max(1 + u32::from(self.has_lost))
     }

@@ -53,6 +53,18 @@ pub const IDLE_MAX: Duration = SESSION_IDLE_MAX.saturating_sub(Duration::from_se
 /// The frames that are asked of a file of unknown length, past those that it is expected to have.
 pub const BLIND_FRAMES_EXTRA: u16 = 14;
 
+/// An edge that is nearer than this is on the player's own network.
+pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(3);
+
+/// A session hands a download to TCP only if this much of it is asked for and has yet to come.
+pub const OUTGROWN_BYTES: u64 = 2 << 20;
+
+/// The bytes a second above which it does so at any distance: 2 Gbit/s.
+pub const RATE_MAX: f64 = 250e6;
+
+/// It also does if the socket's buffer holds less than what comes in this time. TCP's buffer grows.
+pub const BUFFERED_TIME_MIN: Duration = Duration::from_millis(10);
+
 /// The receive buffer that the system is asked for. It may give less.
 pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 

@@ -17,8 +17,8 @@ use ridgeline_wire::{Ask, Refusal};
 
 use super::flight::{Flight, Sent, State};
 use super::limits::{
-    FETCHING_FOR, IDLE_MAX, KEEP_ALIVE_EVERY, REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE,
-    WHOLE_LOSS_FRAMES_MIN,
+    FETCHING_FOR, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, OUTGROWN_BYTES, REPEATS_MAX,
+    REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
 };
 use super::outbox::Outbox;
 use super::pace::{BURST_MAX, Pace, Share, Turn};
@@ -33,6 +33,8 @@ pub(in crate::link) enum Ending {
     Forgotten,
     /// Nothing comes any more.
     Silent,
+    /// The path is one on which a connection does better. Nothing is left on its way.
+    Outgrown,
     /// The link is over too.
     Failed(Fault),
 }
@@ -60,6 +62,8 @@ pub(super) struct Session {
     flight: Flight,
     share: Share,
     last_number: u32,
+    /// Whether it only finishes the runs that it has begun.
+    is_leaving: bool,
     /// From when on the edge's silence counts.
     silent_from: Time,
 }
@@ -76,6 +80,7 @@ impl Session {
             flight: Flight::new(round_trip),
             share: at.pace.join(round_trip),
             last_number: 0,
+            is_leaving: false,
             silent_from: at.now,
         }
     }
@@ -84,6 +89,24 @@ impl Session {
     pub fn close(&mut self, pace: &mut Pace) {
         pace.leave(&mut self.share);
         self.outbox.push(&Request::Close);
+    }
+
+    /// Begins to leave a large download to TCP, if the edge is on the player's own network or the line is
+    /// faster than `rate_max` bytes a second. The system's TCP then costs both ends less. It stays while
+    /// requests are being lost, since TCP does worse in a flood.
+    pub fn leave_if_outgrown(&mut self, at: &Surroundings<'_>, rate_max: f64) {
+        let traffic = &at.exchange.traffic;
+        let is_large = traffic.received >= OUTGROWN_BYTES / 8 && traffic.queued >= OUTGROWN_BYTES;
+        let is_near = self.flight.least < NEAR_ROUND_TRIP && !at.pace.is_limited();
+        self.is_leaving |= is_large
+            && (is_near || at.pace.bytes_per_second() > rate_max)
+            && !self.outbox.copies.are_needed()
+            && !self.wanted.values().any(Wanted::awaits_length);
+    }
+
+    /// Whether it is only the pace that keeps its asks waiting, and not the edge.
+    pub fn is_held_back(&self) -> bool {
+        self.flight.requests.is_empty() && !self.wanted.is_empty()
     }
 
     /// Does not count this time as the edge's silence.
@@ -215,6 +238,11 @@ impl Session {
         }
         self.take_asks(at)?;
         self.review(at);
+        if self.is_leaving
+            && !self.wanted.values().any(|wanted| wanted.is_begun && wanted.is_paced())
+        {
+            return Err(Ending::Outgrown);
+        }
         let turn = self.request_bursts(at);
         let is_routine = turn.is_some() && self.flight.requests.iter().all(|sent| !sent.is_record);
         self.may_doze = if is_routine { at.pace.doze() } else { None };
@@ -405,7 +433,9 @@ impl Session {
     }
 
     fn next_wanted(&self) -> Option<u32> {
-        let (&id, _) = self.wanted.iter().find(|(_, wanted)| wanted.has_request())?;
+        let is_next =
+            |wanted: &Wanted| wanted.has_request() && (wanted.is_begun || !self.is_leaving);
+        let (&id, _) = self.wanted.iter().find(|(_, wanted)| is_next(wanted))?;
         Some(id).filter(|_| self.flight.requests.len() < REQUESTS_OPEN_MAX)
     }
 

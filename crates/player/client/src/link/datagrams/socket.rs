@@ -17,7 +17,10 @@ use tokio::net::UdpSocket;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::copies::Copies;
-use super::limits::{HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, READS_AT_ONCE, RECEIVE_BUFFER_BYTES};
+use super::limits::{
+    BUFFERED_TIME_MIN, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX, READS_AT_ONCE,
+    RECEIVE_BUFFER_BYTES,
+};
 use super::outbox::{Outbox, hello};
 use super::pace::Pace;
 use super::session::{Ending, Session, Surroundings};
@@ -44,6 +47,8 @@ struct Received<'a> {
 struct Socket {
     inner: UdpSocket,
     state: UdpSocketState,
+    /// The bytes a second that it is good for.
+    rate_max: f64,
 }
 
 impl Socket {
@@ -57,8 +62,10 @@ impl Socket {
         let state = UdpSocketState::new((&socket).into())?;
         // A smaller buffer only loses more when this process is held up.
         let _ = state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES);
+        let buffer = state.recv_buffer_size((&socket).into())? as f64;
+        let rate_max = RATE_MAX.min(buffer / BUFFERED_TIME_MIN.as_secs_f64());
         socket.connect(edge)?;
-        Ok(Self { inner: UdpSocket::from_std(socket)?, state })
+        Ok(Self { inner: UdpSocket::from_std(socket)?, state, rate_max })
     }
 
     /// A datagram for which the system has no room is one more loss.
@@ -298,12 +305,15 @@ impl Carrier<'_> {
         let paused = (now - std::mem::replace(&mut self.polled, now)).saturating_sub(2 * TICK);
         self.session.excuse(now, paused);
         exchange.writer = None;
-        if self.tick.take_if(|tick| *tick <= now).is_some() && exchange.handle_tick(now) {
+        if self.tick.take_if(|tick| *tick <= now).is_some()
+            && (self.session.is_held_back() || exchange.handle_tick(now))
+        {
             self.tick = Some(now + TICK);
         }
         exchange.writer = Some(context.waker().clone());
-        let next =
-            self.session.poll(&mut Surroundings { now, exchange, pace: &mut self.pace.lock() })?;
+        let at = &mut Surroundings { now, exchange, pace: &mut self.pace.lock() };
+        self.session.leave_if_outgrown(at, self.socket.rate_max);
+        let next = self.session.poll(at)?;
         Ok(self.tick.map_or(next, |tick| tick.min(next)))
     }
 }

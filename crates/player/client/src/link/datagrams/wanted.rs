@@ -21,6 +21,8 @@ pub(super) struct Wanted {
     pub label: Label,
     /// Whether the edge is fetching it, so that more requests would only pile up there.
     pub is_held: bool,
+    /// Whether any of its frames have been requested.
+    pub is_begun: bool,
     /// The number under which the edge was told of all its segments.
     pub intent: Option<u32>,
     /// The frames to request, the most urgent first.
@@ -119,6 +121,7 @@ impl Wanted {
             ask,
             label,
             is_held: false,
+            is_begun: false,
             intent: None,
             unrequested: VecDeque::new(),
             extent,
@@ -195,6 +198,7 @@ impl Wanted {
             _ => expected_end,
         };
         next.frames.start = taken_end;
+        self.is_begun = true;
         let taken = Stretch { frames: start..taken_end, is_repair: next.is_repair };
         self.unrequested.pop_front_if(|next| next.frames.is_empty());
         Some((taken, expected_end - start))

@@ -9,9 +9,9 @@ use ridgeline_proof::Time;
 
 use super::Loss;
 use super::limits::{
-    BOOST_MAX, BURST_MAX, BURST_SLOW, BY_CHANCE_MAX, CHANCE_FRAMES, CYCLE_EPOCHS, FLAT_EPOCHS,
-    FULL_SHARE, PROBE_MAX, PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, REQUEST_FRAMES_MAX, REQUEST_TIME,
-    STARTING_GAIN,
+    BOOST_MAX, BURST_MAX, BURST_SLOW, BY_CHANCE_MAX, CHANCE_FRAMES, CYCLE_EPOCHS, EDGE_CLOCK_STEP,
+    FLAT_EPOCHS, FULL_SHARE, PROBE_MAX, PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, REQUEST_FRAMES_MAX,
+    REQUEST_TIME, STARTING_GAIN,
 };
 use super::path::Path;
 use super::rivals::Rivals;
@@ -101,11 +101,12 @@ impl Control {
     /// The frames to request at once. On a line that is steady, that is several bursts.
     pub fn request_frames(&self) -> u32 {
         let burst = self.burst();
-        if !self.is_steady {
+        // An edge's clock is too coarse for a shallow queue.
+        if !self.is_steady || self.room.spare(&self.path) < self.path.frames_in(EDGE_CLOCK_STEP) {
             return burst;
         }
         let frames = REQUEST_FRAMES_MAX.min(self.path.frames_in(REQUEST_TIME) as u32);
-        burst * (frames / burst).max(2)
+        burst * (frames / burst).max(1 + u32::from(frames > burst * 3 / 2))
     }
 
     /// The most frames to have on the line.
@@ -186,7 +187,7 @@ impl Control {
     pub fn note_loss(&mut self, loss: Loss) {
         self.epoch.lost += loss.frames;
         self.chance += f64::from(loss.frames - loss.at_end) / CHANCE_FRAMES;
-        if loss.at_end == 0 || (loss.before_end == 0 && !self.room.has_just_overflowed()) {
+        if loss.at_end == 0 || (loss.before_end == 0 && self.room.is_calm(1)) {
             return;
         }
         let is_next_burst = std::mem::take(&mut self.since_end_lost) <= self.burst() * 3 / 2;
@@ -269,19 +270,29 @@ impl Control {
             self.phase = Phase::Dipping;
         } else if has_gained && self.to_drain.is_zero() {
             self.probe = (2.0 * self.probe).min(2.0 * PROBE_MAX);
-        } else if self.epochs >= CYCLE_EPOCHS {
-            let frames_in_epoch = self.path.pipe() + f64::from(self.request_frames());
-            let fitting = (self.room.spare(&self.path) - 2.0 * QUEUE_FRAMES) / frames_in_epoch;
-            self.probe = match rate >= FULL_SHARE * self.path.sure_capacity() {
-                true => (self.path.capacity() / rate - 1.0).max(PROBE_MIN),
-                false if self.rivals.are_there() => PROBE_MAX,
-                false => fitting.clamp(PROBE_MIN, PROBE_MAX),
-            };
+        } else if self.epochs >= self.cycle_epochs() {
+            self.probe = self.first_probe();
         } else {
             return;
         }
         self.epochs = 0;
         self.earlier_rate = rate;
+    }
+
+    /// The cycle is shorter while the line has room that the player should have.
+    fn cycle_epochs(&self) -> u32 {
+        let is_idle = self.path.is_shared() && !self.rivals.are_there() && self.room.is_calm(3);
+        if is_idle || self.rivals.take_most() { CYCLE_EPOCHS / 2 } else { CYCLE_EPOCHS }
+    }
+
+    /// A probe goes as far as the line seems to have room, and where that is in doubt, as far as its queue has.
+    fn first_probe(&self) -> f64 {
+        let mut probe = self.path.capacity() / self.path.rate() - 1.0;
+        if self.path.sure_capacity().is_infinite() {
+            let frames_in_epoch = self.path.pipe() + f64::from(self.request_frames());
+            probe += (self.room.spare(&self.path) - 2.0 * QUEUE_FRAMES).max(0.0) / frames_in_epoch;
+        }
+        probe.clamp(PROBE_MIN, PROBE_MAX)
     }
 
     /// Joins the cycle as if it had just probed, so that a rate which still grows is probed at once.

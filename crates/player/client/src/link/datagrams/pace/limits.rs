@@ -17,10 +17,13 @@ pub const BURST_MIN: u32 = 2;
 /// The most: the frames in the 64 KiB that an edge's card cuts up at once.
 pub const BURST_MAX: u32 = 47;
 
-/// On a steady line a request is for the bursts of this time, and at least for two. The edge spaces them.
+/// On a steady line a request is for the bursts of about this time. The edge spaces them.
 pub const REQUEST_TIME: Duration = Duration::from_millis(250);
 
-/// The most frames in such a request.
+/// By how much an edge may shorten the pause between two bursts, after it was late.
+pub const EDGE_CLOCK_STEP: Duration = Duration::from_millis(3);
+
+/// The most frames in one request.
 pub const REQUEST_FRAMES_MAX: u32 = 112;
 
 /// The frames over which the rate of random loss is averaged.

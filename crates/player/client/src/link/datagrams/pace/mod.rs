@@ -190,7 +190,7 @@ impl Pace {
     pub(super) fn pacing(&self, frames: u32) -> Pacing {
         let burst = self.control.burst();
         let pace = self.control.pace().max(self.control.path.rate());
-        let most = if frames > burst { 1.25 * pace } else { 2.0 * pace };
+        let most = if frames > burst { 1.05 * pace } else { 2.0 * pace };
         let pace = self.control.path.sure_capacity().clamp(pace, most);
         Pacing { burst: burst as u8, micros_per_frame: (1e6 / pace) as u16 }
     }
@@ -199,6 +199,15 @@ impl Pace {
     pub(super) fn doze(&self) -> Option<Duration> {
         let time = self.control.path.time_for(DOZE_FRAMES).min(DOZE_MAX);
         Some(time).filter(|_| self.control.is_steady && !self.is_fast())
+    }
+
+    pub(super) fn bytes_per_second(&self) -> f64 {
+        self.control.path.rate() * FRAME_PAYLOAD_BYTES as f64
+    }
+
+    /// Whether the program has set a rate.
+    pub(super) fn is_limited(&self) -> bool {
+        self.limit.is_finite()
     }
 
     /// Whether frames come too fast to wait for a timer.
@@ -290,7 +299,7 @@ impl Pace {
 
     /// Whether a burst of which nothing came may have met a full queue.
     pub(super) fn is_overflowing(&self) -> bool {
-        self.control.room.has_just_overflowed()
+        !self.control.room.is_calm(1)
     }
 
     /// Forgets the line if no edge has been heard `since`. The player may be on another by now.

@@ -87,8 +87,16 @@ impl Rivals {
         self.share = if self.queued_epochs == 0 { share } else { self.share.midpoint(share) };
         self.has_lost = epoch.lost > 0;
         self.epochs_since_yield = self.epochs_since_yield.saturating_add(1);
-        let has_queue = path.is_queue(round_trip);
-        let evidence = if share < FULL_SHARE { 2 } else { 1 };
+        // A player that takes less than the line carries cannot have filled its queue.
+        let is_crowded = epoch.cut_off > 0
+            && path.is_shared()
+            && round_trip > path.least * 9 / 8 + path.time_for(3.0);
+        let has_queue = is_crowded || path.is_queue(round_trip);
+        let evidence = match share < FULL_SHARE {
+            _ if is_crowded => OWN_QUEUE_EPOCHS,
+            true => 2,
+            false => 1,
+        };
         self.queued_epochs =
             if has_queue { self.queued_epochs.saturating_add(evidence) } else { 0 };
         if !self.are_there() {

@@ -49,8 +49,9 @@ impl Room {
         self.frames(path) - f64::from(self.burst(path))
     }
 
-    pub fn has_just_overflowed(&self) -> bool {
-        self.calm_epochs <= 1
+    /// Whether it has not overflowed in the last so many epochs.
+    pub fn is_calm(&self, epochs: u32) -> bool {
+        self.calm_epochs > epochs
     }
 
     pub fn note_overflow(&mut self, path: &Path, wait: Duration, fitted: u32) {

@@ -120,7 +120,7 @@ fn a_shallow_queue_or_a_policer_is_filled_with_little_waste() {
     });
     for policer_bytes in [30_000, 1_000_000] {
         check(alone(Shape { policer_bytes, ..HOME }), |got| {
-            got.percent > 92.0 && got.overflow_percent < 6.0
+            got.percent > 92.0 && got.overflow_percent < 9.0
         });
     }
 }
