@@ -97,7 +97,14 @@ pub(crate) fn choose(
     newcomer: Holder,
     claims: impl Iterator<Item = (usize, Claim)>,
 ) -> Option<Room> {
-    let mut yielding = Vec::from_iter(claims.filter(|(_, claim)| claim.yields_to(newcomer)));
+    let mut yielding = Vec::new();
+    for (key, claim) in claims.filter(|(_, claim)| claim.yields_to(newcomer)) {
+        // Each claim costs microseconds to look at, and in a flood most are as weak as this.
+        if claim.is_debtor && claim.content == 0 && claim.quiet_for >= 2 * LAP_TIME {
+            return Some(Room::PlaceOf(key));
+        }
+        yielding.push((key, claim));
+    }
     let (key, weakest) = yielding.iter().min_by_key(|(_, claim)| claim.strength())?;
     if !weakest.is_downloading {
         return Some(Room::PlaceOf(*key));

@@ -215,7 +215,8 @@ impl Ledger {
     /// The connections a second from the small part that the filter lets each debtor open. It is a little
     /// less than will be spared: a player that the filter holds back tries again, and one that is refused may not.
     fn filtered_share(&self, now: Time, debtors: u32) -> u32 {
-        if self.doubted_due - now > LAP_TIME * 3 / 4 {
+        // Among very many, a share would be too small to let any player in.
+        if self.doubted_due - now > LAP_TIME * 3 / 4 || debtors > SMALL_PART {
             return 0;
         }
         Duration::from_millis(875).div_duration_f64(SMALL_PART_INTERVAL) as u32 / debtors
