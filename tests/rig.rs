@@ -152,12 +152,11 @@ fn a_card_gives_the_frames_that_match_its_rule_a_queue_of_their_own() {
     let server = rig.inside(|| udp(rig::SERVER, 7000)).unwrap();
     let parent = udp(rig::WORLD, 0);
     let stranger = udp(rig::player_address(rig::SERVER.into(), 0), 0);
-    for (sender, word, queue) in [(&parent, 30_000, 1), (&parent, 1, 0), (&stranger, 30_000, 0)] {
-        let mut expected = rig.arrivals_by_queue().unwrap();
-        expected[queue] += 1;
+    for (sender, word, steered) in [(&parent, 30_000, 1), (&parent, 1, 0), (&stranger, 30_000, 0)] {
+        let expected = rig.steered_arrivals().unwrap() + steered;
         sender.send_to(&u16::to_be_bytes(word), (rig::SERVER, 7000)).unwrap();
         server.recv(&mut [0; 2]).unwrap();
-        eventually("it is counted there", || rig.arrivals_by_queue().unwrap() == expected);
+        eventually("it is counted there", || rig.steered_arrivals().unwrap() == expected);
     }
 }
 

@@ -28,8 +28,6 @@ pub struct Layout {
     pub receive: Vec<usize>,
     /// On a rig, cores that only receive everyone else's packets. With none, the players' do.
     pub wire: Vec<usize>,
-    /// On `--rig card`, the core that fills each of the server's receive queues.
-    pub card: Vec<usize>,
     /// The tier above the server.
     pub parent: Vec<usize>,
     /// Origins and the registry.
@@ -82,7 +80,7 @@ impl Layout {
         let taken = [server, take(attackers, 1), take(parent, 2), take(backend, 2)];
         let [server, attackers, parent, backend] =
             taken.map(|cores| if cores.is_empty() { rest.clone() } else { cores });
-        Self { server, receive, wire, card: Vec::new(), parent, backend, attackers, players: rest }
+        Self { server, receive, wire, parent, backend, attackers, players: rest }
     }
 }
 

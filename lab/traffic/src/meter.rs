@@ -89,6 +89,8 @@ impl Meter {
             let shared = meter.shared.clone();
             let (sender, started) = mpsc::channel();
             let spinner = move || {
+                // `/proc/stat` then shows its time as that of a program that gives way.
+                let _ = rustix::process::nice(19);
                 let _ = sender.send(rustix::thread::gettid().as_raw_pid());
                 spin(&shared);
             };

@@ -165,6 +165,10 @@ impl Stage {
             plan.host = rig::WORLD.into();
             let (host, wrapper) = (Some(rig::SERVER.into()), rig.wrapper());
             plan.tweaks.push(Tweak { target: id.into(), host, wrapper, ..Tweak::default() });
+            if let Some(steered) = rig.steered_interface() {
+                let both = [rig.server_interface(), steered];
+                plan.tweaks.push(Tweak::settings(id, &format!("filter.interfaces = {both:?}")));
+            }
         }
         shape(&mut plan);
         let cluster = Cluster::start(plan).context("cannot start the cluster")?;

@@ -25,7 +25,9 @@ mod tls;
 mod warnings;
 
 pub use identity::{Credential, Identity, IdentityError, Peer};
-pub use link::{Link, LinkError, LinkReader, LinkWriter, Purpose, connect, dial, patience, within};
+pub use link::{
+    Link, LinkError, LinkReader, LinkWriter, Purpose, connect, connect_with, dial, patience, within,
+};
 pub use listener::{Admission, Listener, local_address};
 pub use meter::Meter;
 pub use slots::{Allowance, Turns};

@@ -8,6 +8,8 @@
 
 #[path = "../src/control/mod.rs"]
 mod control;
+#[path = "../../kernel/src/note.rs"]
+mod note;
 
 use crate::control::{Ack, Control, Order, Peer, Rate};
 
@@ -19,8 +21,19 @@ const PACING_BY_QDISC: u32 = 2;
 /// From `enum tcp_ca_state`.
 const TIMED_OUT: u8 = 4;
 
+/// What a socket keeps for its congestion control.
+#[repr(C)]
+struct State {
+    note: [u32; 2],
+    control: Control,
+}
+
 /// Every kernel with these programs' other needs has this much in `icsk_ca_priv`.
-const _: () = assert!(size_of::<Control>() <= 104);
+const _: () = assert!(size_of::<State>() <= 104);
+
+/// Not zero while the host is short of time to receive. The loader puts it in a map.
+#[unsafe(export_name = "is_frugal")]
+static mut IS_FRUGAL: u32 = 0;
 
 macro_rules! fields {
     ($($name:ident: $type:ty = $symbol:literal;)*) => {$(
@@ -39,7 +52,7 @@ type Pointer = *mut u8;
 fields! {
     pacing_rate: u64 = "sock.sk_pacing_rate";
     pacing_status: u32 = "sock.sk_pacing_status";
-    state: Control = "inet_connection_sock.icsk_ca_priv";
+    state: State = "inet_connection_sock.icsk_ca_priv";
     clock: u64 = "tcp_sock.tcp_mstamp";
     smoothed_eighths: u32 = "tcp_sock.srtt_us";
     packet_bytes: u32 = "tcp_sock.mss_cache";
@@ -72,36 +85,48 @@ unsafe extern "C" fn init(&[socket]: &[Pointer; 1]) {
             0 => 1_000_000,
             known => known,
         };
-        let control = Control::new(&Ack { round_trip, ..totals(socket) });
-        *state(socket) = control;
-        obey(socket, control.paced(0, Peer::Player));
+        let peer = player();
+        let control = Control::new(&Ack { round_trip, ..totals(socket) }, peer);
+        (*state(socket)).control = control;
+        obey(socket, control.paced(0, peer));
     }
 }
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "struct_ops/acknowledge_player")]
 unsafe extern "C" fn acknowledge_player(arguments: &[Pointer; 4]) {
-    unsafe { acknowledge(arguments[0], arguments[3], Peer::Player) }
+    let socket = arguments[0];
+    unsafe {
+        let awaited = u64::from(acknowledge(socket, arguments[3], player()).awaited);
+        let bytes = (awaited * u64::from(*packet_bytes(socket))).min(note::AWAITS_ANY.into());
+        leave_note(socket, bytes as u32);
+    }
 }
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "struct_ops/acknowledge_child")]
 unsafe extern "C" fn acknowledge_child(arguments: &[Pointer; 4]) {
-    unsafe { acknowledge(arguments[0], arguments[3], Peer::Child) }
+    unsafe { acknowledge(arguments[0], arguments[3], Peer::Child) };
 }
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "struct_ops/set_state")]
 unsafe extern "C" fn set_state(arguments: &[Pointer; 2]) {
     if arguments[1].addr() as u8 == TIMED_OUT {
-        unsafe { (*state(arguments[0])).time_out() }
+        let socket = arguments[0];
+        unsafe {
+            (*state(socket)).control.time_out();
+            if (*state(socket)).note[0] != 0 {
+                leave_note(socket, note::AWAITS_ANY);
+            }
+        }
     }
 }
 
 #[unsafe(no_mangle)]
 #[unsafe(link_section = "struct_ops/burst")]
 unsafe extern "C" fn burst(&[socket]: &[Pointer; 1]) -> u32 {
-    unsafe { (*state(socket)).burst() }
+    unsafe { (*state(socket)).control.send_packets() }
 }
 
 #[unsafe(no_mangle)]
@@ -124,7 +149,20 @@ extern "C" fn buffered_windows() -> u32 {
 }
 
 #[inline(always)]
-unsafe fn acknowledge(socket: Pointer, sample: Pointer, peer: Peer) {
+unsafe fn player() -> Peer {
+    match unsafe { (&raw const IS_FRUGAL).read_volatile() } {
+        0 => Peer::Player,
+        _ => Peer::PlayerInCrowd,
+    }
+}
+
+#[inline(always)]
+unsafe fn leave_note(socket: Pointer, awaited: u32) {
+    unsafe { (*state(socket)).note = [awaited, note::seal(awaited)] }
+}
+
+#[inline(always)]
+unsafe fn acknowledge(socket: Pointer, sample: Pointer, peer: Peer) -> Order {
     unsafe {
         let (packets, micros) = (*sample_packets(sample), *sample_micros(sample));
         let is_valid = packets > 0 && micros > 0;
@@ -136,7 +174,9 @@ unsafe fn acknowledge(socket: Pointer, sample: Pointer, peer: Peer) {
             delivered_at_send: *sample_start(sample),
             ..totals(socket)
         };
-        obey(socket, (*state(socket)).acknowledge(&ack, peer));
+        let order = (*state(socket)).control.acknowledge(&ack, peer);
+        obey(socket, order);
+        order
     }
 }
 

@@ -11,9 +11,11 @@ mod programs;
 mod tests;
 
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use anyhow::{Context, Result};
 use ridgeline_kernel::btf::{self, Btf};
+use ridgeline_kernel::mapped::Mapped;
 
 use crate::programs::Loader;
 
@@ -25,6 +27,7 @@ pub struct Controls {
     pub player: Registered,
     /// For a child relay, whose losses may come from a flood.
     pub child: Registered,
+    is_frugal: Mapped<AtomicU32>,
 }
 
 /// One congestion control.
@@ -56,6 +59,12 @@ impl Controls {
         Ok(Self {
             player: register(format!("ridgeline_{own}"), "acknowledge_player")?,
             child: register(format!("ridgelink_{own}"), "acknowledge_child")?,
+            is_frugal: Mapped::new(&loader.switch)?,
         })
+    }
+
+    /// Says whether the host is short of time to receive. Players then cost it less, and have longer queues.
+    pub fn set_frugal(&self, is_frugal: bool) {
+        self.is_frugal.store(is_frugal.into(), Ordering::Relaxed);
     }
 }

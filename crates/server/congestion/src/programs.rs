@@ -18,6 +18,8 @@ const OBJECT: &[u8] = include_bytes!("programs.bpf.o");
 /// The kernel takes a congestion control only under a licence that is compatible with its own.
 const LICENCE: &CStr = c"Dual MIT/GPL";
 
+const MAP_CREATE: i32 = 0;
+
 const OPERATIONS: &str = "tcp_congestion_ops";
 
 /// The value of the map that holds them.
@@ -36,14 +38,24 @@ const PROGRAMS: [(&str, &str); 6] = [
 /// `TCP_CONG_NON_RESTRICTED`, so that a node can choose it after giving up its privileges.
 const OPEN_TO_ALL: u32 = 1;
 
+/// The programs' only variable.
+const SWITCH: &str = "is_frugal";
+
 pub(crate) struct Loader<'a> {
     types: &'a Btf<'a>,
     object: File<'static>,
+    /// A map of one word, which is [`SWITCH`].
+    pub switch: OwnedFd,
 }
 
 impl<'a> Loader<'a> {
     pub fn new(types: &'a Btf<'a>) -> Result<Self> {
-        Ok(Self { types, object: File::parse(OBJECT)? })
+        const ARRAY: u32 = 2;
+        const MAPPABLE: u32 = 1 << 10;
+        // SAFETY: the arguments hold no pointer, and the command returns a new descriptor.
+        let switch = unsafe { open(MAP_CREATE, &mut [ARRAY, 4, 4, 1, MAPPABLE]) };
+        let switch = switch.context("the kernel refused to make a map")?;
+        Ok(Self { types, object: File::parse(OBJECT)?, switch })
     }
 
     /// The congestion control can be chosen until the result is closed.
@@ -103,6 +115,13 @@ impl<'a> Loader<'a> {
         for (at, relocation) in section.relocations() {
             let RelocationTarget::Symbol(symbol) = relocation.target() else { continue };
             let symbol = self.object.symbol_by_index(symbol)?.name()?;
+            if symbol == SWITCH {
+                // With this source, the constant is a map, and the address of its value is loaded.
+                const FROM_MAP_VALUE: u8 = 2 << 4;
+                code[at as usize + 1] |= FROM_MAP_VALUE;
+                code[at as usize + 4..][..4].copy_from_slice(&number(&self.switch).to_le_bytes());
+                continue;
+            }
             let (structure, field) = symbol.split_once('.').context("a call was not inlined")?;
             // The second half of an instruction is its constant, which may hold something to add.
             let constant = code[at as usize + 4..].first_chunk_mut().context("it is cut short")?;
@@ -124,7 +143,6 @@ impl<'a> Loader<'a> {
 
 /// Puts `value`, of the kernel's type `holder`, into a map, and ties its registration to a link.
 fn link(holder: u32, value: &[u8]) -> io::Result<OwnedFd> {
-    const MAP_CREATE: i32 = 0;
     const MAP_UPDATE_ELEM: i32 = 2;
     const LINK_CREATE: i32 = 28;
     const STRUCT_OPS_MAP: u32 = 26;

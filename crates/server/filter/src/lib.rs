@@ -12,6 +12,7 @@ mod limits;
 mod metrics;
 mod placement;
 mod programs;
+mod receiving;
 pub mod rules;
 mod settings;
 mod sharing;
@@ -23,8 +24,8 @@ mod tokens;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -64,6 +65,9 @@ struct Shared {
     obstacle: Mutex<Option<String>>,
     /// Held while it looks after its interfaces.
     has_left: Mutex<bool>,
+    is_receiving_short: AtomicBool,
+    has_parents_queue: AtomicBool,
+    workers: AtomicUsize,
 }
 
 /// Keeps forged segments away from one outgoing connection, until it is dropped.
@@ -116,7 +120,29 @@ impl Filter {
         metrics::register(&shared, registry);
         let weak = Arc::downgrade(&shared);
         thread::Builder::new().name("filter".into()).spawn(move || keep_up(&weak))?;
+        if shared.wants_xdp() {
+            let weak = Arc::downgrade(&shared);
+            thread::Builder::new()
+                .name("receiving".into())
+                .spawn(move || receiving::keep_balance(&weak))?;
+        }
         Ok(Self(shared))
+    }
+
+    /// Says that the card gives parents' packets a queue of their own. They are then best received there.
+    pub fn note_parents_queue(&self) {
+        self.0.has_parents_queue.store(true, Relaxed);
+    }
+
+    /// Says how many workers the node has. It is never kept to fewer cores than that.
+    pub fn set_workers(&self, workers: usize) {
+        self.0.workers.store(workers, Relaxed);
+    }
+
+    /// Whether the cores that receive its packets are short of time, or would be unless it sent
+    /// frugally. It can tell only with XDP.
+    pub fn is_receiving_short(&self) -> bool {
+        self.0.is_receiving_short.load(Relaxed)
     }
 
     /// Whether XDP sees a flood of forged TCP now, which may be overrunning the receive queue.

@@ -23,3 +23,12 @@ pub const SOURCE_RATE_MAX: u64 = 8000;
 
 /// That rate is halved for as long as the edge stays overrun, down to this. It is enough for 100 Mbit/s.
 pub const SOURCE_RATE_MIN: u64 = 250;
+/// How often a node looks at how busy the cores that receive are. `/proc/stat` counts in steps of 10 ms.
+pub const BALANCE_EVERY: Duration = Duration::from_millis(200);
+
+/// With fewer packets a second than this, receiving is not what keeps a core busy.
+pub const BUSY_PACKETS_MIN: f64 = 20_000.0;
+
+/// The packets that can wait for a core that helps to receive: one or two for each download that it
+/// can carry. Past it they are dropped.
+pub const HELPER_QUEUE_PACKETS: u32 = 16_384;

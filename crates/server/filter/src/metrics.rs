@@ -48,6 +48,12 @@ impl Collector for Reader {
         let in_use = i64::from(shared.uses_xdp());
         encoder.encode_descriptor("xdp", help, None, MetricType::Gauge)?.encode_gauge(&in_use)?;
 
+        let help =
+            "Whether the cores that receive are short of time, so that the node sends frugally.";
+        let is_short = i64::from(shared.is_receiving_short.load(Relaxed));
+        let gauge = encoder.encode_descriptor("receiving_short", help, None, MetricType::Gauge);
+        gauge?.encode_gauge(&is_short)?;
+
         let at_socket = shared.sink.as_ref().map_or(0, |sink| sink.dropped())
             + shared.dropped_by_edge.load(Relaxed);
         let drops = [
@@ -74,6 +80,7 @@ impl Collector for Reader {
         )?;
         let passed = [
             ("segment", counted(Verdict::Fits)),
+            ("handed_over", counted(Verdict::HandedOver)),
             ("syn", counted(Verdict::Syn)),
             ("flood_syn", counted(Verdict::FloodSyn)),
             ("hello", counted(Verdict::Hello)),

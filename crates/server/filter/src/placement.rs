@@ -20,6 +20,9 @@ pub(crate) struct Place {
     pub ports: Vec<(u16, Role)>,
     /// `None` if the node takes no datagrams.
     pub token_key: Option<TokenKey>,
+    /// Whether the interface may carry it in a VLAN. A frame that is handed to another core loses a
+    /// tag that the card has taken off.
+    pub may_be_tagged: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -49,8 +52,9 @@ pub(crate) fn places(settings: &Settings, listeners: &[(SocketAddr, Role)]) -> R
             ports.push((ANY_PORT, Role::WholeAddress));
         }
         let mut names = settings.interfaces.clone();
+        let holds_it = |entry: &&InterfaceAddress| entry.address.and_then(ip) == Some(address);
         if names.is_empty() {
-            let holder = known.iter().find(|entry| entry.address.and_then(ip) == Some(address));
+            let holder = known.iter().find(holds_it);
             let holder = holder.with_context(|| {
                 format!("no interface has the address {address}; name one in filter.interfaces")
             })?;
@@ -62,6 +66,7 @@ pub(crate) fn places(settings: &Settings, listeners: &[(SocketAddr, Role)]) -> R
                 interface: Interface::find(&name, &known)?,
                 address,
                 ports: ports.clone(),
+                may_be_tagged: known.iter().filter(holds_it).all(|own| own.interface_name != name),
             });
         }
     }

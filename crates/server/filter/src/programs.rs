@@ -1,23 +1,21 @@
 //! Loads the kernel's programs, and maps the memory that they share with the nodes.
 
 use std::hash::Hasher;
-use std::ops::Deref;
 use std::os::fd::{AsFd, OwnedFd};
-use std::ptr::{self, NonNull};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use aya::maps::Map;
+use aya::maps::{CpuMap, Map};
 use aya::programs::{ProgramError, SchedClassifier, Xdp};
-use aya::{EbpfLoader, Pod, VerifierLogLevel};
+use aya::{Ebpf, EbpfLoader, Pod, VerifierLogLevel};
 use ridgeline_kernel::btf::Btf;
-use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::thread::{CapabilitySet, capabilities, set_capabilities};
 use siphasher::sip::SipHasher13;
 
-use crate::host;
+use crate::limits::HELPER_QUEUE_PACKETS;
 use crate::rules::kernel::{Constants, OPEN_CONNECTION};
 use crate::rules::tables::Tables;
+use crate::{host, receiving};
 
 /// Made by `ebpf/build`.
 const OBJECT: &[u8] = include_bytes!("programs.bpf.o");
@@ -92,6 +90,8 @@ impl Programs {
             unacknowledged: offset("tcp_sock", "snd_una")?,
             sent: offset("tcp_sock", "snd_nxt")?,
             written: offset("tcp_sock", "write_seq")?,
+            awaited: offset("inet_connection_sock", "icsk_ca_priv")?,
+            seal: offset("inet_connection_sock", "icsk_ca_priv")? + 4,
             first_sent: offset("tcp_request_sock", "snt_isn")?,
             written_when_closed: offset("sock_common", "skc_tw_snd_nxt")?,
             handshakes: offset("inet_connection_sock", "icsk_accept_queue")?
@@ -100,12 +100,15 @@ impl Programs {
             stopped_clock,
         };
         let object = with_kernel_call(open);
+        let processors = aya::util::nr_cpus().map_err(|(_, error)| error)?;
         // After a refusal aya asks again for the verifier's log, until its buffer holds it all. At
         // this level the log has only the reason, which fits the first time.
         let mut loaded = EbpfLoader::new()
             .verifier_log_level(VerifierLogLevel::STATS)
             .override_global("CONSTANTS", &constants, true)
+            .map_max_entries("HELPERS", processors as u32)
             .load(&object)?;
+        add_helper_queues(&mut loaded)?;
 
         let judge: &mut Xdp =
             loaded.program_mut("ridgeline_judge").context("no XDP program")?.try_into()?;
@@ -123,6 +126,16 @@ impl Programs {
         };
         Ok(Self { judge, admit, tables: map("TABLES")?, nodes: map("NODES")? })
     }
+}
+
+/// Each queue has a thread of the kernel's, which sleeps until packets are handed to it.
+fn add_helper_queues(loaded: &mut Ebpf) -> Result<()> {
+    let mut queues = CpuMap::try_from(loaded.map_mut("HELPERS").context("no map HELPERS")?)?;
+    for processor in receiving::own_cores() {
+        let added = queues.set(processor as u32, HELPER_QUEUE_PACKETS, None, 0);
+        added.with_context(|| format!("cannot make a queue on processor {processor}"))?;
+    }
+    Ok(())
 }
 
 /// Keeps only the first line of the verifier's log.
@@ -148,43 +161,8 @@ fn with_kernel_call(function: u32) -> Vec<u8> {
 }
 
 /// The programs' tables, in this process's memory.
-#[derive(Debug)]
-pub(crate) struct Mapped(NonNull<Tables>);
+pub(crate) type Mapped = ridgeline_kernel::mapped::Mapped<Tables>;
 
+// SAFETY: `Tables` is made of atomics alone.
 #[expect(unsafe_code, reason = "memory that is shared with the kernel")]
-mod mapping {
-    use super::*;
-
-    // SAFETY: `Tables` is made of atomics alone.
-    unsafe impl Send for Mapped {}
-    // SAFETY: the same.
-    unsafe impl Sync for Mapped {}
-
-    impl Mapped {
-        /// The kernel refuses a map that is smaller than [`Tables`].
-        pub fn new(map: impl AsFd) -> io::Result<Self> {
-            let access = ProtFlags::READ | ProtFlags::WRITE;
-            // SAFETY: the kernel chooses an address that is not in use.
-            let start = unsafe {
-                mmap(ptr::null_mut(), size_of::<Tables>(), access, MapFlags::SHARED, map, 0)
-            }?;
-            NonNull::new(start.cast()).map(Self).ok_or(io::ErrorKind::AddrNotAvailable.into())
-        }
-    }
-
-    impl Deref for Mapped {
-        type Target = Tables;
-
-        fn deref(&self) -> &Tables {
-            // SAFETY: it is mapped until it is dropped, and any bytes are a valid `Tables`.
-            unsafe { self.0.as_ref() }
-        }
-    }
-
-    impl Drop for Mapped {
-        fn drop(&mut self) {
-            // SAFETY: no reference into it is left.
-            let _ = unsafe { munmap(self.0.as_ptr().cast(), size_of::<Tables>()) };
-        }
-    }
-}
+unsafe impl ridgeline_kernel::mapped::Atomics for Tables {}

@@ -13,6 +13,7 @@ use crate::census::Connection;
 use crate::host;
 use crate::placement::{Interface, Place};
 use crate::programs::Mapped;
+use crate::receiving::Balance;
 use crate::rules::Verdict;
 use crate::rules::limits::{CENSUS_LIFE, CLAIMS_PER_PORT};
 use crate::rules::packet::Address;
@@ -98,6 +99,20 @@ impl Tenant {
         self.tables.counted(self.membership.slot, verdict)
     }
 
+    pub fn judged_by(&self, processor: usize) -> u64 {
+        self.tables.judged_by(processor, self.membership.slot)
+    }
+
+    pub fn set_helpers(&self, balance: &Balance, has_parents_queue: bool) {
+        if self.place.may_be_tagged {
+            return;
+        }
+        self.slot().helps_parents.set_if_changed((!has_parents_queue).into());
+        for (group, helper) in self.slot().helpers.iter().enumerate() {
+            helper.set_if_changed(balance.helper(group).map_or(0, |core| core as u64 + 1));
+        }
+    }
+
     pub fn slot(&self) -> &Slot {
         &self.tables.slots[self.membership.slot as usize]
     }
@@ -135,6 +150,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
     slot.rations_until.set(0);
     slot.datagrams.source_interval.set(0);
     slot.census_until.set(0);
+    slot.helpers.iter().for_each(|helper| helper.set(0));
     for &(port, role) in &place.ports {
         let has_room = replace(&tables.ports[usize::from(port)], 0, PortClaim::new(number, role).0);
         ensure!(has_room, "{CLAIMS_PER_PORT} other addresses are filtered on port {port}");

@@ -31,24 +31,35 @@ pub fn load_congestion_control(address: IpAddr) {
     });
 }
 
-/// Chooses what a listener's connections begin with, and reports what they may miss later. On a
-/// short path CUBIC recovers from loss at once, and is the cheapest.
+/// Chooses what a listener's connections begin with, and reports what they may miss later.
 pub(crate) fn choose_for_listener(listener: &impl AsFd) {
     if !choose_for_long_path(listener) && OWN.get().is_some() {
         let remedy = "load the module tcp_bbr, and add bbr to net.ipv4.tcp_allowed_congestion_control. \
             Without it, a distant player who loses 1% of packets gets a small part of their line's rate";
         host::lacks("BBR", remedy);
     }
-    if set(listener, "cubic").is_err() && OWN.get().is_some_and(Option::is_none) {
+    if !choose_for_short_path(listener) && OWN.get().is_some_and(Option::is_none) {
         let remedy = "add cubic to net.ipv4.tcp_allowed_congestion_control. Without it, near players \
             can cost twice the processor time";
         host::lacks("CUBIC", remedy);
     }
 }
 
+/// On a short path CUBIC recovers from loss at once, and is the cheapest. False if the host lacks it.
+pub(crate) fn choose_for_short_path(socket: &impl AsFd) -> bool {
+    set(socket, "cubic").is_ok()
+}
+
 /// On a long path CUBIC collapses under random loss. False if the host has nothing better.
 pub(crate) fn choose_for_long_path(socket: &impl AsFd) -> bool {
     own_or_bbr(own().map(|own| own.player.name()), |name| set(socket, name))
+}
+
+/// Has distant players cost less, and wait in longer queues, while receiving is short of time.
+pub(crate) fn set_frugal(is_frugal: bool) {
+    if let Some(own) = own() {
+        own.set_frugal(is_frugal);
+    }
 }
 
 /// A flood on a child looks like congestion to the kernel's own controls, on a path of any length.

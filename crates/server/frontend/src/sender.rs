@@ -124,6 +124,18 @@ impl Sender {
 
     /// Gives the socket the room that a download needs, once the peer has shown that it reads.
     pub fn establish(&self, is_member: bool) -> io::Result<()> {
+        // A handshake that lost a packet can make a short path seem long.
+        let seemed_long = self.round_trip.get().is_some_and(|time| time >= LONG_PATH);
+        if seemed_long && !is_member {
+            let stream = &*self.stream.borrow();
+            if let Some(time) = ridgeline_tcp::round_trip(stream).filter(|&time| time < LONG_PATH) {
+                self.round_trip.set(Some(time));
+                crate::congestion::choose_for_short_path(stream);
+                if self.local.shared.filter.is_flooded() {
+                    set_retransmit_floor(stream, RetransmitFloor::Short);
+                }
+            }
+        }
         if self.round_trip.get().is_none() {
             self.round_trip.set(fit_to_path(&*self.stream.borrow(), !is_member));
         }

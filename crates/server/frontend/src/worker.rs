@@ -284,6 +284,7 @@ impl Worker {
             turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
             self.retain(|connection| connection.sweep(now));
             self.local.fit_cache(now);
+            crate::congestion::set_frugal(self.local.shared.filter.is_receiving_short());
             self.local.report_served();
         }
     }

@@ -4,3 +4,5 @@
 
 pub mod bpf;
 pub mod btf;
+pub mod mapped;
+pub mod note;

@@ -52,7 +52,7 @@ pub use reader::{Allowance, Reader};
 pub use reading::{Need, Reading};
 pub use relay::{Parts, Relay};
 pub use roots::{Roots, RunRoots, Unverified};
-pub use settings::Settings;
+pub use settings::{Dscp, Settings};
 pub use store::{Store, read_stored};
 pub use upstream::{Fetched, Upstream};
 pub use worker::Worker;

@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
-use ridgeline_control::{connect, explain_reset};
+use ridgeline_control::{connect_with, explain_reset};
 use ridgeline_proof::{Member, Time};
 use ridgeline_tcp::{losses, round_trip};
 use ridgeline_wire::frame::{CONNECTION, LEVEL, Request, encode_hello};
@@ -74,7 +74,13 @@ impl ParentLink {
         let port = parent.addresses.udp.expect("a parent has a data port");
         let address = parent.addresses.port_for(port, &worker.relay.member().addresses);
         let time = worker.fetcher.borrow().patience(id).to_connect();
-        let mut stream = timeout(time, connect(&worker.relay.identity, address)).await??;
+        let mark = |socket: SockRef| match worker.relay.parent_dscp {
+            Some(dscp) if address.is_ipv4() => socket.set_tos_v4(dscp.type_of_service().into()),
+            Some(dscp) => socket.set_tclass_v6(dscp.type_of_service().into()),
+            None => Ok(()),
+        };
+        let mut stream =
+            timeout(time, connect_with(&worker.relay.identity, address, mark)).await??;
         let round_trip = round_trip(&stream).unwrap_or_default();
         worker.fetcher.borrow_mut().handle_opened(id, round_trip);
         stream.set_nodelay(true)?;

@@ -58,6 +58,7 @@ pub struct Relay {
     pub(crate) prewarm: Prewarm,
     pub(crate) filter: Filter,
     pub(crate) congestion_control: Option<&'static str>,
+    pub(crate) parent_dscp: Option<crate::Dscp>,
     pub(crate) metrics: Metrics,
     pub(crate) followed: Option<Arc<Followed>>,
     /// Whether one of its workers watches the parents.
@@ -194,6 +195,9 @@ impl Relay {
 
     fn new(directory: Arc<dyn Directory>, parts: Parts, metrics: Metrics) -> io::Result<Self> {
         let Parts { identity, data_dir, settings, store, filter, congestion_control } = parts;
+        if settings.parent_dscp.is_some() {
+            filter.note_parents_queue();
+        }
         let me = identity.member().cloned();
         let me = me.ok_or_else(|| io::Error::other("a relay needs a node's credential"))?;
         let (memory, quota) = (mebibytes(settings.memory_mib), mebibytes(settings.disk_mib));
@@ -221,6 +225,7 @@ impl Relay {
             prewarm: Prewarm::new(settings),
             filter,
             congestion_control,
+            parent_dscp: settings.parent_dscp,
             metrics,
             followed: None,
             has_watcher: false.into(),

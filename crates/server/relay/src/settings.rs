@@ -30,6 +30,36 @@ pub struct Settings {
     pub prewarm: Vec<String>,
     /// The most that pre-warming fetches in a second, in MiB.
     pub prewarm_mib_per_second: NonZeroU32,
+    /// A secret mark for its connections to parents, by which a network card can give their packets
+    /// a queue that a flood does not fill.
+    // It lets a cold edge keep most of its rate in a flood. Off, because it needs a rule on the card
+    // and a network that leaves the mark alone. Turn it on where you have both. See
+    // journal/parents-queue.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent_dscp: Option<Dscp>,
+}
+
+/// A code point for differentiated services (RFC 2474), other than the default one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
+pub struct Dscp(u8);
+
+impl Dscp {
+    /// The byte of the IP header that has it.
+    pub fn type_of_service(self) -> u8 {
+        self.0 << 2
+    }
+}
+
+impl TryFrom<u8> for Dscp {
+    type Error = &'static str;
+
+    fn try_from(number: u8) -> Result<Self, Self::Error> {
+        match number {
+            1..=63 => Ok(Self(number)),
+            _ => Err("a DSCP is a number from 1 to 63"),
+        }
+    }
 }
 
 impl Default for Settings {
@@ -42,6 +72,7 @@ impl Default for Settings {
             signature_checks_per_second: const { NonZeroU32::new(16_000).unwrap() },
             prewarm: Vec::new(),
             prewarm_mib_per_second: const { NonZeroU32::new(64).unwrap() },
+            parent_dscp: None,
         }
     }
 }

@@ -54,6 +54,9 @@ pub(super) const FLOOD_FAILED: Figure =
     figure("failed flooded", |reports| flooded(reports, "failed"));
 pub(super) const KEPT: Figure =
     figure("% kept", |reports| 100.0 * flooded(reports, GOODPUT) / quiet(reports, GOODPUT));
+/// What is kept by the flooded edge together with seven that are in peace.
+pub(super) const REGION_KEPT: Figure =
+    figure("% kept by eight", |reports| (700.0 + (KEPT.read)(reports)) / 8.0);
 pub(super) const FIRST_BYTE_GROWTH: Figure = figure("first byte p99 times", |reports| {
     flooded(reports, FIRST_BYTE) / quiet(reports, FIRST_BYTE)
 });

@@ -28,7 +28,7 @@ const HTTP: &str = "--via plain-http";
 pub(super) fn rows() -> Vec<Row> {
     let whole = Scale { group: "target", divisor: 1, cores: FOUR_CORES };
     let half = Scale { group: "half", divisor: 2, cores: TWO_CORES };
-    let groups = [whole.rows(), half.rows(), cost(), flood()];
+    let groups = [whole.rows(), half.rows(), cost(), flood(), region()];
     groups.into_iter().flatten().collect()
 }
 
@@ -171,10 +171,9 @@ fn flood() -> Vec<Row> {
     let edge = format!("--rig nic {FOUR_CORES} {FORGERS}");
     let small = format!("--rig nic {TWO_CORES} {FORGERS}");
     let three = format!("--rig nic --workers 3 --receive-cores 1 {FORGERS}");
-    // The attackers know the parents' address, so they match this rule too.
-    let steer = "--steer src-ip=10.20.0.1";
-    // Each forged frame crosses one more link on its way to the card.
-    let card = format!("--rig card {steer} {FOUR_CORES} --attack-cores 10 --copies 8");
+    // The attackers know the parents' address, and guess at the mark.
+    let steer = "--steer src-ip=10.20.0.1,tos=108 --set relay.parent_dscp=27";
+    let card = format!("--rig card {steer} {FOUR_CORES} {FORGERS}");
     let crowd = "--players 10000 --file-size 1MiB --files 512";
     let all = format!("--attack-cores 10 --copies 8 {WARM}{}", all_kinds());
     vec![
@@ -190,6 +189,19 @@ fn flood() -> Vec<Row> {
         keeps("scattered", format!("{small} {WARM} --attack scattered=20000"), 70.0, 30.0),
         keeps("three-workers", format!("{three} {WARM}"), 70.0, 44.0),
         keeps("three-workers-cold", format!("{three} {COLD}"), 70.0, 3.7),
+    ]
+}
+
+/// A region of eight edges, each with 800 players by plain HTTP. Eight do not fit on one machine, so
+/// one is measured. Warm edges share nothing, and these players never move to another.
+fn region() -> Vec<Row> {
+    let edge =
+        format!("--rig nic {FOUR_CORES} --wire-cores 2 {PATCH} --players 800 {HTTP} {FORGERS}");
+    let eighth = "--attack fake-roots=250000 --attack missing-names=125000";
+    let peace = (PEACE_GBIT, AtLeast(20.0));
+    vec![
+        attacked("region/one-flooded", &edge, &[(REGION_KEPT, AtLeast(95.0)), peace]),
+        attacked("region/spread", &format!("{edge} {eighth}"), &[(KEPT, AtLeast(95.0)), peace]),
     ]
 }
 

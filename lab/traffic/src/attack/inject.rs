@@ -31,31 +31,36 @@ pub(super) const NOBODY_BLOCK: u8 = 67;
 /// spend their time on the lock of the server's queue.
 const GATHERING_TIME: u32 = 30_000;
 
-/// Hands every frame that arrives on one interface to another, until it is dropped.
+/// Hands every frame that arrives on an interface to the server, until it is dropped.
 #[derive(Debug)]
 pub struct Redirect {
     programs: Ebpf,
 }
 
 impl Redirect {
-    /// Both interfaces are in the world of the rig that this thread has entered. Frames must come
+    /// The interface is in the world of the rig that this thread has entered. Frames must come
     /// with their checksums filled in.
-    pub fn attach(from: &str, to: &str) -> Result<Self> {
-        Self::with_copies(from, to, 1)
+    pub fn attach(from: &str) -> Result<Self> {
+        Self::with_copies(from, 1)
     }
 
     /// If there are several copies, each gets sequence numbers of its own.
-    fn with_copies(from: &str, to: &str, copies: u32) -> Result<Self> {
-        ensure!(rig::is_entered(), "frames are redirected only inside a rig");
+    fn with_copies(from: &str, copies: u32) -> Result<Self> {
+        let rule = rig::entered_rule().context("frames are redirected only inside a rig")?;
         let mut programs = EbpfLoader::new()
             .btf(None)
             .map_max_entries("COPIES", copies)
+            .map_max_entries("STEERED", copies)
+            .override_global("RULE", &rule.tests, true)
             .override_global("NOBODY_BLOCK", &NOBODY_BLOCK, true)
             .load(PROGRAMS)?;
         let vary = load(&mut programs, "vary")?.fd()?.try_clone()?;
-        let mut map = DevMap::try_from(programs.map_mut("COPIES").context("no such map")?)?;
-        for copy in 0..copies {
-            map.set(copy, if_nametoindex(to)?, (copies > 1).then_some(&vary), 0)?;
+        let steered = if rule.is_empty() { rig::WORLD_INTERFACE } else { rig::STEERED_INTERFACE };
+        for (name, to) in [("COPIES", rig::WORLD_INTERFACE), ("STEERED", steered)] {
+            let mut map = DevMap::try_from(programs.map_mut(name).context("no such map")?)?;
+            for copy in 0..copies {
+                map.set(copy, if_nametoindex(to)?, (copies > 1).then_some(&vary), 0)?;
+            }
         }
         load(&mut programs, "copy")?.attach(from, XdpMode::Driver)?;
         Ok(Self { programs })
@@ -103,7 +108,7 @@ impl Injector {
         ))?;
         world.set(&format!("{name}x"), "gro_flush_timeout", GATHERING_TIME)?;
         world.set(&format!("{name}x"), "napi_defer_hard_irqs", 2)?;
-        let redirect = Redirect::with_copies(&format!("{name}x"), rig::ENTRANCE, copies as u32)?;
+        let redirect = Redirect::with_copies(&format!("{name}x"), copies as u32)?;
         let mut entries = getifaddrs()?.filter(|entry| entry.interface_name == name);
         let link = entries.find_map(|entry| entry.address?.as_link_addr().copied());
         let socket = Socket::new(Domain::PACKET, Type::RAW, None)?;

@@ -8,7 +8,7 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::AsRawFd;
 use std::time::Instant;
 
-use etherparse::{PacketBuilder, TcpHeader, TcpOptionElement};
+use etherparse::{IpHeaders, IpNumber, Ipv4Header, PacketBuilder, TcpHeader, TcpOptionElement};
 use fastrand::Rng;
 use nix::libc::{in_addr, in_pktinfo};
 use nix::sys::socket::{ControlMessage, LinkAddr, MsgFlags, MultiHeaders, SockaddrIn, sendmmsg};
@@ -105,11 +105,14 @@ fn wrap(
         let target = to.ports[rng.usize(..to.ports.len())];
         Ends { peer: SocketAddrV4::new(nobody, rng.u16(1024..)), target }
     });
-    let ip = PacketBuilder::ethernet2(rig::WORLD_MAC, rig::SERVER_MAC).ipv4(
-        peer.ip().octets(),
-        target.ip().octets(),
-        64,
-    );
+    let mut header =
+        Ipv4Header::new(0, 64, IpNumber::TCP, peer.ip().octets(), target.ip().octets())?;
+    if matches!(guise, Guise::Parent) {
+        // A relay may mark its links to parents, and the mark has to be guessed.
+        header.dscp = rng.u8(..64).try_into()?;
+    }
+    let ip = PacketBuilder::ethernet2(rig::WORLD_MAC, rig::SERVER_MAC)
+        .ip(IpHeaders::Ipv4(header, Default::default()));
     let mut tcp = TcpHeader::new(peer.port(), target.port(), rng.u32(..), u16::MAX);
     match guise {
         Guise::Datagram => return Ok(ip.udp(peer.port(), target.port()).write(frame, payload)?),

@@ -29,7 +29,6 @@ use std::{fs, io};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
-use self::card::Card;
 pub use self::last_mile::{Carried, LastMile};
 pub use self::lines::Lines;
 pub(crate) use self::namespace::Namespace;
@@ -51,15 +50,15 @@ pub const WORLD_MAC: [u8; 6] = [2, 0, 0, 0, 0, 1];
 /// A name of the world's end.
 pub const WORLD_INTERFACE: &str = "wan0";
 
-/// Where bare frames for the server go in: the world's end, or the part of a card that steers.
-pub(crate) const ENTRANCE: &str = "way0";
+/// On `--rig card`, the world's end of the link that has the queues of the rule.
+pub(crate) const STEERED_INTERFACE: &str = "wan1";
 
 /// A busy card interrupts no more often than this, in microseconds. Without it every
 /// acknowledgement would cost the server a switch of threads.
 const INTERRUPT_INTERVAL: usize = 50;
 
-/// The world of every rig that this process has now.
-static WORLDS: Mutex<Vec<u64>> = Mutex::new(Vec::new());
+/// The world of every rig that this process has now, with its card's rule.
+static WORLDS: Mutex<Vec<(u64, Rule)>> = Mutex::new(Vec::new());
 
 /// What lies between the measured server and everyone else.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
@@ -69,7 +68,7 @@ pub enum Kind {
     Loopback,
     /// A stand-in for a network card, which needs root
     Nic,
-    /// The same, with frames dealt to its queues by a hash of their flow, or by --steer
+    /// The same, with queues of their own for the frames that match --steer
     Card,
 }
 
@@ -142,10 +141,6 @@ impl Options {
             let spare = layout.wire.split_off(most);
             layout.players.extend(spare);
         }
-        if self.rig == Kind::Card {
-            let queues = 2 * receivers(&layout).len();
-            card::take_cores(&mut layout, queues)?;
-        }
         Ok(layout)
     }
 }
@@ -181,7 +176,8 @@ pub struct Rig {
     server: Namespace,
     _polling: Namespace,
     outlet: Option<Redirect>,
-    card: Option<Card>,
+    /// The server's end of the link that has the queues of a card's rule.
+    steered: Option<End>,
     /// The cores that receive what the server sends.
     wire: Vec<usize>,
     nic: End,
@@ -200,6 +196,14 @@ struct End {
 }
 
 impl End {
+    /// Has it join frames in a thread for each queue, which wakes at most once in `micros`.
+    fn receive_in_threads(&self, side: &Namespace, micros: usize) -> Result<()> {
+        side.run(&format!("ethtool -K {} gro on", self.name))?;
+        side.set(&self.name, "threaded", 1)?;
+        side.set(&self.name, "gro_flush_timeout", 1000 * micros)?;
+        side.set(&self.name, "napi_defer_hard_irqs", 1)
+    }
+
     /// The ids of the kernel's threads that receive for it.
     fn threads(&self) -> io::Result<Vec<u32>> {
         let prefix = format!("napi/{}-", self.name);
@@ -239,9 +243,7 @@ impl Rig {
         static MADE: AtomicU8 = AtomicU8::new(0);
         let unique = format!("{:x}x{:x}", std::process::id(), MADE.fetch_add(1, Ordering::Relaxed));
         let receivers = receivers(layout);
-        // A card has a second set of queues, for its rule.
-        let queues = receivers.repeat(if options.rig == Kind::Card { 2 } else { 1 });
-        let nic = End { name: format!("nic{unique}"), cores: queues };
+        let nic = End { name: format!("nic{unique}"), cores: receivers.to_vec() };
         // Its threads get only what the server's XDP program sends back, which answers attackers.
         let wan = End { name: format!("wan{unique}"), cores: layout.attackers.clone() };
         let out = End { name: format!("out{unique}"), cores: layout.players.clone() };
@@ -261,10 +263,21 @@ impl Rig {
         outlet::add(&world, &out.name)?;
         let _polling = polling::start(&layout.wire)?;
         let wire = if layout.wire.is_empty() { &layout.players } else { &layout.wire }.clone();
-        let mut rig =
-            Self { home, world, server, _polling, outlet: None, card: None, wire, nic, wan, out };
+        let mut rig = Self {
+            home,
+            world,
+            server,
+            _polling,
+            outlet: None,
+            steered: None,
+            wire,
+            nic,
+            wan,
+            out,
+        };
         rig.route()?;
-        rig.imitate_card(options.interrupt_interval.unwrap_or(INTERRUPT_INTERVAL))?;
+        let interrupt_interval = options.interrupt_interval.unwrap_or(INTERRUPT_INTERVAL);
+        rig.imitate_card(interrupt_interval)?;
         if options.as_installed {
             rig.install_settings()?;
         }
@@ -283,13 +296,11 @@ impl Rig {
             shaping::limit_all(&rig.server, nic, megabits)?;
         }
         rig.world.enter()?;
-        WORLDS.lock().push(rig.world.id()?);
+        WORLDS.lock().push((rig.world.id()?, options.steer.unwrap_or_default()));
         if options.rig == Kind::Card {
-            let rule = options.steer.unwrap_or_default();
-            rig.card = Some(Card::start(&rig.world, &layout.card, rule)?);
-        } else {
-            let wan = &rig.wan.name;
-            rig.world.run(&format!("ip link property add dev {wan} altname {ENTRANCE}"))?;
+            let end = End { name: format!("fit{unique}"), cores: receivers.to_vec() };
+            rig.add_steered_queues(&end, interrupt_interval)?;
+            rig.steered = Some(end);
         }
         rig.outlet = Some(outlet::open(&rig.out.name)?);
         rig.pin()?;
@@ -356,15 +367,8 @@ impl Rig {
         // Each end joins frames itself. A veth uses its receive queues only if GRO is on at that end
         // and TSO is off at the other, so what the server sends goes straight to the wire cores.
         self.world.run(&format!("ethtool -K {wan} tso off tx-udp-segmentation off"))?;
-        for (side, name, micros) in [
-            (&self.server, &self.nic.name, interrupt_interval),
-            (&self.world, wan, INTERRUPT_INTERVAL),
-        ] {
-            side.run(&format!("ethtool -K {name} gro on"))?;
-            side.set(name, "threaded", 1)?;
-            side.set(name, "gro_flush_timeout", 1000 * micros)?;
-            side.set(name, "napi_defer_hard_irqs", 1)?;
-        }
+        self.nic.receive_in_threads(&self.server, interrupt_interval)?;
+        self.wan.receive_in_threads(&self.world, INTERRUPT_INTERVAL)?;
         for queue in 0..self.nic.cores.len() {
             self.world.set(wan, &format!("queues/rx-{queue}/rps_cpus"), core_mask(&self.wire))?;
         }
@@ -379,19 +383,18 @@ impl Rig {
     /// an interrupt would. Call it again once an XDP program is attached or gone.
     pub fn pin(&self) -> Result<()> {
         let queues = self.nic.cores.len();
-        for (end, queues) in [(&self.nic, queues), (&self.wan, queues), (&self.out, outlet::QUEUES)]
-        {
+        let mut ends =
+            vec![(&self.nic, queues, 1), (&self.wan, queues, 1), (&self.out, outlet::QUEUES, 1)];
+        // A card's queues take turns. A thread of equal priority would never get one in a flood, so
+        // the queues of its rule come first.
+        ends.extend(self.steered.iter().map(|end| (end, queues, 2)));
+        for (end, queues, priority) in ends {
             let threads = end.threads()?;
             ensure!(
                 threads.len() == queues,
                 "the kernel's threads are not in /proc, so this may be a container"
             );
-            for (queue, (thread, core)) in threads.iter().zip(end.cores.iter().cycle()).enumerate()
-            {
-                // A card's queues take turns. A thread of equal priority would never get one in a
-                // flood, so the queues of its rule come first.
-                let is_steered = self.card.is_some() && queue >= queues / 2;
-                let priority = if is_steered && end.name == self.nic.name { 2 } else { 1 };
+            for (thread, core) in threads.iter().zip(end.cores.iter().cycle()) {
                 self.home.run(&format!(
                     "taskset -pc {core} {thread}
                     chrt --fifo -p {priority} {thread}"
@@ -403,7 +406,16 @@ impl Rig {
 
     /// The ids of the kernel's threads that receive for the server.
     pub fn receiving_threads(&self) -> io::Result<Vec<u32>> {
-        self.nic.threads()
+        let mut threads = self.nic.threads()?;
+        if let Some(steered) = &self.steered {
+            threads.extend(steered.threads()?);
+        }
+        Ok(threads)
+    }
+
+    /// On `--rig card`, the server's name for the queues of the rule. It must filter those too.
+    pub fn steered_interface(&self) -> Option<&str> {
+        self.steered.as_ref().map(|end| end.name.as_str())
     }
 
     /// The name of the server's end of the link.
@@ -434,18 +446,13 @@ impl Rig {
 
     /// What has been sent to the server so far.
     pub fn arrivals(&self) -> Result<Arrivals> {
-        let sent = self.world.sent_by(|name| name == self.wan.name)?;
+        let sent = self.world.sent_by(|name| name == self.wan.name || name == STEERED_INTERFACE)?;
         Ok(Arrivals { delivered: sent.packets, dropped: sent.dropped })
     }
 
-    /// How many of those frames each of its queues has had.
-    pub fn arrivals_by_queue(&self) -> Result<Vec<u64>> {
-        let mut ethtool = std::process::Command::new("ethtool");
-        let output = self.inside(|| ethtool.args(["-S", &self.nic.name]).output())??;
-        let counters = String::from_utf8(output.stdout)?;
-        let counters = counters.lines().filter(|line| line.contains("rx_queue_"));
-        let counts = counters.filter_map(|line| line.split_once("_xdp_packets: "));
-        Ok(counts.map(|(_, count)| count.parse()).collect::<Result<_, _>>()?)
+    /// How many of those that were delivered matched a card's rule.
+    pub fn steered_arrivals(&self) -> Result<u64> {
+        Ok(self.world.sent_by(|name| name == STEERED_INTERFACE)?.packets)
     }
 
     /// What the server has sent so far. Losses on lines count only while those lines last.
@@ -465,7 +472,7 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        WORLDS.lock().retain(|&id| self.world.id().is_ok_and(|own| own != id));
+        WORLDS.lock().retain(|&(id, _)| self.world.id().is_ok_and(|own| own != id));
         // It fails only without the privilege that built the rig.
         let _ = self.home.enter();
     }
@@ -477,7 +484,13 @@ fn mac(address: [u8; 6]) -> String {
 
 /// Whether this thread is in the world of a rig that this process built.
 pub fn is_entered() -> bool {
-    Namespace::current().and_then(|own| own.id()).is_ok_and(|id| WORLDS.lock().contains(&id))
+    entered_rule().is_some()
+}
+
+/// That rig's rule for steering, which may be empty.
+pub(crate) fn entered_rule() -> Option<Rule> {
+    let own = Namespace::current().and_then(|own| own.id()).ok()?;
+    WORLDS.lock().iter().find(|(id, _)| *id == own).map(|(_, rule)| *rule)
 }
 
 /// Whether packets that this thread sends to `address` stay on loopback or in a rig.

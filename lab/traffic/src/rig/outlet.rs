@@ -7,7 +7,7 @@
 use anyhow::Result;
 
 use super::namespace::{Namespace, core_mask};
-use super::{ENTRANCE, WORLD_INTERFACE, WORLD_MAC, mac};
+use super::{WORLD_INTERFACE, WORLD_MAC, mac};
 use crate::attack::inject::Redirect;
 
 /// The interface that the world's route to the server leads into.
@@ -26,7 +26,7 @@ pub(super) fn add(world: &Namespace, far: &str) -> Result<()> {
 
 /// Passes frames on until the result is dropped. This thread must be in the world.
 pub(super) fn open(far: &str) -> Result<Redirect> {
-    let mut redirect = Redirect::attach(far, ENTRANCE)?;
+    let mut redirect = Redirect::attach(far)?;
     redirect.discard_answers(WORLD_INTERFACE)?;
     Ok(redirect)
 }
@@ -42,7 +42,7 @@ pub(super) fn open_for_pinned(world: &Namespace, name: &str, cores: &[usize]) ->
             world.set(name, &format!("queues/tx-{queue}/xps_cpus"), core_mask(&[core]))?;
         }
     }
-    Redirect::attach(&far, ENTRANCE)
+    Redirect::attach(&far)
 }
 
 /// Frames leave it whole and with their checksums.

@@ -14,14 +14,15 @@ const OFFSET_MAX: u32 = 62;
 /// A rule for IPv4 frames with no IP options, written `FIELD=VALUE,...`. All fields must match.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Rule {
-    tests: [[u32; 3]; TESTS_MAX],
+    /// Each has an offset in the frame, a mask, and the value of those two bytes under it.
+    pub(crate) tests: [[u32; 3]; TESTS_MAX],
     count: usize,
 }
 
 impl Rule {
-    /// Each has an offset in the frame, a mask, and the value of those two bytes under it.
-    pub(super) fn tests(&self) -> &[[u32; 3]] {
-        &self.tests[..self.count]
+    /// With no tests, it matches nothing.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.count == 0
     }
 
     fn add(&mut self, offset: u32, mask: u16, value: u16) -> Result<()> {
@@ -84,7 +85,7 @@ mod tests {
         let ip = PacketBuilder::ethernet2([0; 6], [0; 6]).ipv4([10, 20, 0, 1], [10, 20, 0, 2], 64);
         ip.udp(7, 9).write(&mut frame, &[1, 2]).unwrap();
         let matches = |text: &str| {
-            text.parse::<Rule>().unwrap().tests().iter().all(|&[offset, mask, value]| {
+            text.parse::<Rule>().unwrap().tests.iter().all(|&[offset, mask, value]| {
                 let word = u16::from_be_bytes(*frame[offset as usize..].first_chunk().unwrap());
                 u32::from(word) & mask == value
             })

@@ -34,6 +34,15 @@ pub const ROUND_TRIP_LIFE: u32 = 10_000_000;
 /// A burst is what the path carries in this time, so it adds half of that to the average queue.
 pub const BURST_TIME: u32 = 16_000;
 
+/// The same for a frugal host. It fits a queue of 50 ms.
+pub const FRUGAL_BURST_TIME: u32 = 32_000;
+
+/// The least that such a host sends at once, unless the queue overflows. It fits a queue of 16 packets.
+pub const FRUGAL_BURST_MIN: u32 = 10;
+
+/// What it leaves in the queue before each burst, so that a busy host may be this late with the next.
+pub const FRUGAL_SLACK: u32 = 12_000;
+
 /// The least that is sent at once.
 pub const BURST_MIN: u32 = 2;
 

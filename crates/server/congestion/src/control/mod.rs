@@ -5,6 +5,9 @@
 //! But packets leave in bursts, and it is an acknowledgement that releases each burst, by opening
 //! the window just far enough. So a steady download needs no timer. The kernel's own pacing takes
 //! over whenever acknowledgements are too few or too uneven to keep time.
+//!
+//! A host that is short of time to receive is *frugal* with players. It sends longer bursts, never
+//! uses a timer, and says which acknowledgement it awaits, so that the flood filter can drop the rest.
 
 mod gate;
 mod limits;
@@ -22,6 +25,8 @@ use self::rivals::Rivals;
 pub enum Peer {
     /// Anyone.
     Player,
+    /// The same, while the host is short of time to receive.
+    PlayerInCrowd,
     /// A relay. A flood may overrun its receive queue, and so lose half of what it is sent.
     Child,
 }
@@ -54,6 +59,13 @@ pub struct Order {
     pub pace: Rate,
     /// Whether the kernel has to keep to that pace with a timer.
     pub needs_timer: bool,
+    /// No acknowledgement matters until only this many packets are in flight.
+    pub awaited: u32,
+}
+
+impl Order {
+    /// The value of [`Self::awaited`] if any acknowledgement may matter.
+    pub const AWAITS_ANY: u32 = u32::MAX;
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,12 +97,15 @@ pub struct Control {
     phase: Phase,
     /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
     epoch: u8,
+    is_frugal: bool,
+    /// The packets that a frugal sender's last acknowledgement released, up to the longest burst.
+    released: u8,
 }
 
 impl Control {
     /// `ack.round_trip` is the handshake's.
     #[inline(always)]
-    pub fn new(ack: &Ack) -> Self {
+    pub fn new(ack: &Ack, peer: Peer) -> Self {
         Self {
             path: Path::new(ack.now, ack.round_trip, ack.delivered, ack.lost),
             rivals: Rivals::NONE,
@@ -101,12 +116,24 @@ impl Control {
             boost: 100,
             phase: Phase::Starting,
             epoch: 0,
+            released: 0,
+            is_frugal: peer == Peer::PlayerInCrowd,
         }
     }
 
-    /// The packets to send at once.
+    /// The packets to hand to the card at once.
     #[inline(always)]
-    pub fn burst(&self) -> u32 {
+    pub fn send_packets(&self) -> u32 {
+        if self.is_frugal { self.burst().max(self.released.into()) } else { self.burst() }
+    }
+
+    /// The packets that usually leave together.
+    #[inline(always)]
+    fn burst(&self) -> u32 {
+        if self.is_frugal {
+            let wanted = self.path.rate().packets_in(FRUGAL_BURST_TIME).max(FRUGAL_BURST_MIN);
+            return wanted.min(self.burst_max);
+        }
         let least = if self.is_unpaced() { BURST_VERY_SLOW } else { BURST_SLOW };
         self.path.rate().packets_in(BURST_TIME).max(least).min(self.burst_max)
     }
@@ -119,6 +146,7 @@ impl Control {
 
     #[inline(always)]
     pub fn acknowledge(&mut self, ack: &Ack, peer: Peer) -> Order {
+        self.is_frugal = peer == Peer::PlayerInCrowd;
         if self.path.expire(ack) && self.phase == Phase::Cruising {
             (self.phase, self.epoch) = (Phase::Dipping, 0);
         }
@@ -132,6 +160,9 @@ impl Control {
         if self.phase == Phase::Settling && ack.in_flight <= self.path.pipe() {
             self.cruise(ack);
         }
+        if self.is_frugal {
+            return self.frugal(ack);
+        }
         self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
         let mut order = self.paced(ack.in_flight, peer);
         let released = self.gate.release(ack, &order, self.burst());
@@ -144,6 +175,43 @@ impl Control {
             (order.window, order.needs_timer) = (ack.in_flight + released, false);
         }
         order
+    }
+
+    /// A burst leaves whenever the window has room for all of it.
+    #[inline(always)]
+    fn frugal(&mut self, ack: &Ack) -> Order {
+        let burst = self.burst();
+        let fill = self.path.rate().packets_in(self.path.round_trip.max(ROUND_TRIP_MIN));
+        let wanted = if self.phase == Phase::Cruising && !self.rivals.set_the_window() {
+            let short_queue = self.path.rate().time_for(self.frugal_queue() / 4);
+            let is_queued =
+                self.path.mean > self.path.round_trip + short_queue.max(self.path.round_trip / 32);
+            scale(fill, if is_queued { self.boost } else { PROBING_GAIN }) + self.frugal_queue()
+        } else if self.phase == Phase::Settling {
+            fill + burst
+        } else if self.phase == Phase::Starting {
+            scale(fill, WINDOW_GAIN) + burst
+        } else {
+            self.window_wanted()
+        };
+        // With no pace, a whole window would leave at once after a pause, and overflow the queue.
+        let at_once = self.path.rate().packets_in(FRUGAL_BURST_TIME).min(3 * burst).max(burst);
+        let most = wanted.min(ack.in_flight + at_once + burst / 2);
+        self.window = (self.window + ack.acked).min(most).max(WINDOW_MIN);
+        let order = self.paced(ack.in_flight, Peer::PlayerInCrowd);
+        let burst = burst.min(order.window * 2 / 3).max(1);
+        let room = order.window.saturating_sub(ack.in_flight);
+        let released =
+            if (burst..=BURST_MAX).contains(&room) { room } else { room / burst * burst };
+        self.released = released.min(BURST_MAX) as u8;
+        Order { window: (ack.in_flight + released).max(1), awaited: order.window - burst, ..order }
+    }
+
+    /// The packets that are queued just after a frugal burst.
+    #[inline(always)]
+    fn frugal_queue(&self) -> u32 {
+        let burst = self.burst();
+        burst + self.path.rate().packets_in(FRUGAL_SLACK).max(QUEUE_VERY_SLOW).min(2 * burst)
     }
 
     /// The order that leaves pacing to the kernel.
@@ -160,7 +228,8 @@ impl Control {
         let floor = if peer == Peer::Child { CHILD_WINDOW_MIN } else { 0 };
         let least = Rate::of(least.max(floor), self.path.round_trip);
         let pace = Rate(scale(self.path.rate().0, scale(gain, self.boost)).max(least.0));
-        Order { window: self.window.min(self.rivals.window).max(floor), pace, needs_timer: true }
+        let window = self.window.min(self.rivals.window).max(floor);
+        Order { window, pace, needs_timer: !self.is_frugal, awaited: Order::AWAITS_ANY }
     }
 
     #[inline(always)]
@@ -193,7 +262,10 @@ impl Control {
     #[inline(always)]
     fn end_starting_epoch(&mut self, epoch: &Epoch, ack: &Ack) {
         let rate = self.path.rate().0;
-        if rate >= scale(self.plateau, PROBING_GAIN) {
+        if self.is_frugal && epoch.lost > (epoch.delivered / 8).max(1) {
+            // Repairing an overflow costs far more than sending.
+            (self.phase, self.epoch) = (Phase::Settling, 0);
+        } else if rate >= scale(self.plateau, PROBING_GAIN) {
             (self.plateau, self.epoch) = (rate, 0);
         } else if !ack.is_app_limited {
             self.epoch += 1;
@@ -218,6 +290,10 @@ impl Control {
     /// The average queue that its own bursts make, and on a slow line its smallest window.
     #[inline(always)]
     fn own_queue(&self) -> u32 {
+        // The few acknowledgements that it hears may all be of a burst's last packets.
+        if self.is_frugal {
+            return self.path.rate().time_for(self.frugal_queue());
+        }
         let spare = if self.is_very_slow() { 2 * QUEUE_VERY_SLOW } else { WINDOW_MIN };
         self.path.rate().time_for(self.burst() / 2 + spare)
     }

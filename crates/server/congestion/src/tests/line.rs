@@ -39,6 +39,8 @@ pub struct Tally {
     pub lost: u32,
     pub sends: u32,
     pub timers: u32,
+    /// The acknowledgements that the flood filter would pass.
+    pub heard: u32,
 }
 
 /// What the kernel notes with a packet, to work out the delivery rate.
@@ -73,9 +75,13 @@ struct Flow {
 
 impl Flow {
     fn new(sender: Sender, round_trip: u32) -> Self {
-        let control = Control::new(&Ack { round_trip, ..Ack::default() });
+        let peer = match sender {
+            Sender::Own(Peer::PlayerInCrowd) => Peer::PlayerInCrowd,
+            _ => Peer::Player,
+        };
+        let control = Control::new(&Ack { round_trip, ..Ack::default() }, peer);
         let (totals, note, tally) = Default::default();
-        let order = control.paced(0, Peer::Player);
+        let order = control.paced(0, peer);
         let (paced_until, has_timer, rival_window, backed_off_at) = (0, false, 10.0, 0);
         Self {
             sender,
@@ -121,10 +127,15 @@ impl Flow {
                 if self.backed_off_at == 0 { 1.0 } else { 0.53 / self.rival_window };
             return;
         };
+        self.totals.acked += 1;
+        if self.totals.in_flight > self.order.awaited {
+            return;
+        }
+        self.tally.heard += 1;
         let interval = (now - packet.delivered_at).max(packet.sent_at - packet.earlier_sent_at);
         let ack = Ack {
             now,
-            acked: 1,
+            acked: std::mem::take(&mut self.totals.acked),
             round_trip: now - packet.sent_at,
             rate: Rate::of(delivered - packet.delivered, interval),
             delivered_at_send: packet.delivered,
@@ -135,12 +146,12 @@ impl Flow {
 
     /// The packets that leave together now. If the pace holds them back, it gives the time instead.
     fn send(&mut self, now: u32) -> Result<u32, u32> {
-        let Order { window, pace, needs_timer } = self.order;
-        let room = |window: u32| window.saturating_sub(self.totals.in_flight);
+        let Order { window, pace, needs_timer, .. } = self.order;
+        let room = |window: u32| window.saturating_sub(self.totals.in_flight + self.totals.acked);
         let count = match self.sender {
             Sender::Rival => room(self.rival_window as u32),
             Sender::Own(_) if needs_timer && now < self.paced_until => return Err(self.paced_until),
-            Sender::Own(_) => room(window).min(self.control.burst()),
+            Sender::Own(_) => room(window).min(self.control.send_packets()),
         };
         if needs_timer {
             let micros =

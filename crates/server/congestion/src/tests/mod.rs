@@ -6,6 +6,7 @@ use self::line::{Line, Sender};
 use crate::control::Peer;
 
 const PLAYER: Sender = Sender::Own(Peer::Player);
+const IN_CROWD: Sender = Sender::Own(Peer::PlayerInCrowd);
 
 /// 50 Mbit/s, 40 ms away, with a queue of one round trip.
 const HOME: Line = Line { megabits: 50.0, round_trip_ms: 40, queue_ms: 40, loss_percent: 0.0 };
@@ -72,6 +73,43 @@ fn a_child_that_loses_much_of_what_it_is_sent_gets_most_of_the_rest() {
         let line = Line { megabits: 200.0, round_trip_ms, loss_percent: 40.0, ..HOME };
         let outcome = line.run(&[Sender::Own(Peer::Child)]);
         assert!(outcome.flows[0].percent > 0.8 * 60.0, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_frugal_sender_fills_a_line_with_no_timer_and_one_acknowledgement_for_each_burst() {
+    for (megabits, round_trip_ms, queue_ms, burst) in [
+        (0.5, 50, 384, 8),
+        (1.0, 80, 192, 8),
+        (3.0, 20, 64, 8),
+        (5.0, 80, 50, 10),
+        (20.0, 80, 50, 35),
+        (100.0, 50, 50, 35),
+    ] {
+        let outcome =
+            Line { megabits, round_trip_ms, queue_ms, loss_percent: 0.1 }.run(&[IN_CROWD]);
+        let flow = &outcome.flows[0];
+        assert!(flow.percent > 95.0 && flow.lost < flow.sent / 80, "{outcome:?}");
+        assert!(flow.timers == 0 && flow.sent > burst * flow.heard.max(flow.sends), "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_frugal_sender_copes_with_a_shallow_queue_and_with_random_loss() {
+    let far = Line { megabits: 15.0, round_trip_ms: 220, queue_ms: 220, loss_percent: 3.0 };
+    let fast = Line { megabits: 300.0, loss_percent: 1.0, ..HOME };
+    for line in [Line { queue_ms: 3, ..HOME }, far, fast] {
+        let outcome = line.run(&[IN_CROWD]);
+        let flow = &outcome.flows[0];
+        assert!(flow.percent > 90.0 && flow.lost < flow.sent / 12, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_frugal_sender_keeps_a_fifth_beside_a_rival_and_leaves_it_a_third() {
+    for (megabits, queue_ms) in [(50.0, 40), (50.0, 80), (50.0, 200), (3.0, 100)] {
+        let outcome = Line { megabits, queue_ms, ..HOME }.run(&[IN_CROWD, Sender::Rival]);
+        assert!(outcome.flows[0].percent > 20.0 && outcome.flows[1].percent > 33.0, "{outcome:?}");
     }
 }
 

@@ -10,7 +10,7 @@ mod frame;
 mod rules;
 mod sockets;
 
-use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_TX};
+use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS, XDP_REDIRECT, XDP_TX};
 use aya_ebpf::bindings::{BPF_F_MMAPABLE, tcx_action_base};
 use aya_ebpf::helpers::generated::bpf_get_smp_processor_id;
 use aya_ebpf::macros::{classifier, map, xdp};
@@ -39,6 +39,7 @@ fn ridgeline_judge(mut context: XdpContext) -> u32 {
     tables.count(unsafe { bpf_get_smp_processor_id() }, slot, verdict);
     match verdict {
         Verdict::Cookie | Verdict::Welcome => XDP_TX,
+        Verdict::HandedOver => XDP_REDIRECT,
         _ if verdict.passes() => XDP_PASS,
         _ => XDP_DROP,
     }

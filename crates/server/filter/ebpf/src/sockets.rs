@@ -12,18 +12,22 @@ use aya_ebpf::helpers::generated::{
     bpf_skc_to_tcp_timewait_sock, bpf_tcp_check_syncookie,
 };
 use aya_ebpf::macros::map;
-use aya_ebpf::maps::SockMap;
+use aya_ebpf::maps::{CpuMap, SockMap};
 
 use crate::rules::cookie::OWN_WINDOW_SCALE;
 use crate::rules::kernel::{Constants, OPEN_CONNECTION};
-use crate::rules::limits::{SECOND, SLOTS};
+use crate::rules::limits::{PROCESSORS, SECOND, SLOTS};
 use crate::rules::newcomers::Opening;
 use crate::rules::packet::{ACK, Packet, RST, SYN};
-use crate::rules::{Host, Socket, State};
+use crate::rules::{Host, Socket, State, note};
 
 /// One socket of the node in each slot. The kernel takes it out when the node dies.
 #[map]
 static NODES: SockMap = SockMap::with_max_entries(SLOTS as u32, 0);
+
+/// A queue on each processor that may help to receive.
+#[map]
+static HELPERS: CpuMap = CpuMap::with_max_entries(PROCESSORS as u32, 0);
 
 #[unsafe(no_mangle)]
 static CONSTANTS: Constants = Constants {
@@ -31,6 +35,8 @@ static CONSTANTS: Constants = Constants {
     unacknowledged: 0,
     sent: 0,
     written: 0,
+    awaited: 0,
+    seal: 0,
     first_sent: 0,
     written_when_closed: 0,
     handshakes: 0,
@@ -173,6 +179,11 @@ impl Host for Kernel {
     fn wants_datagram(&self, packet: &Packet) -> bool {
         self.with_socket(bpf_sk_lookup_udp, packet, |_, _| ()).is_some()
     }
+
+    #[inline(always)]
+    fn hand_over(&self, processor: u32) -> bool {
+        HELPERS.redirect(processor, 0).is_ok()
+    }
 }
 
 #[inline(always)]
@@ -200,7 +211,10 @@ unsafe fn describe(socket: *mut c_void, state: u32, packet: &Packet) -> Option<S
             }
             _ => {
                 let open = bpf_skc_to_tcp_sock(socket);
+                let awaited = field(open, &CONSTANTS.awaited)?;
+                let has_note = field(open, &CONSTANTS.seal)? == note::seal(awaited);
                 Socket {
+                    awaited: if has_note { awaited } else { 0 },
                     state: if state == BPF_TCP_SYN_SENT { State::OneSided } else { State::Open },
                     unacknowledged: field(open, &CONSTANTS.unacknowledged)?,
                     sent: field(open, &CONSTANTS.sent)?,

@@ -17,6 +17,10 @@ pub struct Constants {
     /// The offset of `tcp_sock.write_seq`. The kernel moves `snd_nxt` only after a segment has left,
     /// so on a short path its acknowledgement can come first.
     pub written: u32,
+    /// The offset of `inet_connection_sock.icsk_ca_priv`, where a note may be.
+    pub awaited: u32,
+    /// That of its seal.
+    pub seal: u32,
     /// The offset of `tcp_request_sock.snt_isn`.
     pub first_sent: u32,
     /// The offset of `sock_common.skc_tw_snd_nxt`.

@@ -16,6 +16,9 @@ pub const CLAIMS_PER_PORT: usize = 8;
 /// Processors with counters of their own. Later ones share, and may lose counts.
 pub const PROCESSORS: usize = 256;
 
+/// The groups into which connections are hashed, each of which may have a processor as its helper.
+pub const HELPED_GROUPS: usize = 32;
+
 /// Places for networks that are in debt.
 pub const DEBTS: usize = 1 << 18;
 
@@ -40,7 +43,14 @@ pub const TRIAL_GAP_PROVED: u64 = 60 * SECOND;
 /// In a flood on a path that is not proved, one SYN in this many gets a cookie.
 pub const SAMPLED_SYNS: u64 = 16;
 
-/// How long it is the same ones. A SYN that is repeated within 8 s is in another sample.
+/// Words of 32 marks for the SYNs that have had a cookie on trust. A SYN that finds its mark set goes to the
+/// kernel: a tenth of a flood of 400,000 a second.
+pub const SEEN_SYN_WORDS: usize = 1 << 19;
+
+/// The marks are cleared this often. A SYN that is repeated just then gets a second cookie.
+pub const SEEN_SYN_PERIOD: u64 = 1 << 33;
+
+/// How long a sample is of the same SYNs. A SYN that is repeated within 8 s is in another sample.
 pub const SAMPLE_PERIOD: u64 = 1 << 29;
 
 /// The longest round trip, in milliseconds, that a connection from a cookie starts with.
@@ -62,8 +72,9 @@ pub const SIGHTING_TABLES: usize = 4;
 /// After a node has marked all its connections, the lack of a mark proves something for this long.
 pub const CENSUS_LIFE: u64 = 150 * SECOND;
 
-/// Connections whose sequence numbers are remembered. A segment of any other is looked up.
-pub const POSITIONS: usize = 1 << 15;
+/// Connections whose sequence numbers are remembered. A segment of any other is looked up. Of
+/// 10,000 connections, 7% share a place with another.
+pub const POSITIONS: usize = 1 << 17;
 
 /// A position is forgotten within about half a second, so a wrong one delays a connection no longer.
 pub const POSITION_PERIOD: u64 = 1 << 29;

@@ -11,10 +11,11 @@ use super::word::{Word, mix};
 use super::{Socket, State};
 
 /// The table.
-#[repr(C)]
+#[repr(C, align(32))]
 pub struct Memory {
-    /// A tag and the numbers of an open [`Socket`], and how far its last acknowledgement reached.
-    positions: [[Word; 3]; POSITIONS],
+    /// A tag and the numbers of an open [`Socket`]. The third word also has the last acknowledgement
+    /// that was passed as awaited, and the fourth says how far the latest one reached.
+    positions: [[Word; 4]; POSITIONS],
 }
 
 /// One connection's place in the table, at one moment.
@@ -38,7 +39,8 @@ impl Memory {
 impl<'a> Trace<'a> {
     #[inline(always)]
     pub(super) fn note_position(&self, position: Socket) {
-        let ([first, second, _], tag) = self.position_and_tag();
+        let ([first, second, third, _], tag) = self.position_and_tag();
+        third.set(u64::from(position.awaited) << 32 | u64::from(self.passed()));
         first.set(tag << 32 | u64::from(position.sent));
         second.set(u64::from(position.unacknowledged) << 32 | u64::from(position.expected));
     }
@@ -46,7 +48,7 @@ impl<'a> Trace<'a> {
     /// What was noted, unless that was in an earlier period.
     #[inline(always)]
     pub(super) fn position(&self) -> Option<Socket> {
-        let ([first, second, _], tag) = self.position_and_tag();
+        let ([first, second, ..], tag) = self.position_and_tag();
         let (first, second) = (first.get(), second.get());
         let (unacknowledged, expected) = ((second >> 32) as u32, second as u32);
         (first >> 32 == tag).then_some(Socket {
@@ -55,7 +57,28 @@ impl<'a> Trace<'a> {
             sent: first as u32,
             written: first as u32,
             expected,
+            awaited: self.awaited(),
         })
+    }
+
+    /// That field of the last position that was noted in this place.
+    #[inline(always)]
+    pub(super) fn awaited(&self) -> u32 {
+        let ([_, _, third, _], _) = self.position_and_tag();
+        (third.get() >> 32) as u32
+    }
+
+    /// The last acknowledgement that was passed because the congestion control awaited it.
+    #[inline(always)]
+    pub(super) fn passed(&self) -> u32 {
+        let ([_, _, third, _], _) = self.position_and_tag();
+        third.get() as u32
+    }
+
+    #[inline(always)]
+    pub(super) fn note_passed(&self, ack: u32) {
+        let ([_, _, third, _], _) = self.position_and_tag();
+        third.set(u64::from(self.awaited()) << 32 | u64::from(ack));
     }
 
     /// Notes how far an acknowledgement reaches, and gives the same for the one before.
@@ -78,8 +101,8 @@ impl<'a> Trace<'a> {
     }
 
     #[inline(always)]
-    fn position_and_tag(&self) -> (&'a [Word; 3], u64) {
-        let place = &self.memory.positions[(self.hash >> 48) as usize % POSITIONS];
+    fn position_and_tag(&self) -> (&'a [Word; 4], u64) {
+        let place = &self.memory.positions[(self.hash >> 47) as usize % POSITIONS];
         (place, mix(self.hash, self.now / POSITION_PERIOD) >> 32)
     }
 }

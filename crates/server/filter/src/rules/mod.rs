@@ -8,6 +8,9 @@ pub mod kernel;
 pub mod limits;
 pub mod memory;
 pub mod newcomers;
+#[cfg(target_arch = "bpf")]
+#[path = "../../../kernel/src/note.rs"]
+pub mod note;
 mod options;
 pub mod packet;
 pub mod rations;
@@ -18,6 +21,9 @@ mod thinning;
 pub mod tokens;
 pub mod trial;
 pub mod word;
+
+#[cfg(not(target_arch = "bpf"))]
+pub use ridgeline_kernel::note;
 
 use self::limits::{
     DOUBTFUL, LATE_BYTES_MAX, POSITION_BYTES, REPEATED_SYNS, STRAYS, WINDOW_BYTES_MAX,
@@ -36,6 +42,8 @@ pub trait Host {
     fn socket(&self, packet: &Packet) -> Socket;
     /// Whether some program would be given this datagram.
     fn wants_datagram(&self, packet: &Packet) -> bool;
+    /// Arranges for the packet to go to the kernel on another processor, and says whether it can.
+    fn hand_over(&self, processor: u32) -> bool;
 }
 
 /// A TCP socket, as the kernel has it at one moment. Numbers that its state lacks are zero: the
@@ -52,6 +60,8 @@ pub struct Socket {
     pub written: u32,
     /// The next byte expected from the peer.
     pub expected: u32,
+    /// What the congestion control's [`note`] says, or 0 if it leaves none.
+    pub awaited: u32,
 }
 
 /// What kind of socket a packet would go to.
@@ -77,7 +87,7 @@ impl Socket {
     /// One with nothing unacknowledged.
     #[inline(always)]
     pub const fn new(state: State, written: u32) -> Self {
-        Self { state, unacknowledged: written, sent: written, written, expected: 0 }
+        Self { state, unacknowledged: written, sent: written, written, expected: 0, awaited: 0 }
     }
 }
 
@@ -87,6 +97,8 @@ impl Socket {
 pub enum Verdict {
     /// Passed: it fits a connection.
     Fits,
+    /// Passed: the same, on a processor that has more time than this one.
+    HandedOver,
     /// Passed: a SYN for the kernel to answer.
     Syn,
     /// Passed: the same, in a flood on a path where a cookie might be lost.
@@ -182,10 +194,11 @@ impl Case<'_> {
     fn segment(&self, frame: &mut impl Frame, host: &impl Host) -> Option<Verdict> {
         let Self { packet, slot, trace, now, .. } = *self;
         let is_syn = packet.flags & (SYN | RST | ACK) == SYN;
+        let mut is_progress = false;
         let socket = if self.is_sure_to_be_new(is_syn) {
             Socket::new(State::Listening, 0)
-        } else if let Some(verdict) = self.by_position(frame) {
-            return Some(verdict);
+        } else if let Some(verdict) = self.by_position(frame, &mut is_progress) {
+            return Some(self.place(verdict, host));
         } else {
             host.socket(packet)
         };
@@ -208,6 +221,7 @@ impl Case<'_> {
                 self.handshake(frame, false)
             }
             State::Opening => self.doubtful(packet.flags & RST != 0),
+            State::Open if self.is_needless(frame, socket, is_progress) => Verdict::Thinned,
             _ => self.on_connection(socket),
         };
         if socket.state == State::Open {
@@ -219,7 +233,23 @@ impl Case<'_> {
         if verdict.passes() && verdict != Verdict::Stray {
             slot.sightings.note(trace.hash);
         }
-        Some(verdict)
+        Some(self.place(verdict, host))
+    }
+
+    /// Hands a segment that fits to its connection's helper, if it is a parent's, or only acknowledges
+    /// a distant player's download. Those cost the most, and can wait. Handshakes and requests stay.
+    #[inline(always)]
+    fn place(&self, verdict: Verdict, host: &impl Host) -> Verdict {
+        if verdict != Verdict::Fits {
+            return verdict;
+        }
+        let Some(helper) = self.slot.helper(self.trace.hash) else { return verdict };
+        let is_bare = self.packet.flags == ACK && !self.packet.has_data;
+        let can_wait = match self.claim.role() {
+            Role::Outgoing => self.slot.helps_parents.get() != 0,
+            _ => is_bare && self.trace.awaited() != 0,
+        };
+        if can_wait && host.hand_over(helper) { Verdict::HandedOver } else { verdict }
     }
 
     /// Whether the packet is known to have no connection. Only a flood makes it worth trusting that:
@@ -242,24 +272,54 @@ impl Case<'_> {
         self.slot.sightings.has(self.trace.hash)
     }
 
-    /// The verdict, if the numbers that the connection had a moment ago are enough to give it.
+    /// The verdict, if the numbers that the connection had a moment ago are enough to give it. If
+    /// not, `is_progress` is set for an acknowledgement that only reaches further than the last.
     #[inline(always)]
-    fn by_position(&self, frame: &impl Frame) -> Option<Verdict> {
+    fn by_position(&self, frame: &impl Frame, is_progress: &mut bool) -> Option<Verdict> {
         let Packet { seq, ack, flags, .. } = *self.packet;
-        let Socket { unacknowledged, sent, expected, .. } =
+        let Socket { unacknowledged, sent, expected, awaited, .. } =
             self.trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
         if within(ack, unacknowledged, sent) && near(seq, expected, WINDOW_BYTES_MAX) {
             let step = thinning::step(sent.wrapping_sub(unacknowledged));
             let Some(reach) = thinning::reach(frame, self.packet) else {
                 return Some(Verdict::Fits);
             };
-            let is_little = thinning::adds_little(self.trace.replace_reach(reach), reach, step);
+            let before = self.trace.replace_reach(reach);
+            if thinning::is_sparing(awaited) {
+                *is_progress = before < reach;
+                let is_early = *is_progress && thinning::leaves_over(reach, sent, awaited);
+                return is_early.then_some(Verdict::Thinned);
+            }
+            let is_little = thinning::adds_little(before, reach, step);
             // Near the end of what was sent, only the socket knows whether more will be acknowledged.
             return within(reach, unacknowledged, sent.wrapping_sub(step))
                 .then_some(if is_little { Verdict::Thinned } else { Verdict::Fits });
         }
         let is_flooded = !self.slot.doubtful.has_one(DOUBTFUL, self.now);
         (is_flooded && !near(ack, sent, POSITION_BYTES)).then_some(Verdict::OutOfWindow)
+    }
+
+    /// Whether the congestion control has no use for this acknowledgement: it awaits a later one, or
+    /// the one that it awaited has been passed and is still on its way.
+    #[inline(always)]
+    fn is_needless(&self, frame: &impl Frame, socket: Socket, is_progress: bool) -> bool {
+        let Socket { unacknowledged, sent, awaited, .. } = socket;
+        let ack = self.packet.ack;
+        if !thinning::is_sparing(awaited) || !within(ack, unacknowledged, sent) {
+            return false;
+        }
+        let Some(reach) = thinning::reach(frame, self.packet) else { return false };
+        let is_progress = is_progress || reach == ack && ack != unacknowledged;
+        if !is_progress || !thinning::leaves_over(reach, sent, 0) {
+            return false;
+        }
+        let passed = self.trace.passed();
+        let is_on_its_way = passed != unacknowledged && within(passed, unacknowledged, sent);
+        if is_on_its_way || thinning::leaves_over(reach, sent, awaited) {
+            return true;
+        }
+        self.trace.note_passed(ack);
+        false
     }
 
     /// Every segment that a peer sends afresh, retransmissions included, acknowledges something

@@ -69,7 +69,9 @@ impl Case<'_> {
             slot.flood_until.set_if_changed(now + COOKIES_GO_ON_FOR);
         }
         let (is_flood, is_proved) = (self.is_syn_flood(), slot.trials.is_proved(self.path(frame)));
-        let gets_cookie = if is_flood {
+        let gets_cookie = if is_flood && slot.trials.know_nothing() {
+            tables.seen_syns.insert(self.trace.hash, now)
+        } else if is_flood {
             is_proved || Trials::is_sampled(self.trace.hash, now)
         } else {
             is_proved && tables.rations.standing(slot, packet, now) != Standing::Free

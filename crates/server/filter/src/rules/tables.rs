@@ -8,15 +8,15 @@ use core::hash::Hasher;
 use siphasher::sip::SipHasher13;
 
 use super::limits::{
-    CLAIMS_PER_PORT, COOKIE_LIFE, DOUBTFUL, HANDSHAKE_TIME, HANDSHAKES, PROCESSORS, SECOND, SLOTS,
-    STRAYS,
+    CLAIMS_PER_PORT, COOKIE_LIFE, DOUBTFUL, HANDSHAKE_TIME, HANDSHAKES, HELPED_GROUPS, PROCESSORS,
+    SECOND, SLOTS, STRAYS,
 };
 use super::memory::Memory;
 use super::packet::{Address, Kind, Packet};
 use super::rations::Rations;
 use super::sightings::Sightings;
 use super::tokens::{DatagramRules, Sources};
-use super::trial::Trials;
+use super::trial::{SeenSyns, Trials};
 use super::word::{Word, blurred};
 use super::{Host, Verdict};
 
@@ -38,6 +38,7 @@ pub struct Tables {
     /// Until when a segment that returns a cookie may be on its way to the second program.
     pub admitting_until: Word,
     handshakes: [Handshake; HANDSHAKES],
+    pub(super) seen_syns: SeenSyns,
     /// By processor, slot and verdict.
     counts: [[[Word; 32]; SLOTS]; PROCESSORS],
 }
@@ -73,6 +74,10 @@ pub struct Slot {
     pub(super) doubtful: Bucket,
     /// Which datagrams it takes.
     pub datagrams: DatagramRules,
+    /// For each group of connections, the number of its helper plus one, or zero.
+    pub helpers: [Word; HELPED_GROUPS],
+    /// Not zero if those also take what its parents send.
+    pub helps_parents: Word,
     /// Where its cookies arrive.
     pub trials: Trials,
     /// The connections that it may have.
@@ -151,8 +156,7 @@ impl Tables {
             }
             let claim = PortClaim(claims as u8);
             claims >>= 8;
-            let is_tcp_only = matches!(claim.role(), Role::Listener | Role::Outgoing);
-            let applies = claim.0 != 0 && !(is_udp && is_tcp_only);
+            let applies = claim.0 != 0 && !(is_udp && claim.role() == Role::Outgoing);
             if applies && self.slot(claim).has(packet.local) && host.is_alive(claim.slot()) {
                 return Some(PortClaim(blurred(claim.0.into(), 0xff) as u8));
             }
@@ -202,6 +206,11 @@ impl Tables {
         self.counts.iter().flat_map(|counts| &counts[slot as usize]).for_each(|count| count.set(0));
     }
 
+    /// How many of a slot's packets a processor has judged.
+    pub fn judged_by(&self, processor: usize, slot: u32) -> u64 {
+        self.counts[processor % PROCESSORS][slot as usize].iter().map(Word::get).sum()
+    }
+
     /// How often a slot has had this verdict.
     pub fn counted(&self, slot: u32, verdict: Verdict) -> u64 {
         self.counts.iter().map(|counts| counts[slot as usize][verdict as usize].get()).sum()
@@ -215,6 +224,13 @@ impl Slot {
         let differs =
             |half: usize| address.0[half] & self.mask[half].get() ^ self.address[half].get();
         differs(0) | differs(1) == 0
+    }
+
+    /// The processor that does the kernel's work for the connection with this hash, if one helps.
+    #[inline(always)]
+    pub(super) fn helper(&self, connection: u64) -> Option<u32> {
+        let group = (connection >> 32) as usize % HELPED_GROUPS;
+        (self.helpers[group].get() as u32).checked_sub(1)
     }
 
     /// A hash under its key.

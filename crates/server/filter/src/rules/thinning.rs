@@ -3,8 +3,12 @@
 //!
 //! The stream is divided into steps, and the first acknowledgement to reach into each step passes.
 //! So does any that says something else: a repeat, a second hole, or the end of what was sent.
+//!
+//! On a host that is short of time, the congestion control says which one it awaits, and the steps
+//! give way to that. About one passes for each burst.
 
 use super::limits::{STEP_BYTES_MAX, STEP_BYTES_MIN, STEPS_IN_FLIGHT_MIN};
+use super::note::AWAITS_ANY;
 use super::options::{PADDING, SACK, TIMESTAMPS};
 use super::packet::{ACK, Frame, Packet};
 
@@ -43,4 +47,16 @@ pub(super) fn reach(frame: &impl Frame, segment: &Packet) -> Option<u32> {
 #[inline(always)]
 pub(super) fn adds_little(before: u32, reach: u32, step: u32) -> bool {
     before < reach && before ^ reach < step
+}
+
+/// Whether a socket with this note needs only the acknowledgement that it awaits.
+#[inline(always)]
+pub(super) fn is_sparing(awaited: u32) -> bool {
+    awaited != 0 && awaited != AWAITS_ANY
+}
+
+/// Whether more than `bytes` of what was `sent` lie beyond `reach`.
+#[inline(always)]
+pub(super) fn leaves_over(reach: u32, sent: u32, bytes: u32) -> bool {
+    i64::from(sent.wrapping_sub(reach) as i32) > i64::from(bytes)
 }

@@ -5,7 +5,8 @@
 //! *proved* only once a cookie that was sent on it has become a connection.
 
 use super::limits::{
-    PATHS, SAMPLE_PERIOD, SAMPLED_SYNS, TRIAL_GAP_DOUBLINGS, TRIAL_GAP_FIRST, TRIAL_GAP_PROVED,
+    PATHS, SAMPLE_PERIOD, SAMPLED_SYNS, SEEN_SYN_PERIOD, SEEN_SYN_WORDS, TRIAL_GAP_DOUBLINGS,
+    TRIAL_GAP_FIRST, TRIAL_GAP_PROVED,
 };
 use super::packet::Frame;
 use super::word::{Word, mix};
@@ -22,8 +23,28 @@ pub struct Trials {
     unproved: Word,
     /// Those of them whose source came in by the kernel's handshake.
     lost: Word,
+    /// Connections that the kernel has let in on paths that were not proved. A proof counts as many.
+    passed_by: Word,
     /// A path that falls in another's place has that one proved again.
     proved: [Word; PATHS],
+}
+
+/// The connections whose SYNs have lately had a cookie, while the trials know nothing.
+/// A forger seldom repeats a SYN. A player does if its cookie was lost, and the kernel answers that one.
+#[repr(C)]
+pub struct SeenSyns([Word; SEEN_SYN_WORDS]);
+
+impl SeenSyns {
+    /// Notes a connection, and says whether it is sure to be new. Each word has a period and 32 marks.
+    #[inline(always)]
+    pub(super) fn insert(&self, connection: u64, now: u64) -> bool {
+        let word = &self.0[(connection >> 46) as usize % SEEN_SYN_WORDS];
+        let mark = 1 << (connection >> 41 & 31);
+        let empty = (now / SEEN_SYN_PERIOD) << 32;
+        let before = word.get().max(empty);
+        word.set(before | mark);
+        before & mark == 0
+    }
 }
 
 /// The neighbour that a frame came from, and the address that it is for.
@@ -42,7 +63,7 @@ impl Trials {
     /// Forgets everything, for a new node or a new interface.
     pub fn clear(&self) {
         let words = [&self.opening, &self.source, &self.next_at, &self.unproved, &self.lost];
-        words.into_iter().chain(&self.proved).for_each(|word| word.set(0));
+        words.into_iter().chain([&self.passed_by]).chain(&self.proved).for_each(|word| word.set(0));
     }
 
     /// Whether cookies seem not to arrive. One may be lost by chance.
@@ -82,6 +103,13 @@ impl Trials {
         ((connection >> 32) + now / SAMPLE_PERIOD).is_multiple_of(SAMPLED_SYNS)
     }
 
+    /// Whether too few have connected to tell anything of any path, as after a start, or where the
+    /// players use datagrams.
+    #[inline(always)]
+    pub(super) fn know_nothing(&self) -> bool {
+        self.lost.get() == 0 && self.passed_by.get() < SAMPLED_SYNS
+    }
+
     #[inline(always)]
     pub(super) fn note_cookie_returned(&self, path: Path, source: u64, connection: u64) {
         if !self.is_proved(path) || self.is_running(source) {
@@ -91,6 +119,9 @@ impl Trials {
 
     #[inline(always)]
     pub(super) fn note_kernel_handshake(&self, path: Path, source: u64) {
+        if !self.is_proved(path) {
+            self.passed_by.set(self.passed_by.get() + 1);
+        }
         if self.is_running(source) {
             self.source.set(0);
             self.lost.set(self.lost.get() + 1);
@@ -108,6 +139,7 @@ impl Trials {
     pub(super) fn prove(&self, path: Path, now: u64) {
         self.place(path).set(path.0);
         self.next_at.set(now + TRIAL_GAP_PROVED);
+        self.passed_by.set(SAMPLED_SYNS);
         for word in [&self.opening, &self.source, &self.unproved, &self.lost] {
             word.set(0);
         }

@@ -63,6 +63,7 @@ pub fn describe_node(tables: &Tables, settings: &Settings) {
             address: address.parse().unwrap(),
             ports,
             token_key: Some(TOKEN_KEY),
+            may_be_tagged: false,
         };
         furnish(tables, slot, &place, [slot as u8; 16]).unwrap();
     }
@@ -162,6 +163,10 @@ impl Host for Model {
 
     fn wants_datagram(&self, packet: &Packet) -> bool {
         packet.local_port == OTHER_PORT
+    }
+
+    fn hand_over(&self, _: u32) -> bool {
+        true
     }
 }
 

@@ -134,6 +134,19 @@ fn where_cookies_are_lost_trials_get_rare_and_no_syn_is_tried_twice() {
 }
 
 #[test]
+fn a_node_that_is_flooded_before_its_first_player_leaves_only_repeated_syns_to_the_kernel() {
+    in_both_families(&Settings::default(), |model, first| {
+        model.flood(first.is_ipv6());
+        let syn = |number| Segment::syn(peer(first.is_ipv6(), number), node(first, DATA_PORT));
+        let tried: Vec<_> =
+            (10_000..10_300).filter(|&number| model.verdict(syn(number)) == Cookie).collect();
+        assert!(tried.len() > 295, "{}", tried.len());
+        model.now += SECOND;
+        assert!(tried.into_iter().all(|number| model.verdict(syn(number)) == FloodSyn));
+    });
+}
+
+#[test]
 fn a_proof_holds_only_for_its_own_neighbour_and_until_a_cookie_is_lost() {
     when_flooded(|model, first| {
         let syn = |number| Segment::syn(peer(first.is_ipv6(), number), node(first, DATA_PORT));

@@ -5,17 +5,25 @@ use etherparse::TcpOptionElement::{Noop, SelectiveAcknowledgement};
 use super::frames::Segment;
 use super::model::{DATA_PORT, Model, in_both_families, node};
 use crate::Settings;
-use crate::rules::Verdict::{Fits, Thinned};
+use crate::rules::Verdict::{Fits, HandedOver, OutOfWindow, Thinned};
+use crate::rules::note::AWAITS_ANY;
 use crate::rules::packet::{ACK, FIN};
 use crate::rules::{Socket, State};
 
 const TWO_PACKETS: usize = 2896;
 
 /// Runs `test` with the first acknowledgement on a connection that has `sent` bytes in flight.
-fn downloading(sent: u32, test: impl Fn(&Model, Segment)) {
+fn downloading(sent: u32, test: impl Fn(&mut Model, Segment)) {
     in_both_families(&Settings::default(), |model, from| {
         let written = sent + 100_000;
-        let socket = Socket { state: State::Open, unacknowledged: 0, sent, written, expected: 5 };
+        let socket = Socket {
+            state: State::Open,
+            unacknowledged: 0,
+            sent,
+            written,
+            expected: 5,
+            awaited: 0,
+        };
         model.connections.push((from, DATA_PORT, socket));
         let to = node(from, DATA_PORT);
         test(model, Segment { from, to, flags: ACK, seq: 5, ack: 0, payload: 0 });
@@ -56,5 +64,47 @@ fn one_that_says_more_than_the_next_will_is_kept() {
         assert_eq!(selective(30, (40, 50), None), Thinned);
         assert_eq!(selective(30, (60, 70), Some((40, 50))), Fits, "a second hole");
         assert_eq!(selective(70, (30, 40), None), Fits, "bytes that came twice");
+    });
+}
+
+#[test]
+fn only_the_awaited_one_passes_and_then_the_last() {
+    downloading(30_000, |model, first| {
+        model.connections[0].2.awaited = 15_000;
+        let passed = |model: &Model, acks: &mut dyn Iterator<Item = u32>| {
+            Vec::from_iter(acks.filter(|&ack| model.verdict(Segment { ack, ..first }) == Fits))
+        };
+        // The one for 15,000 was lost on its way here.
+        let mut early = (3000..=21_000).step_by(3000).filter(|&ack| ack != 15_000);
+        assert_eq!(passed(model, &mut early), [18_000]);
+
+        let socket = &mut model.connections[0].2;
+        socket.unacknowledged = 18_000;
+        socket.sent = 48_000;
+        // This time the kernel never gets to the one that passes.
+        assert_eq!(passed(model, &mut (24_000..=48_000).step_by(3000)), [33_000, 48_000]);
+    });
+}
+
+#[test]
+fn a_frugal_sender_still_hears_requests_and_windows_that_open() {
+    downloading(30_000, |model, first| {
+        model.connections[0].2.awaited = 15_000;
+        let request = Segment { ack: 3000, payload: 9, ..first };
+        assert_eq!([first, first, request].map(|segment| model.verdict(segment)), [Fits; 3]);
+        assert_eq!(model.verdict(Segment { ack: 1 << 31, ..first }), OutOfWindow);
+    });
+}
+
+#[test]
+fn a_helper_gets_only_the_bare_acknowledgements_of_distant_players() {
+    downloading(10_000, |model, first| {
+        model.tables.slots.iter().flat_map(|slot| &slot.helpers).for_each(|helper| helper.set(1));
+        assert_eq!(model.verdict(first), Fits, "a near player's socket has no note");
+        model.connections[0].2.awaited = AWAITS_ANY;
+        model.now += crate::rules::limits::POSITION_PERIOD;
+        let segments =
+            [first, Segment { payload: 9, ..first }, Segment { flags: ACK | FIN, ..first }];
+        assert_eq!(segments.map(|segment| model.verdict(segment)), [HandedOver, Fits, Fits]);
     });
 }

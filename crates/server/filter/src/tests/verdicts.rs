@@ -14,6 +14,7 @@ use crate::rules::{Socket, State};
 
 /// A connection whose numbers wrap around in the middle of what is unacknowledged.
 const OPEN: Socket = Socket {
+    awaited: 0,
     state: State::Open,
     unacknowledged: u32::MAX - 999,
     sent: 1000,
@@ -22,7 +23,7 @@ const OPEN: Socket = Socket {
 };
 
 #[test]
-fn datagrams_are_dropped_only_at_the_data_port_of_a_running_node() {
+fn datagrams_are_dropped_only_at_the_listening_ports_of_a_running_node() {
     in_both_families(&Settings::default(), |model, peer| {
         let junk = datagram(peer, node(peer, DATA_PORT));
         let wrapped = with_vlan_tag(with_vlan_tag(with_ip_options(junk.clone())));
@@ -31,7 +32,8 @@ fn datagrams_are_dropped_only_at_the_data_port_of_a_running_node() {
             (wrapped, Some(Datagram)),
             (as_fragment(junk.clone(), 0), Some(Fragment)),
             (as_fragment(junk.clone(), 9), None),
-            (datagram(peer, node(peer, HTTP_PORT)), None),
+            (datagram(peer, node(peer, HTTP_PORT)), Some(Datagram)),
+            (datagram(peer, node(peer, OUTGOING_PORT)), None),
             (datagram(peer, SocketAddr::new(peer.ip(), DATA_PORT)), None),
             (Segment::syn(peer, node(peer, 9)).frame(), None),
         ] {

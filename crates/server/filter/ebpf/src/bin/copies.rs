@@ -1,5 +1,6 @@
 //! For the lab, not for nodes: makes several forged frames out of each that an attacker sends, since
-//! a copy costs a fraction of a system call, and discards the answers to them.
+//! a copy costs a fraction of a system call, and discards the answers to them. It is also the part
+//! of `--rig card` that steers.
 
 #![no_std]
 #![no_main]
@@ -9,7 +10,7 @@ use core::mem::offset_of;
 use aya_ebpf::bindings::BPF_F_BROADCAST;
 use aya_ebpf::bindings::tcx_action_base::{TCX_DROP, TCX_NEXT};
 use aya_ebpf::bindings::xdp_action::{XDP_DROP, XDP_PASS};
-use aya_ebpf::helpers::generated::bpf_get_prandom_u32;
+use aya_ebpf::helpers::generated::{bpf_get_prandom_u32, bpf_xdp_load_bytes};
 use aya_ebpf::macros::{classifier, map, xdp};
 use aya_ebpf::maps::DevMap;
 use aya_ebpf::programs::{TcContext, XdpContext};
@@ -17,6 +18,15 @@ use aya_ebpf::programs::{TcContext, XdpContext};
 /// One entry for each copy. The loader sets the size.
 #[map]
 static COPIES: DevMap = DevMap::with_max_entries(1, 0);
+
+/// The same for the frames that match the rule.
+#[map]
+static STEERED: DevMap = DevMap::with_max_entries(1, 0);
+
+/// The rule's tests: an offset in the frame, a mask, and the value of those two bytes under it.
+/// A mask of 0 ends them.
+#[unsafe(no_mangle)]
+static RULE: [[u32; 3]; 8] = [[0; 3]; 8];
 
 /// The second byte of the address of a source that has no connection.
 #[unsafe(no_mangle)]
@@ -36,8 +46,27 @@ struct Headers {
 }
 
 #[xdp]
-fn copy(_: XdpContext) -> u32 {
-    COPIES.redirect(0, BPF_F_BROADCAST.into()).unwrap_or(XDP_DROP)
+fn copy(context: XdpContext) -> u32 {
+    let links = if matches_rule(&context) { &STEERED } else { &COPIES };
+    links.redirect(0, BPF_F_BROADCAST.into()).unwrap_or(XDP_DROP)
+}
+
+#[inline(always)]
+fn matches_rule(context: &XdpContext) -> bool {
+    for (index, test) in RULE.iter().enumerate() {
+        // SAFETY: the loader sets the constant.
+        let [offset, mask, value] = unsafe { core::ptr::read_volatile(test) };
+        if mask == 0 {
+            return index > 0;
+        }
+        let mut word = [0; 2];
+        // SAFETY: the buffer has that length, and the helper checks the frame's.
+        unsafe { bpf_xdp_load_bytes(context.ctx, offset, word.as_mut_ptr().cast(), 2) };
+        if u32::from(u16::from_be_bytes(word)) & mask != value {
+            return false;
+        }
+    }
+    true
 }
 
 /// Gives a copy sequence numbers of its own, and a port too unless it imitates a connection, so that

@@ -1,0 +1,151 @@
+//! How receiving is shared out, decided from what each core has lately done.
+
+use crate::limits::BUSY_PACKETS_MIN;
+use crate::rules::limits::HELPED_GROUPS;
+
+/// Sending is frugal once the receiving cores have less than this share of their time to spare.
+const SHORT: f64 = 0.4;
+
+/// With less than this, cores that have more to spare help them.
+const TIGHT: f64 = 0.3;
+
+/// If they then also lose this share of their packets, even cores that have nothing to spare help.
+/// Full cores alone prove little, since a core that is given more spends less on interrupts.
+const LOSS_MAX: f64 = 0.02;
+
+/// A difference in spare time that is more than the error of measuring it.
+const MARGIN: f64 = 0.1;
+
+/// What one core has lately done.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Core {
+    pub number: usize,
+    /// The node's packets that it judged in a second.
+    pub packets: f64,
+    /// The share of its time that was idle, or went to programs that give way.
+    pub spare: f64,
+    /// Whether the node may run on it.
+    pub is_own: bool,
+}
+
+/// What the host has lately done.
+pub(crate) struct Load {
+    pub cores: Vec<Core>,
+    /// The packets that were lost in a second, before any core judged them.
+    pub lost: f64,
+}
+
+/// How receiving is shared out.
+#[derive(Debug, Default)]
+pub(crate) struct Balance {
+    /// While receiving is short, the fewest packets a second with which it has been so.
+    short_at: Option<f64>,
+    /// The groups of connections that have a helper.
+    helped: usize,
+    /// The node's cores that do not receive.
+    helpers: Vec<usize>,
+    is_tight: bool,
+}
+
+impl Balance {
+    pub fn is_short(&self) -> bool {
+        self.short_at.is_some()
+    }
+
+    /// The core that helps with a group of connections, if one does.
+    pub fn helper(&self, group: usize) -> Option<usize> {
+        let helper = self.helpers.get(group.checked_rem(self.helpers.len())?);
+        helper.copied().filter(|_| group < self.helped)
+    }
+
+    /// The cores that a node with this many workers should keep to, unless it may use all of its own.
+    pub fn refuge(&self, workers: usize) -> Option<&[usize]> {
+        Some(&self.helpers[..]).filter(|helpers| self.is_tight && helpers.len() >= workers.max(1))
+    }
+
+    pub fn update(&mut self, Load { cores, lost }: &Load) {
+        let packets: f64 = cores.iter().map(|core| core.packets).sum();
+        if packets < BUSY_PACKETS_MIN {
+            *self = Self::default();
+            return;
+        }
+        let most = cores.iter().map(|core| core.packets).fold(0.0, f64::max);
+        let (receivers, mut helpers): (Vec<&Core>, _) =
+            cores.iter().partition(|core| core.packets > most / 8.0);
+        helpers.retain(|core| core.is_own);
+        let spare = mean_spare(&receivers);
+        let helpers_spare = mean_spare(&helpers);
+        self.helpers = helpers.iter().map(|core| core.number).collect();
+
+        // Frugal sending ends the shortage, so it lasts until the load itself has halved.
+        if spare < SHORT {
+            self.short_at = Some(self.short_at.map_or(packets, |least| least.min(packets)));
+        } else if self.short_at.is_some_and(|least| packets < least / 2.0) {
+            self.short_at = None;
+        }
+        self.is_tight = spare < if self.is_tight { SHORT } else { TIGHT };
+        if spare < TIGHT && *lost > LOSS_MAX * packets {
+            self.helped += (HELPED_GROUPS as f64 * lost / packets).ceil() as usize;
+        } else if spare < TIGHT && helpers_spare > spare + 2.0 * MARGIN {
+            self.helped += 1;
+        } else if spare > SHORT || helpers_spare < spare + MARGIN {
+            self.helped = self.helped.saturating_sub(1);
+        }
+        self.helped = self.helped.min(HELPED_GROUPS);
+    }
+}
+
+fn mean_spare(cores: &[&Core]) -> f64 {
+    cores.iter().map(|core| core.spare).sum::<f64>() / cores.len().max(1) as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Cores 0 and 1 have the workers, 2 and 3 receive, and 4 is another program's.
+    fn settle(
+        balance: &mut Balance,
+        [packets, lost]: [f64; 2],
+        receivers_spare: f64,
+        workers_spare: f64,
+    ) {
+        let core = |number| match number {
+            0 | 1 => Core { number, packets: 0.0, spare: workers_spare, is_own: true },
+            2 | 3 => Core { number, packets: packets / 2.0, spare: receivers_spare, is_own: true },
+            _ => Core { number, packets: 0.0, spare: 1.0, is_own: false },
+        };
+        for _ in 0..HELPED_GROUPS {
+            balance.update(&Load { cores: (0..5).map(core).collect(), lost });
+        }
+    }
+
+    #[test]
+    fn the_nodes_other_cores_help_only_when_that_spares_a_fuller_core() {
+        for (packets, receivers_spare, workers_spare, is_short, is_helped) in [
+            ([1e6, 0.0], 0.7, 0.9, false, false),
+            ([1e6, 1e5], 0.35, 0.9, true, false),
+            ([1e6, 0.0], 0.2, 0.9, true, true),
+            ([1e6, 0.0], 0.0, 0.05, true, false),
+            ([1e6, 1e5], 0.0, 0.0, true, true),
+            ([1e3, 1e5], 0.0, 0.9, false, false),
+        ] {
+            let mut balance = Balance::default();
+            settle(&mut balance, packets, receivers_spare, workers_spare);
+            let helpers = [0, 1, HELPED_GROUPS - 1].map(|group| balance.helper(group));
+            let expected = if is_helped { [0, 1, 1].map(Some) } else { [None; 3] };
+            assert_eq!((balance.is_short(), helpers), (is_short, expected), "{receivers_spare}");
+        }
+    }
+
+    #[test]
+    fn sending_stays_frugal_until_the_load_has_halved_and_help_ends_once_there_is_room() {
+        let mut balance = Balance::default();
+        settle(&mut balance, [1e6, 0.0], 0.0, 0.5);
+        assert_eq!([2, 3].map(|workers| balance.refuge(workers)), [Some(&[0, 1][..]), None]);
+        settle(&mut balance, [0.6e6, 0.0], 0.8, 0.5);
+        assert_eq!((balance.is_short(), balance.helper(0), balance.refuge(2)), (true, None, None));
+        settle(&mut balance, [0.4e6, 0.0], 0.8, 0.5);
+        assert!(!balance.is_short());
+    }
+}
