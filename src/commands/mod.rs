@@ -17,6 +17,7 @@ mod ls;
 #[cfg(unix)]
 mod node;
 mod overlay;
+mod parts;
 mod paywall;
 mod publish;
 mod publish_checks;
@@ -55,6 +56,8 @@ pub enum Command {
     Get(get::Args),
     /// Bring an install to a channel's release
     Update(update::Args),
+    /// List the optional parts of a channel's release, with their sizes
+    Parts(parts::Args),
     /// Check an install, and repair what is damaged
     Verify(verify::Args),
     /// List or bring back files of an install that an update replaced, and that may have been yours
@@ -115,6 +118,7 @@ impl Command {
             Self::Demo(args) => demo::run(args, context),
             Self::Get(args) => get::run(args, context),
             Self::Update(args) => update::run(args, context),
+            Self::Parts(args) => parts::run(args, context),
             Self::Verify(args) => verify::run(args, context),
             Self::Restore(args) => restore::run(args, context),
             #[cfg(unix)]

@@ -24,8 +24,8 @@ use crate::output::{Report, progress_bar};
 use crate::registry;
 
 /// The options that mean nothing for loose files.
-const LOOSE_CONFLICTS: [&str; 6] =
-    ["channel", "game", "dry_run", "secret", "delta_from", "no_delta"];
+const LOOSE_CONFLICTS: [&str; 7] =
+    ["parts", "channel", "game", "dry_run", "secret", "delta_from", "no_delta"];
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -39,6 +39,9 @@ pub struct CheckArgs {
     /// Leave out paths of a folder that match this .gitignore pattern. May be repeated
     #[arg(long, value_name = "GLOB")]
     exclude: Vec<String>,
+    /// Divide the release into the optional parts that this TOML file lists
+    #[arg(long, value_name = "FILE")]
+    parts: Option<PathBuf>,
     /// Allow a folder with no files, which empties every install that updates to it
     #[arg(long)]
     allow_empty: bool,
@@ -83,6 +86,9 @@ impl CheckArgs {
             ensure!(found.is_file(), "{}: it is not a regular file", unreadable());
             if !self.exclude.is_empty() {
                 return Err(Exit::Usage.because(anyhow!("--exclude needs a folder to publish")));
+            }
+            if self.parts.is_some() {
+                return Err(Exit::Usage.because(anyhow!("--parts needs a folder to publish")));
             }
             files.push((name.clone(), found.len()));
             sources.push((path.to_owned(), found.len()));
@@ -130,7 +136,7 @@ impl CheckArgs {
     /// Lists a folder of loose files, which nobody installs as a whole.
     pub async fn list_loose(&self, folder: &Path) -> Result<Build> {
         let exclude = self.exclude.clone();
-        Self { exclude, allow_empty: true, allow_non_windows_names: true, ..*self }
+        Self { exclude, parts: None, allow_empty: true, allow_non_windows_names: true, ..*self }
             .list(folder)
             .await
     }
@@ -149,7 +155,11 @@ impl CheckArgs {
                 BuildError::Listing(error) => error.into(),
             })?;
         build.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
-        Ok(build)
+        let Some(file) = &self.parts else { return Ok(build) };
+        let text = std::fs::read_to_string(file)
+            .with_context(|| format!("cannot read {}", file.display()))?;
+        let divided = blocking(move || build.with_parts(&text)).await;
+        divided.map_err(|error| anyhow!("{}: {error}", file.display()))
     }
 }
 

@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_client::Client;
 use ridgeline_install::{Error, Install, Outcome, Progress};
-use ridgeline_proof::Name;
+use ridgeline_proof::{Label, Name};
 use ridgeline_release::ManifestError;
 use serde_json::{Value, json};
 
@@ -32,6 +32,18 @@ pub struct Args {
     /// this command. May be repeated
     #[arg(long, value_name = "PATH")]
     launcher: Vec<PathBuf>,
+    /// Also install these optional parts, such as fr,hd. The choice is remembered
+    #[arg(long, value_name = "PARTS", value_delimiter = ',')]
+    with: Vec<Label>,
+    /// Leave out or remove these parts. The choice is remembered
+    #[arg(long, value_name = "PARTS", value_delimiter = ',')]
+    without: Vec<Label>,
+    /// Add no part that the game can start without
+    #[arg(long)]
+    first_parts: bool,
+    /// Add the chosen parts to the installed release, wherever the channel has moved. The game may run
+    #[arg(long, conflicts_with_all = ["first_parts", "dry_run", "download_only", "replace"])]
+    complete: bool,
     /// Say what would change and how much would be downloaded, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -46,11 +58,19 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
+    if let Some(part) = args.with.iter().find(|part| args.without.contains(part)) {
+        return Err(Exit::Usage.because(anyhow!("{part} is in both --with and --without")));
+    }
     let (client, secret) = (args.player.client(context)?, args.player.secret()?);
     let update = async |install: Install| {
         let install = install.replacing(args.replace).with_launcher(args.launcher);
         let install = install.with_secret(secret).with_rate_limit(args.limit_rate.unwrap_or(0));
+        let mut install = install.first_parts_only(args.first_parts);
+        for part in args.with.iter().chain(&args.without) {
+            install = install.with_part(part.clone(), args.with.contains(part));
+        }
         let outcome = match (args.dry_run, args.download_only) {
+            _ if args.complete => install.complete().await,
             (true, _) => install.dry_run(&args.channel).await,
             (_, true) => install.preload(&args.channel).await,
             _ => install.update(&args.channel).await,
@@ -195,6 +215,7 @@ impl Done {
             "bytes_downloaded": self.bytes_downloaded, "seconds": self.seconds,
             "bytes_of_room": bytes_of_room, "warnings": warnings,
             "restorable": self.outcome.restorable, "report": self.travel,
+            "parts": self.outcome.parts,
         })
     }
 }

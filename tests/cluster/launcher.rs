@@ -159,3 +159,24 @@ fn a_c_program_gets_a_paid_file_through_a_cache_once_it_has_a_ticket() {
         cache.metric("serve_content_bytes") >= 500_000
     });
 }
+
+#[test]
+fn a_c_program_chooses_parts_and_adds_the_later_ones() {
+    use crate::releases::parts::{paths, ship};
+    let launcher = Launcher::build();
+    ship(&launcher.overlay, 1, "");
+    let play = |with: &str| {
+        let mut command = launcher.command(&["play", "/studio/stable", "game"]);
+        command.env("WITH", with).env("WITHOUT", "en").output().unwrap()
+    };
+    assert_eq!(play("klingon").status.code(), Some(2));
+    let listed = String::from_utf8(play("fr, hd").stdout).unwrap();
+    assert_eq!(
+        listed,
+        "en 200001\nfr 200001 installed\nhd 3000001\nlinux 1001 installed\nwindows 1001\n"
+    );
+    assert_eq!(
+        paths(&launcher.overlay, "game"),
+        "bin/game data.pak hd/rock.tex settings.ini voice/fr.pak"
+    );
+}

@@ -14,6 +14,7 @@ mod games;
 mod long_files;
 mod many_files;
 mod overlaps;
+pub mod parts;
 mod pauses;
 mod player;
 #[cfg(feature = "program-tests")]

@@ -69,6 +69,23 @@ static ridgeline_status print_size(ridgeline_client *client, char **words) {
     return status;
 }
 
+static void print_part(void *user, const char *name, uint64_t bytes, uint32_t flags) {
+    (void)user;
+    printf("%s %" PRIu64 "%s\n", name, bytes, flags & RIDGELINE_PART_INSTALLED ? " installed" : "");
+}
+
+/* Installs the first parts, where a real launcher would start the game, and then the rest. */
+static ridgeline_status play_early(ridgeline_client *client, char **words, uint64_t *stop) {
+    ridgeline_status status =
+        ridgeline_update_parts(client, words[0], words[1], getenv("WITH"), getenv("WITHOUT"),
+                               RIDGELINE_FIRST_PARTS, NULL, show, stop);
+    if (status != RIDGELINE_OK) return status;
+    status = ridgeline_parts(client, words[0], words[1], print_part, NULL, NULL);
+    if (status != RIDGELINE_OK) return status;
+    return ridgeline_update_parts(client, words[0], words[1], NULL, NULL, RIDGELINE_COMPLETE, NULL,
+                                  show, stop);
+}
+
 static ridgeline_status configure(ridgeline_client *client) {
     const char *rate = getenv("RATE_LIMIT"), *region = getenv("REGION");
     if (region && ridgeline_set_region(client, region) != RIDGELINE_OK) return RIDGELINE_BAD_ARGUMENT;
@@ -89,6 +106,7 @@ static ridgeline_status run(ridgeline_client *client, const char *verb, int coun
     if (!strcmp(verb, "get") && count == 2) return store(client, words, &stop);
     if (!strcmp(verb, "update") && count == 2)
         return ridgeline_update(client, words[0], words[1], show, &stop);
+    if (!strcmp(verb, "play") && count == 2) return play_early(client, words, &stop);
     if (!strcmp(verb, "size") && count == 2) return print_size(client, words);
     if (!strcmp(verb, "preload") && count == 2)
         return ridgeline_preload(client, words[0], words[1], show, &stop);

@@ -151,6 +151,38 @@ ridgeline_status ridgeline_update_size(const ridgeline_client *client, const cha
 ridgeline_status ridgeline_preload(const ridgeline_client *client, const char *channel,
                                    const char *folder, ridgeline_progress progress, void *user);
 
+enum {
+    RIDGELINE_PART_DEFAULT = 1,
+    RIDGELINE_PART_REQUIRED = 2,
+    RIDGELINE_PART_LATER = 4,     /* the game can start without it */
+    RIDGELINE_PART_CHOSEN = 8,    /* an update would leave it installed */
+    RIDGELINE_PART_INSTALLED = 16 /* the last update did */
+};
+typedef void (*ridgeline_part_visitor)(void *user, const char *name, uint64_t bytes, uint32_t flags);
+
+/* Calls visit for each optional part of the release that ridgeline_update would bring. It fetches only
+ * the manifest, and the folder need not exist. */
+ridgeline_status ridgeline_parts(const ridgeline_client *client, const char *channel,
+                                 const char *folder, ridgeline_part_visitor visit,
+                                 ridgeline_progress progress, void *user);
+
+typedef int32_t ridgeline_extent;
+enum {
+    RIDGELINE_ALL_PARTS = 0,   /* as ridgeline_update */
+    RIDGELINE_FIRST_PARTS = 1, /* add no part that the game can start without */
+    RIDGELINE_COMPLETE = 2,    /* add them to the installed release, also while the game runs */
+    RIDGELINE_SIZE_ONLY = 3,   /* as ridgeline_update_size */
+    RIDGELINE_PRELOAD_ONLY = 4 /* as ridgeline_preload */
+};
+
+/* An update with a choice of parts. with and without are lists such as "fr,hd", or NULL. The first
+ * three extents remember the choice, for ridgeline_update too. Unless bytes is NULL, it gets about how
+ * many bytes the update downloads. */
+ridgeline_status ridgeline_update_parts(const ridgeline_client *client, const char *channel,
+                                        const char *folder, const char *with, const char *without,
+                                        ridgeline_extent extent, uint64_t *bytes,
+                                        ridgeline_progress progress, void *user);
+
 /* Reads every file of an installed release, and fetches what is damaged or missing. */
 ridgeline_status ridgeline_repair(const ridgeline_client *client, const char *folder,
                                   ridgeline_progress progress, void *user);

@@ -9,6 +9,7 @@
 #![expect(unsafe_code, reason = "C callers pass raw pointers")]
 #![expect(clippy::missing_safety_doc, reason = "the header states what each call requires")]
 
+mod parts;
 mod session;
 mod status;
 

@@ -207,10 +207,20 @@ impl Session {
         })
     }
 
-    pub(crate) fn repair(&self, folder: &Path, listener: impl Listener) -> Result<(), Failure> {
+    /// Makes one call on the install in `folder`.
+    pub(crate) fn on_install<T: Send>(
+        &self,
+        folder: &Path,
+        listener: impl Listener,
+        call: impl AsyncFnOnce(Install) -> Result<T, ridgeline_install::Error> + Send,
+    ) -> Result<T, Failure> {
         self.run_from(Step::Scanning, listener, async |gauge| {
-            Ok(self.install(folder, gauge).repair().await.map(drop)?)
+            Ok(call(self.install(folder, gauge)).await?)
         })
+    }
+
+    pub(crate) fn repair(&self, folder: &Path, listener: impl Listener) -> Result<(), Failure> {
+        self.on_install(folder, listener, async |install| install.repair().await.map(drop))
     }
 
     pub(crate) fn restore(&self, folder: &Path, path: Option<&str>) -> Result<(), Failure> {

@@ -1,5 +1,6 @@
 //! The order of one call's steps.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::local::Local;
 use crate::outcome::Outcome;
+use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
@@ -82,6 +84,7 @@ pub(crate) struct Options {
     pub secret: Option<Secret>,
     pub rate: RateLimit,
     pub manifest: Option<Arc<[u8]>>,
+    pub parts: Wish,
 }
 
 /// One call on an install.
@@ -105,6 +108,7 @@ struct Findings {
     gaps: Option<(Stage, Gaps)>,
     /// What the install is once they are made.
     game: Game,
+    parts: Selection,
     is_passing: bool,
 }
 
@@ -116,6 +120,30 @@ struct Manifests {
 }
 
 impl Manifests {
+    /// The wanted one, with all its parts. The first call blocks.
+    fn whole(&self) -> Option<&Arc<Manifest>> {
+        match &self.fetched {
+            Some(fetched) => Some(fetched.manifest()),
+            None => self.kept.installed.as_ref()?.manifest(),
+        }
+    }
+
+    /// A retired release is verified by the manifest that the last commit left. The record has a checksum,
+    /// so that is believed if the two list the same files.
+    fn record_lists(&self, wanted: &Manifest) -> bool {
+        let record = &self.kept.record;
+        let once = HashSet::<&str>::from_iter(
+            self.whole().into_iter().flat_map(|whole| whole.shipped_once()),
+        );
+        let is_ours = |(path, _): &(&str, _)| !once.contains(path);
+        let recorded = record.rows.iter().filter_map(|(path, row)| match row.shipped()? {
+            Shipped::File(digest, _) => Some((path.as_str(), *digest)),
+            _ => None,
+        });
+        let listed = wanted.files().map(|(path, content)| (path, content.digest));
+        !record.is_unfinished && listed.filter(is_ours).eq(recorded.filter(is_ours))
+    }
+
     /// The bytes of the wanted one, unless it is the installed one.
     fn new_bytes(&self) -> Option<&[u8]> {
         let wanted = self.fetched.as_ref()?.encoded();
@@ -186,7 +214,7 @@ impl Call {
                 }
                 looked => looked?,
             };
-        let mut outcome = work.outcome(&findings.changes);
+        let mut outcome = work.outcome(&findings.changes, &findings.parts);
         let Some((stage, gaps)) = findings.gaps.take() else { return Ok(outcome) };
         let scratch = work.site.chain_folder();
         let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
@@ -276,7 +304,7 @@ impl Call {
             preloading.remove_earlier().await?;
             return Ok(Outcome {
                 bytes_to_download: fetcher.spent(),
-                ..work.outcome(&findings.changes)
+                ..work.outcome(&findings.changes, &findings.parts)
             });
         }
         if !lenders.lend_one_in(PRELOAD_KEPT_ONE_IN, &gaps.wanted) {
@@ -289,7 +317,11 @@ impl Call {
             let bytes_to_download = fetcher.spent() + plan.cost;
             let bytes_of_room = gaps.least_room + plan.kept_bytes();
             preloading.follow(plan, remote.bound.encoded().clone(), secret).await?;
-            Ok(Outcome { bytes_to_download, bytes_of_room, ..work.outcome(&findings.changes) })
+            Ok(Outcome {
+                bytes_to_download,
+                bytes_of_room,
+                ..work.outcome(&findings.changes, &findings.parts)
+            })
         };
         // What has gone may be the delta of a release in between, which a new plan does without.
         match optional(attempt().await)? {
@@ -304,7 +336,7 @@ impl Call {
         self.check_signer(&site).await?;
         let kept = Arc::new(blocking(&site, |site| Site::read_kept(&site.root)).await?);
         let (work, mut findings) = self.look(site, None, &kept, Kinship::SAME, watcher).await?;
-        let outcome = work.outcome(&findings.changes);
+        let outcome = work.outcome(&findings.changes, &findings.parts);
         let Some((stage, gaps)) = findings.gaps.take() else { return Ok(outcome) };
         let prepare = move |work: &Work| prepare_with_no_download(work, &stage, &gaps);
         let prepared = blocking(&work, prepare).await?;
@@ -395,41 +427,44 @@ impl Call {
         let manifests = Manifests { fetched: remote.cloned(), kept: kept.clone() };
         let call = self.clone();
         let adopt = move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests)?, manifests));
-        let (manifest, manifests) = blocking(&site, adopt).await?;
+        let ((manifest, parts), manifests) = blocking(&site, adopt).await?;
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let examine = move |work: &Work| call.examine(work, &manifests, kinship);
+        let examine = move |work: &Work| call.examine(work, &manifests, kinship, parts);
         let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
 
-    /// Gives the release's manifest.
-    fn adopt(&self, site: &Site, manifests: &Manifests) -> Result<Arc<Manifest>, Error> {
-        let manifest = match &manifests.fetched {
-            Some(fetched) => fetched.manifest().clone(),
-            None => self.installed_manifest(&manifests.kept)?,
+    /// Gives what the install is to have of the release, and which parts those are.
+    fn adopt(
+        &self,
+        site: &Site,
+        manifests: &Manifests,
+    ) -> Result<(Arc<Manifest>, Selection), Error> {
+        let record = &manifests.kept.record;
+        let unknown = || ridgeline_client::Error::NotFound(self.release.clone());
+        let mut manifest = manifests.whole().ok_or_else(unknown)?.clone();
+        let is_install = record.release.is_some() && !record.is_passing;
+        let parts = match self.mode {
+            Mode::Repair | Mode::Inspect => record.parts.clone(),
+            Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
+                Selection::all(&manifest)
+            }
+            _ => record.parts.next(&manifest, &self.options.parts, &site.root)?,
         };
+        if manifest.parts().is_some() {
+            let is_there = |path: &str| site.root.join(path).symlink_metadata().is_ok();
+            let chosen = parts.installed.clone().unwrap_or_default();
+            manifest = Arc::new(manifest.select(&chosen, is_there)?);
+        }
+        if manifests.fetched.is_none() && !manifests.record_lists(&manifest) {
+            return Err(unknown().into());
+        }
         if site.ignores_case() {
             manifest.check_folded()?;
         }
-        Ok(manifest)
-    }
-
-    /// The manifest that the last commit left, to verify a retired release by. The record has a
-    /// checksum, so the manifest is believed if the two list the same files.
-    fn installed_manifest(&self, kept: &Kept) -> Result<Arc<Manifest>, Error> {
-        let record = &kept.record;
-        let recorded = record.rows.iter().filter_map(|(path, row)| match row.shipped()? {
-            Shipped::File(digest, _) => Some((path.as_str(), *digest)),
-            _ => None,
-        });
-        let manifest =
-            kept.installed.as_ref().and_then(Base::manifest).cloned().filter(|manifest| {
-                let listed: Vec<_> = manifest.files().map(|(path, it)| (path, it.digest)).collect();
-                !record.is_unfinished && listed == recorded.collect::<Vec<_>>()
-            });
-        Ok(manifest.ok_or_else(|| ridgeline_client::Error::NotFound(self.release.clone()))?)
+        Ok((manifest, parts))
     }
 
     /// Surveys the folder, refuses what must be refused, and stages what the disk can lend.
@@ -438,6 +473,7 @@ impl Call {
         work: &Work,
         manifests: &Manifests,
         kinship: Kinship,
+        parts: Selection,
     ) -> Result<Findings, Error> {
         let Work { site, manifest, watcher, .. } = work;
         let kept = &manifests.kept;
@@ -448,7 +484,15 @@ impl Call {
         // Before the survey, so that a pause during it loses no download.
         let stored = self.mode.commits().then(store);
         let mut record = kept.record.clone();
-        let installed = old.unwrap_or(manifest);
+        for whole in [manifests.whole(), old].into_iter().flatten() {
+            for path in whole.shipped_once() {
+                // A path that has no row is the player's.
+                if record.rows.contains_key(path) {
+                    Arc::make_mut(&mut record).rows.remove(path);
+                }
+            }
+        }
+        let installed = old.or(manifests.whole()).unwrap_or(manifest);
         let manifests = [&**manifest, installed];
         let mut disk = Disk::list(site, &record, manifest)?;
         if self.mode.commits() {
@@ -511,7 +555,7 @@ impl Call {
         let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
         let before =
             Before { record: kept.record.clone(), has_other_manifest: new_bytes.is_some() };
-        Ok(Findings { before, changes, gaps, game, is_passing })
+        Ok(Findings { before, changes, gaps, game, parts, is_passing })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.
@@ -554,7 +598,7 @@ impl Call {
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
-        let Findings { before, changes, game, is_passing, .. } = findings;
+        let Findings { before, changes, game, parts, is_passing, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
         if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
@@ -562,7 +606,7 @@ impl Call {
         }
         let signers = signer.map_or_else(|| before.record.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
-        let next = Record { release, signers, game, is_passing, ..Record::default() };
+        let next = Record { release, signers, game, parts, is_passing, ..Record::default() };
         let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
         if is_passing {

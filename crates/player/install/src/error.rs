@@ -11,6 +11,17 @@ use ridgeline_release::ManifestError;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// A choice names a part that the release lacks.
+    #[error("the release has no part {part}; it has {}", if known.is_empty() { "none".into() } else { known.join(", ") })]
+    NoSuchPart {
+        /// The name that was given.
+        part: ridgeline_proof::Label,
+        /// The release's parts.
+        known: Vec<String>,
+    },
+    /// A choice leaves out a part that the game needs.
+    #[error("the part {0} is required, and cannot be left out")]
+    RequiredPart(ridgeline_proof::Label),
     /// A download failed.
     #[error(transparent)]
     Download(#[from] ridgeline_client::Error),
@@ -154,6 +165,8 @@ impl Error {
             Self::Download(error) => error.status(),
             Self::NotARelease(_)
             | Self::JoinedPath { .. }
+            | Self::NoSuchPart { .. }
+            | Self::RequiredPart(_)
             | Self::NotInstalled(_)
             | Self::EmptyPath => Status::BadArgument,
             Self::Retired { .. } | Self::NoSuchPath { .. } | Self::NotKept(_) => Status::NotFound,

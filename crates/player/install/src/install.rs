@@ -4,14 +4,18 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use ridgeline_client::Client;
-use ridgeline_proof::Name;
+use ridgeline_durable::blocking;
+use ridgeline_proof::{Label, Name};
 use ridgeline_release::Secret;
 
 use crate::call::{Mode, Options};
 use crate::error::Error;
 use crate::outcome::Outcome;
+use crate::parts::{PartList, Wish};
 use crate::progress::Progress;
 use crate::rate::RateLimit;
+use crate::record::Record;
+use crate::release::Release;
 use crate::request::{Request, Target};
 
 /// One folder that holds a release, or is to.
@@ -32,6 +36,7 @@ impl Install {
             secret: None,
             rate: RateLimit::default(),
             manifest: None,
+            parts: Wish::default(),
             before_commit: Arc::new(|| {}),
         };
         Self { options }
@@ -51,6 +56,18 @@ impl Install {
     /// Opens secret releases with `secret`. Other releases ignore it.
     pub fn with_secret(self, secret: Option<Secret>) -> Self {
         Self { options: Options { secret, ..self.options } }
+    }
+
+    /// Asks for one of the release's optional parts, or against it. An update that succeeds remembers the choice.
+    pub fn with_part(mut self, part: Label, is_wanted: bool) -> Self {
+        self.options.parts.choices.insert(part, is_wanted);
+        self
+    }
+
+    /// Adds no part that the game can start without. [`Install::complete`] adds those.
+    pub fn first_parts_only(mut self, is_first_only: bool) -> Self {
+        self.options.parts.is_first_only = is_first_only;
+        self
     }
 
     /// Saves downloading a manifest that the caller has already. Any other bytes are ignored.
@@ -85,6 +102,26 @@ impl Install {
     /// if its length and times are as the last call left them, unless it is on FAT or exFAT.
     pub async fn update(&self, channel: &Name) -> Result<Outcome, Error> {
         self.follow(channel, Mode::Update).await
+    }
+
+    /// Gives the installed release the parts that are chosen, wherever its channel has moved. Unless a part
+    /// is dropped or a file is damaged, it only adds files, so the game may be running.
+    pub async fn complete(&self) -> Result<Outcome, Error> {
+        self.clone().first_parts_only(false).run(Target::Installed, Mode::Update).await
+    }
+
+    /// Lists the optional parts of the release that an update would bring. It downloads only the manifest,
+    /// and writes nothing. With an empty path as the folder, the answer is for a new install.
+    pub async fn parts(&self, channel: &Name) -> Result<PartList, Error> {
+        let Options { client, folder, secret, parts, .. } =
+            self.clone().first_parts_only(false).options;
+        let name = client.channel(channel).await?;
+        let release = Release::open(&client, &name, secret.as_ref()).await?;
+        blocking(move || {
+            let record = if folder.is_dir() { Record::read(&folder)? } else { Record::default() };
+            record.parts.describe(name, release.manifest(), &parts, &folder)
+        })
+        .await
     }
 
     /// Says what [`Install::update`] would change and download. It downloads only the manifest, and

@@ -55,6 +55,7 @@ mod manifest;
 mod notice;
 mod outcome;
 mod ownership;
+mod parts;
 mod piece;
 mod plan;
 mod preflight;
@@ -91,6 +92,7 @@ pub use finder::{Address, Finder, Found};
 pub use install::Install;
 pub use installed::{Installed, installed};
 pub use outcome::Outcome;
+pub use parts::{PartInfo, PartList};
 #[doc(hidden)]
 pub use preload::{Blob, Note, RecordHeader, Subject};
 pub use progress::{Progress, Step};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use ridgeline_proof::Name;
+use ridgeline_proof::{Label, Name};
 use serde::Serialize;
 
 /// What a call changed, or for one that changes nothing, what the update or the repair would.
@@ -10,7 +10,9 @@ use serde::Serialize;
 pub struct Outcome {
     /// The release.
     pub release: Name,
-    /// Its number of files.
+    /// Those of its optional parts that the install has.
+    pub parts: Vec<Label>,
+    /// Its number of files, in no part or in those.
     pub files: usize,
     /// Their total length.
     pub bytes: u64,
@@ -39,6 +41,7 @@ impl Outcome {
         let (files, bytes, bytes_to_download, bytes_of_room) = (0, 0, 0, 0);
         Self {
             release,
+            parts: Vec::new(),
             files,
             bytes,
             changed,

@@ -1,5 +1,6 @@
 //! Carries out a plan, into the staged files.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::sync::Arc;
@@ -131,8 +132,12 @@ pub(crate) async fn fetch_whole(
     entries: Vec<usize>,
 ) -> Result<Vec<Sound>, Error> {
     let release = release.direct();
-    let wanted = |slot: &ridgeline_release::Slot| entries.binary_search(&slot.entry).is_ok();
-    let sources = release.sources(route(&work.manifest, Packing::Plain, wanted, &|_| false))?;
+    // The release's manifest also has the parts that are not installed, and so other numbers.
+    let in_release =
+        |entry: &usize| Some((release.manifest().position(work.file(*entry).0)?, *entry));
+    let staged_as = BTreeMap::from_iter(entries.iter().filter_map(in_release));
+    let wanted = |slot: &ridgeline_release::Slot| staged_as.contains_key(&slot.entry);
+    let sources = release.sources(route(release.manifest(), Packing::Plain, wanted, &|_| false))?;
     let stage = Arc::new(blocking(work, move |work| failed.afresh(work, &entries)).await?);
     let meter = work.watcher.begin(Step::Downloading, sources.iter().map(Source::bytes).sum());
     let target =
@@ -142,7 +147,7 @@ pub(crate) async fn fetch_whole(
     let write = move |run: Run, stored| {
         let bytes = run.unpack(stored, secret.as_ref()).unwrap_or_default();
         let mut sink = Sink::default();
-        sink.write(target.stage.file(run.start.0), run.start.1, &bytes)?;
+        sink.write(target.stage.file(staged_as[&run.start.0]), run.start.1, &bytes)?;
         sink.flush()
     };
     download::run(&release.fetcher, sources, &meter, write).await?;

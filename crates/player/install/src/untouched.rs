@@ -26,7 +26,9 @@ pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
     let is_same_call = record.release.as_ref() == Some(&call.release)
         && record.signers == [release.binding().key]
         && record.game.channels.first() == call.channel.as_ref();
-    if !is_same_call || record.is_unfinished || record.is_passing {
+    // Only the manifest says which parts are due, and which files that are shipped once are missing.
+    let has_parts = record.parts.installed.is_some() || !call.options.parts.choices.is_empty();
+    if !is_same_call || has_parts || record.is_unfinished || record.is_passing {
         return None;
     }
     record::forget_times_of(&site.record_path(), record.rows.iter_mut().map(|(_, row)| row));

@@ -8,6 +8,7 @@ use ridgeline_release::{Content, Entry, Manifest, ManifestError, Node};
 
 use crate::changes::{Action, Changes, Fate};
 use crate::outcome::Outcome;
+use crate::parts::Selection;
 use crate::progress::Watcher;
 use crate::site::Site;
 
@@ -33,10 +34,11 @@ impl Work {
         self.release.join(path).or(Err(ManifestError::Path(path.into(), "its name is too long")))
     }
 
-    pub fn outcome(&self, changes: &Changes) -> Outcome {
+    pub fn outcome(&self, changes: &Changes, parts: &Selection) -> Outcome {
         let mut outcome = Outcome {
             files: self.manifest.files().count(),
             bytes: self.manifest.files().map(|(_, content)| content.length()).sum(),
+            parts: parts.installed.iter().flatten().cloned().collect(),
             ..Outcome::empty(self.release.clone())
         };
         for action in &changes.actions {

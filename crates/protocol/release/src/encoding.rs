@@ -13,6 +13,8 @@ use crate::secret::{Purpose, decrypt, encrypt};
 use crate::{Chunk, Content, Layout, Manifest, ManifestError, Secret, pieces};
 
 const FORMAT: u8 = 2;
+/// The same, but the body ends with [`crate::Parts`]. Version 0.3.1 refuses it, so it is used only for those.
+const FORMAT_WITH_PARTS: u8 = 3;
 /// It has no [`Layout`], and its header is the list of chunks alone.
 const FIRST_FORMAT: u8 = 1;
 const PREFIX_BYTES: usize = 5;
@@ -34,7 +36,7 @@ impl Header {
     /// bytes or more.
     pub fn length_of(start: &[u8]) -> Result<usize, ManifestError> {
         match start.first_chunk::<PREFIX_BYTES>().ok_or(ManifestError::Malformed)? {
-            [FORMAT | FIRST_FORMAT, length @ ..] => {
+            [FIRST_FORMAT | FORMAT | FORMAT_WITH_PARTS, length @ ..] => {
                 Ok(PREFIX_BYTES.saturating_add(u32::from_be_bytes(*length) as usize))
             }
             [format, ..] => Err(ManifestError::Format(*format)),
@@ -83,7 +85,11 @@ impl Manifest {
 
     /// The bytes that an install keeps. Unless the release is secret, they are also those to publish.
     pub fn encode(&self) -> Result<Vec<u8>, ManifestError> {
-        let bytes = with_header(&codec::encode(&(self.entries(), self.layout())));
+        let body = (self.entries(), self.layout());
+        let bytes = match self.parts() {
+            Some(parts) => with_header(FORMAT_WITH_PARTS, &codec::encode(&(body, parts))),
+            None => with_header(FORMAT, &codec::encode(&body)),
+        };
         Self::check_length(bytes.len() as u64).map(|()| bytes)
     }
 
@@ -107,6 +113,9 @@ impl Manifest {
             }
             layout = take(&mut body)?;
         }
+        if bytes[0] == FORMAT_WITH_PARTS {
+            manifest = manifest.with_parts(Some(take(&mut body)?))?;
+        }
         if body.is_empty() { manifest.with_layout(layout) } else { Err(ManifestError::Malformed) }
     }
 
@@ -120,7 +129,8 @@ impl Manifest {
             body.extend_from_slice(&stored);
         }
         let check = Some(encrypt(secret, Purpose::Check, Vec::new()).into_owned());
-        let bytes = prefixed(&codec::encode(&Header { length: 0, check, chunks }), &body);
+        let bytes =
+            in_format(encoded[0], &codec::encode(&Header { length: 0, check, chunks }), &body);
         Self::check_length(bytes.len() as u64).map(|()| bytes)
     }
 
@@ -134,7 +144,7 @@ impl Manifest {
             let plain = stored.and_then(|stored| decrypt(secret, Purpose::Manifest, stored));
             body.extend_from_slice(&plain.ok_or(ManifestError::Malformed)?);
         }
-        Ok(with_header(&body))
+        Ok(with_header(published[0], &body))
     }
 }
 
@@ -145,14 +155,18 @@ fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, ManifestError> {
     Ok(value)
 }
 
-fn with_header(body: &[u8]) -> Vec<u8> {
+fn with_header(format: u8, body: &[u8]) -> Vec<u8> {
     let chunks = Content::of(body).expect("a slice can be read").chunks;
-    prefixed(&codec::encode(&Header { length: 0, check: None, chunks }), body)
+    in_format(format, &codec::encode(&Header { length: 0, check: None, chunks }), body)
 }
 
 /// `format | header length | header | body`.
 pub(crate) fn prefixed(header: &[u8], body: &[u8]) -> Vec<u8> {
-    [&[FORMAT], &(header.len() as u32).to_be_bytes()[..], header, body].concat()
+    in_format(FORMAT, header, body)
+}
+
+fn in_format(format: u8, header: &[u8], body: &[u8]) -> Vec<u8> {
+    [&[format], &(header.len() as u32).to_be_bytes()[..], header, body].concat()
 }
 
 /// The header and the body, as far as `bytes` has it.

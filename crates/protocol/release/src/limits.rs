@@ -64,3 +64,9 @@ pub const ENTRIES_MAX: usize = MANIFEST_BYTES_MAX as usize / 40;
 pub const HASHED_PIECE_BYTES: u64 = 256 << 10;
 
 const _: () = assert!(CHUNK_BYTES_MAX + crate::TAG_BYTES <= u16::MAX as usize);
+
+/// The optional parts of a release.
+pub const PARTS_MAX: usize = 256;
+
+/// The combinations of parts that a release's paths have.
+pub const GROUPS_MAX: usize = 4096;

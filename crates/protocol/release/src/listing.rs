@@ -9,8 +9,8 @@ use ridgeline_proof::{Hash, Name, NameError};
 use walkdir::WalkDir;
 
 use crate::{
-    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, Stamp, file_digest,
-    is_executable, portable,
+    Content, Entry, LOCAL_FOLDER, Manifest, ManifestError, Node, Parts, STATE_FOLDER, Stamp,
+    file_digest, is_executable, portable,
 };
 
 /// Why a folder cannot be a release.
@@ -76,6 +76,11 @@ impl Listing {
         let folder = path.parent().unwrap_or(&path).to_owned();
         let (entry, stamp) = describe(&folder, &path).map_err(unreadable)?;
         Ok(Self { folder, outline: Manifest::new(vec![entry])?, stamps: vec![stamp] })
+    }
+
+    /// Divides the release. The entries are those of the outline.
+    pub fn with_parts(self, parts: Parts) -> Result<Self, DraftError> {
+        Ok(Self { outline: self.outline.with_parts(Some(parts))?, ..self })
     }
 
     /// The folder that was listed.

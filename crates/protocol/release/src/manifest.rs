@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::limits::{ENTRIES_MAX, MANIFEST_BYTES_MAX};
-use crate::{Content, LOCAL_FOLDER, Layout, STATE_FOLDER};
+use crate::{Content, LOCAL_FOLDER, Layout, Parts, STATE_FOLDER};
 
 /// Why a manifest cannot be made or installed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -95,6 +95,7 @@ pub struct Entry {
 pub struct Manifest {
     entries: Vec<Entry>,
     layout: Layout,
+    parts: Option<Parts>,
 }
 
 impl Manifest {
@@ -125,6 +126,19 @@ impl Manifest {
         let sound = layout.fits(self.files().flat_map(|(_, content)| &content.chunks))
             && (!layout.single_file || self.files().count() == 1);
         sound.then_some(Self { layout, ..self }).ok_or(ManifestError::Malformed)
+    }
+
+    /// Says how the release is divided, and checks that against the entries.
+    pub fn with_parts(self, parts: Option<Parts>) -> Result<Self, ManifestError> {
+        if parts.as_ref().is_some_and(|parts| !parts.fits(&self)) {
+            return Err(ManifestError::Malformed);
+        }
+        Ok(Self { parts, ..self })
+    }
+
+    /// How the release is divided, unless every install has all of it.
+    pub fn parts(&self) -> Option<&Parts> {
+        self.parts.as_ref()
     }
 
     /// How the release is published.

@@ -218,6 +218,7 @@ impl Scanned {
         let base = previous.as_ref().map_or(&nothing, |it| it.manifest());
         let gauge = Gauge::new(report, Stage::Scanning, listing.lengths().sum());
         let manifest = Manifest::new(scan::scan(&listing, base, &gauge)?)?;
+        let manifest = manifest.with_parts(listing.outline().parts().cloned())?;
         let alike = previous.filter(|it| it.secret() == options.secret.as_ref());
         let (folder, has_blocks) = (listing.folder().to_owned(), AtomicBool::new(false));
         Ok(Self { name, folder, manifest, names, alike, options, scratch, has_blocks })
@@ -350,6 +351,7 @@ fn with_blocks(
     blocks: Vec<blocks::Made>,
     options: &Options,
 ) -> Result<Manifest, DraftError> {
+    let parts = scanned.parts().cloned();
     let (mut entries, mut packed) =
         (scanned.into_entries(), blocks.iter().flat_map(|it| &it.packed));
     for entry in &mut entries {
@@ -364,7 +366,7 @@ fn with_blocks(
     let blocks = blocks.into_iter().map(|made| made.block).collect();
     let layout =
         Layout { blocks, secret: options.secret.is_some(), single_file: options.single_file };
-    Ok(Manifest::new(entries)?.with_layout(layout)?)
+    Ok(Manifest::new(entries)?.with_layout(layout)?.with_parts(parts)?)
 }
 
 /// A temporary folder that only its owner can enter, since even a public build is not out yet.

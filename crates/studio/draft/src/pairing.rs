@@ -3,16 +3,17 @@
 //! Resemblance is found from content, by sampling short runs of bytes, so it follows data that has
 //! been renamed or moved within a pack. The old file of the same path is a second clue.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
 
 use foldhash::{HashMap, HashSet, HashSetExt};
 use rayon::prelude::*;
-use ridgeline_proof::Hash;
+use ridgeline_proof::{Hash, Label};
 use ridgeline_release::limits::{
     CHUNK_BYTES_AVERAGE, CHUNK_BYTES_MAX, PATCH_SOURCE_BYTES_MAX, PATCH_TARGET_BYTES_MAX,
 };
-use ridgeline_release::{Chunk, ChunkId, Manifest, Slot, split};
+use ridgeline_release::{Chunk, ChunkId, Manifest, Parts, Slot, split};
 
 use crate::limits::{
     DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, NOISE_PERCENT_MIN, NOISE_SWITCHES_MAX,
@@ -35,6 +36,8 @@ pub(crate) struct Target {
     pub files: u64,
     /// The old chunks that went from about the same place in the files of the same paths.
     nearby: Vec<Number>,
+    /// The optional parts that they are in.
+    parts: Vec<Label>,
 }
 
 /// What changed between two releases.
@@ -44,21 +47,29 @@ pub(crate) struct Changes {
     old: Vec<(Chunk, u32)>,
     /// The old chunks that the new release lacks, as far as they are worth downloading.
     gone: Vec<Number>,
+    old_parts: Option<Parts>,
 }
 
 impl Changes {
     pub fn between(old: &Manifest, new: &Manifest) -> Self {
-        let (mut gone, mut targets, mut shared) = (Vec::new(), Vec::new(), Target::default());
+        let mut gone = Vec::new();
+        let mut targets = Vec::new();
+        // Short files share a patch only with those of the same parts.
+        let mut shared_by_parts = BTreeMap::<Vec<Label>, Target>::new();
         let (mut gone_by_path, added) = (HashMap::from_iter(lacking(old, new)), lacking(new, old));
         let added_bytes: u64 = added.iter().map(|(_, slots)| length(slots)).sum();
         for (path, slots) in &added {
             let before = gone_by_path.remove(path).unwrap_or_default();
             let before: Vec<_> = before.iter().map(|(number, _)| *number).collect();
             let bytes = length(slots);
+            let parts = new.parts().into_iter().flat_map(|parts| parts.names(slots[0].1.entry));
+            let optional_parts = Vec::from_iter(parts.cloned());
             if bytes < OWN_PATCH_BYTES {
+                let shared = shared_by_parts.entry(optional_parts.clone()).or_default();
+                shared.parts = optional_parts;
                 shared.add(slots, &before);
                 if shared.bytes >= SHARED_PATCH_BYTES {
-                    targets.push(std::mem::take(&mut shared));
+                    targets.push(std::mem::take(shared));
                 }
             } else {
                 let count = bytes.div_ceil(PATCH_TARGET_BYTES_MAX - CHUNK_BYTES_MAX as u64);
@@ -71,14 +82,14 @@ impl Changes {
                 for part in 0..count as usize {
                     let own = parts.partition_point(|&it| it < part)
                         ..parts.partition_point(|&it| it <= part);
-                    let mut target = Target::default();
+                    let mut target = Target { parts: optional_parts.clone(), ..Target::default() };
                     target.add(&slots[own], &before[around(part, count as usize, before.len())]);
                     targets.push(target);
                 }
             }
             gone.extend(before);
         }
-        targets.extend((shared.bytes > 0).then_some(shared));
+        targets.extend(shared_by_parts.into_values().filter(|shared| shared.bytes > 0));
         // Short files first: a huge one that was simply deleted must not crowd out renamed ones.
         let mut others: Vec<_> = gone_by_path.into_iter().collect();
         others.sort_by_cached_key(|(path, slots)| (length(slots), *path));
@@ -89,7 +100,12 @@ impl Changes {
             allowed = left;
         }
         gone.sort_unstable();
-        Self { targets, old: old.slots().map(|it| (it.chunk, it.entry as u32)).collect(), gone }
+        Self {
+            targets,
+            old: old.slots().map(|it| (it.chunk, it.entry as u32)).collect(),
+            gone,
+            old_parts: old.parts().cloned(),
+        }
     }
 
     /// The old chunks to download.
@@ -148,6 +164,14 @@ impl Changes {
         chosen
     }
 
+    /// Whether every install that wants the target has this file of the old release.
+    fn comes_with(&self, target: &Target, file: u32) -> bool {
+        let Some(old) = &self.old_parts else { return true };
+        let brings_it = |part: &Label| old.names(file as usize).any(|name| name == part);
+        old.group(file as usize).parts.is_empty()
+            || (!target.parts.is_empty() && target.parts.iter().all(brings_it))
+    }
+
     /// How many samples each old chunk shares with the target. A patch is of no use to a player who
     /// has changed any file of its source, so files of other paths count only if they add much.
     fn scores(&self, target: &Target, bytes: &[u8], old: &Samples) -> HashMap<Number, u64> {
@@ -160,6 +184,7 @@ impl Changes {
             let from = &old.sorted[old.sorted.partition_point(|it| it.0 < sample)..];
             let found = from.iter().take_while(|it| it.0 == sample).map(|it| it.1);
             if found.clone().nth(SAMPLE_MATCHES_MAX).is_none() {
+                let found = found.filter(|&number| self.comes_with(target, file_of(number)));
                 let is_own = found.clone().any(|number| own.contains(&file_of(number)));
                 for number in found.filter(|&number| own.contains(&file_of(number)) == is_own) {
                     *scores.entry(number).or_default() += 1;
@@ -185,8 +210,17 @@ impl Target {
         if self.files > 1 || self.bytes < OWN_PATCH_BYTES {
             return None;
         }
-        let empty =
-            || (Self { files: 1, nearby: self.nearby.clone(), ..Self::default() }, Vec::new());
+        let empty = || {
+            (
+                Self {
+                    files: 1,
+                    nearby: self.nearby.clone(),
+                    parts: self.parts.clone(),
+                    ..Self::default()
+                },
+                Vec::new(),
+            )
+        };
         let mut noise = empty();
         let mut rest = empty();
         for (number, (chunk, bytes)) in self.numbers.iter().zip(split(&self.chunks, bytes)) {

@@ -8,7 +8,7 @@ use ignore::gitignore::{Gitignore, GitignoreBuilder};
 use ridgeline_proof::Name;
 use ridgeline_release::{DraftError, Listing, Manifest, ManifestError, Node, windows_objection};
 
-use crate::{Error, Item};
+use crate::{Error, Item, PartsError, parts};
 
 /// What version control keeps in a working copy. Git's may be a file.
 const VERSION_CONTROL: [&str; 10] =
@@ -92,6 +92,12 @@ impl Build {
         Ok(Self { listing, excluded, left_out, warnings })
     }
 
+    /// Divides the release as the TOML text of a file of parts says.
+    pub fn with_parts(self, text: &str) -> Result<Self, PartsError> {
+        let parts = parts::divide(self.listing.outline(), text)?;
+        Ok(Self { listing: self.listing.with_parts(parts)?, ..self })
+    }
+
     /// What is to be published.
     pub fn listing(&self) -> &Listing {
         &self.listing
@@ -147,7 +153,7 @@ fn check_unchanged(
 }
 
 /// A pattern as typed in a shell, as a line of a `.gitignore` file.
-fn as_line(pattern: &str) -> String {
+pub(crate) fn as_line(pattern: &str) -> String {
     let pattern = pattern.trim_end().replace(std::path::MAIN_SEPARATOR, "/");
     match pattern.strip_prefix("./") {
         Some(rest) => format!("/{rest}"),

@@ -63,7 +63,6 @@ impl Changes {
                         Some(placed)
                     }
                 };
-                row.part = before.part.clone().filter(|_| row.placed.is_some());
             }
             if let Some((entry, node)) = entry.zip(node) {
                 let shipped = Shipped::of(node, found.and_then(|found| found.stamp()));

@@ -59,6 +59,7 @@ pub(super) fn read(root: &Path) -> Result<Record, Error> {
     let details: Details = read_or_default(&own.join(DETAILS), FORMAT)?;
     let channels: Vec<Name> = read_or_default(&own.join(CHANNELS), FORMAT)?;
     let mut record = Record {
+        parts: Default::default(),
         signers: signers(&own, paths.release.as_ref())?,
         release: paths.release,
         is_unfinished: !paths.incoming.is_empty(),

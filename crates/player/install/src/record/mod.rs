@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::state_file;
-use ridgeline_proof::{Hash, KeyId, Label, Name};
+use ridgeline_proof::{Hash, KeyId, Name};
 use ridgeline_release::{Manifest, Node, STATE_FOLDER};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,7 @@ pub(crate) use self::first_format::has_details;
 use crate::error::{Error, at};
 use crate::game::Game;
 use crate::inode;
+use crate::parts::Selection;
 use crate::site::{MANIFEST, RECORD, replace_file};
 
 pub(crate) const FORMAT: u8 = 2;
@@ -96,8 +97,6 @@ pub(crate) struct Row {
     pub placed: Option<Placed>,
     /// What an unfinished commit meant to put there.
     pub incoming: Option<Box<Shipped>>,
-    /// The optional part of the release that has the path. No release has parts yet.
-    pub part: Option<Label>,
 }
 
 impl Row {
@@ -127,6 +126,7 @@ pub(crate) struct Record<R = Rows> {
     /// The key that had signed it then. Version 0.2.0 recorded none, and 0.3 may have left two.
     pub signers: Vec<KeyId>,
     pub game: Game,
+    pub parts: Selection,
     /// That commit has not ended, so the files may be of two releases.
     pub is_unfinished: bool,
     /// That commit was a download's, which deletes the record when it ends.
