@@ -106,7 +106,9 @@ async fn set(
     let was = previous.as_ref().map(|name| format!(" (it was {name})")).unwrap_or_default();
     let base = previous.iter().chain(&deltas.delta_from).find(|it| **it != release);
     let (bytes, cost) = match base.filter(|_| !deltas.no_estimate) {
-        Some(base) => deltas.cost(config, &channel, [base, &release]).await,
+        Some(base) => {
+            deltas.cost(config, &format!("channel set {channel} {release}"), [base, &release]).await
+        }
         None => Default::default(),
     };
     Ok(Report::new(

@@ -87,11 +87,11 @@ impl DeltaArgs {
     }
 
     /// What a player who has `previous` downloads to get `release`, and a line that says so. There
-    /// is nothing to say of a single file.
+    /// is nothing to say of a single file. The line suggests adding a delta to `command`.
     pub async fn cost(
         &self,
         config: &Config,
-        channel: &Name,
+        command: &str,
         [previous, release]: [&Name; 2],
     ) -> (Option<u64>, String) {
         let estimate = async {
@@ -106,8 +106,7 @@ impl DeltaArgs {
                     format!("\nplayers will download about {size} to update from {previous}");
                 if !has_delta && bytes >= SUGGESTED_BYTES_MIN {
                     text += &format!(
-                        "\nthere is no delta; `channel set {channel} {release} --delta-from \
-                         {previous}` adds one"
+                        "\nthere is no delta; `{command} --delta-from {previous}` adds one"
                     );
                 }
                 return (Some(bytes), text);

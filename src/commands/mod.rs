@@ -31,6 +31,7 @@ mod resign;
 mod restore;
 mod retire;
 mod revoke;
+mod rollout;
 mod secret;
 mod spread;
 mod status;
@@ -69,6 +70,8 @@ pub enum Command {
     Ingest(ingest::Args),
     /// Move, read or delete a channel, or list its moves
     Channel(channel::Args),
+    /// Give a channel's next release to a growing share of its installs
+    Rollout(rollout::Args),
     /// List published names
     Ls(ls::Args),
     /// Stop serving a release or a file, or undo that
@@ -125,6 +128,7 @@ impl Command {
             Self::Ingest(args) => ingest::run(args, context),
             Self::Publish(args) => publish::run(args, context),
             Self::Channel(args) => channel::run(args, context),
+            Self::Rollout(args) => rollout::run(args, context),
             Self::Ls(args) => ls::run(args, context),
             Self::Retire(args) => retire::run(args, context),
             Self::Expire(args) => expire::run(args, context),

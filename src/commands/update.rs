@@ -44,6 +44,9 @@ pub struct Args {
     /// Add the chosen parts to the installed release, wherever the channel has moved. The game may run
     #[arg(long, conflicts_with_all = ["first_parts", "dry_run", "download_only", "replace"])]
     complete: bool,
+    /// Take this install's place in rollouts from this text, and not from the machine and the folder
+    #[arg(long, value_name = "TEXT")]
+    rollout_id: Option<String>,
     /// Say what would change and how much would be downloaded, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -65,6 +68,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let update = async |install: Install| {
         let install = install.replacing(args.replace).with_launcher(args.launcher);
         let install = install.with_secret(secret).with_rate_limit(args.limit_rate.unwrap_or(0));
+        let install = install.with_rollout_id(args.rollout_id);
         let mut install = install.first_parts_only(args.first_parts);
         for part in args.with.iter().chain(&args.without) {
             install = install.with_part(part.clone(), args.with.contains(part));

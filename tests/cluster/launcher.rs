@@ -180,3 +180,23 @@ fn a_c_program_chooses_parts_and_adds_the_later_ones() {
         "bin/game data.pak hd/rock.tex settings.ini voice/fr.pak"
     );
 }
+
+#[test]
+fn a_c_program_has_its_place_in_a_rollout() {
+    use crate::releases::rollouts::{id_between, publish_two};
+    let launcher = Launcher::build();
+    publish_two(&launcher.overlay);
+    launcher.overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+    for (id, version) in [(id_between("0", "10"), "2"), (id_between("10", "100"), "1")] {
+        let run = |verb| {
+            launcher
+                .command(&[verb, "/studio/stable", &id])
+                .env("ROLLOUT_ID", &id)
+                .output()
+                .unwrap()
+        };
+        assert_eq!(run("next").stdout, format!("/studio/{version}\n").as_bytes());
+        assert!(run("update").status.success());
+        assert_eq!(fs::read_to_string(launcher.overlay.path(&id).join("game")).unwrap(), version);
+    }
+}

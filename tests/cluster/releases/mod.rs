@@ -20,6 +20,7 @@ mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;
 mod replaced;
+pub mod rollouts;
 pub mod secret_files;
 mod secrets;
 mod spare_preloads;

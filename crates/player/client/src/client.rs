@@ -202,7 +202,31 @@ impl Client {
 
     /// The release that a channel points to, as of some moment after the call began.
     pub async fn channel(&self, channel: &Name) -> Result<Name, Error> {
+        self.channel_with(&mut Effort::new(&self.0), channel).await
+    }
+
+    /// The same, together with a second channel that is seldom there. That costs no further round trip,
+    /// since one edge's word that it is absent counts.
+    pub async fn channel_and_optional(
+        &self,
+        channel: &Name,
+        optional: &Name,
+    ) -> Result<(Name, Option<Name>), Error> {
         let effort = &mut Effort::new(&self.0);
+        let brief = &mut Effort::new(&self.0);
+        // So that the two share a bulletin.
+        brief.called = effort.called;
+        brief.takes_first_denial = true;
+        let second = async {
+            match self.channel_with(brief, optional).await {
+                Err(Error::NotFound(_)) => Ok(None),
+                found => found.map(Some),
+            }
+        };
+        tokio::try_join!(Box::pin(self.channel_with(effort, channel)), Box::pin(second))
+    }
+
+    async fn channel_with(&self, effort: &mut Effort<'_>, channel: &Name) -> Result<Name, Error> {
         let found = effort.inquire(Question::Channel(channel), effort.called, |bytes, bulletin| {
             let proof: RowProof<ChannelRow> = codec::decode(bytes)?;
             Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)

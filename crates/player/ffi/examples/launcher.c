@@ -62,6 +62,13 @@ static ridgeline_status print_release(ridgeline_client *client, const char *chan
     return status;
 }
 
+static ridgeline_status print_next(ridgeline_client *client, char **words) {
+    char release[RIDGELINE_NAME_CAPACITY];
+    ridgeline_status status = ridgeline_release_for(client, words[0], words[1], release, NULL, NULL);
+    if (status == RIDGELINE_OK) puts(release);
+    return status;
+}
+
 static ridgeline_status print_size(ridgeline_client *client, char **words) {
     uint64_t bytes;
     ridgeline_status status = ridgeline_update_size(client, words[0], words[1], &bytes, NULL, NULL);
@@ -93,6 +100,7 @@ static ridgeline_status configure(ridgeline_client *client) {
     const char *ticket = getenv("NEW_TICKET");
     if (ticket && ridgeline_set_ticket(client, ticket) != RIDGELINE_OK) return RIDGELINE_BAD_ARGUMENT;
     ridgeline_set_rate_limit(client, rate ? strtoull(rate, NULL, 10) : 0);
+    ridgeline_set_rollout_id(client, getenv("ROLLOUT_ID"));
     ridgeline_set_replacing(client, getenv("REPLACE") != NULL);
     return ridgeline_set_secret(client, getenv("SECRET"));
 }
@@ -107,6 +115,7 @@ static ridgeline_status run(ridgeline_client *client, const char *verb, int coun
     if (!strcmp(verb, "update") && count == 2)
         return ridgeline_update(client, words[0], words[1], show, &stop);
     if (!strcmp(verb, "play") && count == 2) return play_early(client, words, &stop);
+    if (!strcmp(verb, "next") && count == 2) return print_next(client, words);
     if (!strcmp(verb, "size") && count == 2) return print_size(client, words);
     if (!strcmp(verb, "preload") && count == 2)
         return ridgeline_preload(client, words[0], words[1], show, &stop);

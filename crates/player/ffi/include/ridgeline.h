@@ -140,6 +140,16 @@ ridgeline_status ridgeline_get_in(const ridgeline_client *client, const char *re
 ridgeline_status ridgeline_update(const ridgeline_client *client, const char *channel,
                                   const char *folder, ridgeline_progress progress, void *user);
 
+/* Writes the name of the release that ridgeline_update would bring. During a staged rollout it may not
+ * be the one that ridgeline_channel gives. */
+ridgeline_status ridgeline_release_for(const ridgeline_client *client, const char *channel,
+                                       const char *folder, char release[RIDGELINE_NAME_CAPACITY],
+                                       ridgeline_progress progress, void *user);
+
+/* Gives installs their place in rollouts by this text, such as a player's account. With NULL, as at
+ * first, it goes by the machine and the folder. It is sent to nobody. */
+ridgeline_status ridgeline_set_rollout_id(const ridgeline_client *client, const char *id);
+
 /* Says about how many bytes ridgeline_update would download. It fetches only the release's
  * manifest, and writes nothing. */
 ridgeline_status ridgeline_update_size(const ridgeline_client *client, const char *channel,

@@ -10,6 +10,7 @@
 #![expect(clippy::missing_safety_doc, reason = "the header states what each call requires")]
 
 mod parts;
+mod rollout;
 mod session;
 mod status;
 

@@ -61,6 +61,7 @@ pub(crate) struct Settings {
     pub rate_limit: RateLimit,
     pub replacing: bool,
     pub launcher: Vec<PathBuf>,
+    pub rollout_id: Option<String>,
 }
 
 /// A call's latest progress. Any thread sets it, and the calling thread reports it.
@@ -98,6 +99,7 @@ impl Session {
             rate_limit: RateLimit::default(),
             replacing: false,
             launcher: Vec::new(),
+            rollout_id: None,
         };
         Ok(Self { client, runtime, settings: Mutex::new(settings) })
     }
@@ -236,10 +238,12 @@ impl Session {
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {
-        let Settings { finder, rate_limit, replacing, launcher } = self.settings.lock().clone();
+        let Settings { finder, rate_limit, replacing, launcher, rollout_id } =
+            self.settings.lock().clone();
         let secret = finder.secret().cloned();
         let install = Install::new(self.client.clone(), folder).with_secret(secret);
-        let install = install.replacing(replacing).with_launcher(launcher);
+        let install =
+            install.replacing(replacing).with_launcher(launcher).with_rollout_id(rollout_id);
         let Gauge { progress, is_committing } = gauge;
         let install = install.before_commit(move || is_committing.store(true, Ordering::Relaxed));
         install

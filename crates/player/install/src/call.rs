@@ -36,7 +36,7 @@ use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
-use crate::{layers, notice, preflight, request, running, supply, untouched};
+use crate::{layers, notice, preflight, request, rollout, running, supply, untouched};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -85,6 +85,7 @@ pub(crate) struct Options {
     pub rate: RateLimit,
     pub manifest: Option<Arc<[u8]>>,
     pub parts: Wish,
+    pub rollout_id: Option<String>,
 }
 
 /// One call on an install.
@@ -96,6 +97,8 @@ pub(crate) struct Call {
     pub release: Name,
     /// The channel that led to the release, if one did.
     pub channel: Option<Name>,
+    /// Whether the release is that of a rollout on the channel.
+    pub is_ahead: bool,
     pub mode: Mode,
     pub trust: Trust,
 }
@@ -604,11 +607,17 @@ impl Call {
         if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
             notice::owe(&work.site.root, &self.release)?;
         }
+        if self.is_ahead {
+            rollout::set_mark(&work.site.root, true)?;
+        }
         let signers = signer.map_or_else(|| before.record.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
         let next = Record { release, signers, game, parts, is_passing, ..Record::default() };
         let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
+        if self.channel.is_some() && !self.is_ahead {
+            committed.warnings.extend(rollout::set_mark(&work.site.root, false).err());
+        }
         if is_passing {
             committed.warnings.extend(work.site.leave().err());
         }

@@ -37,6 +37,7 @@ impl Install {
             rate: RateLimit::default(),
             manifest: None,
             parts: Wish::default(),
+            rollout_id: None,
             before_commit: Arc::new(|| {}),
         };
         Self { options }
@@ -67,6 +68,13 @@ impl Install {
     /// Adds no part that the game can start without. [`Install::complete`] adds those.
     pub fn first_parts_only(mut self, is_first_only: bool) -> Self {
         self.options.parts.is_first_only = is_first_only;
+        self
+    }
+
+    /// Gives the install its place in rollouts by this text, such as a player's account. By default it goes by
+    /// the machine and the folder.
+    pub fn with_rollout_id(mut self, id: Option<String>) -> Self {
+        self.options.rollout_id = id;
         self
     }
 
@@ -104,6 +112,11 @@ impl Install {
         self.follow(channel, Mode::Update).await
     }
 
+    /// The release that [`Install::update`] would bring. In a rollout it may not be the channel's own.
+    pub async fn release_for(&self, channel: &Name) -> Result<Name, Error> {
+        Ok(crate::rollout::release_for(&self.options, channel).await?.release)
+    }
+
     /// Gives the installed release the parts that are chosen, wherever its channel has moved. Unless a part
     /// is dropped or a file is damaged, it only adds files, so the game may be running.
     pub async fn complete(&self) -> Result<Outcome, Error> {
@@ -115,7 +128,7 @@ impl Install {
     pub async fn parts(&self, channel: &Name) -> Result<PartList, Error> {
         let Options { client, folder, secret, parts, .. } =
             self.clone().first_parts_only(false).options;
-        let name = client.channel(channel).await?;
+        let name = self.release_for(channel).await?;
         let release = Release::open(&client, &name, secret.as_ref()).await?;
         blocking(move || {
             let record = if folder.is_dir() { Record::read(&folder)? } else { Record::default() };

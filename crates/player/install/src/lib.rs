@@ -69,6 +69,7 @@ mod release;
 mod replaced;
 mod request;
 mod resemblance;
+mod rollout;
 mod running;
 mod secret_file;
 mod sections;

@@ -19,6 +19,7 @@ use crate::notice;
 use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::record::Record;
+use crate::rollout::{Assigned, release_for};
 use crate::site::Site;
 
 /// The release that a call is about.
@@ -54,10 +55,10 @@ impl Request {
                 (outcome.as_ref().map_err(Error::cause), release)
                 && let Target::Channel(channel) = &self.target
             {
-                match self.options.client.channel(channel).await {
-                    Ok(now) if now != release => continue,
-                    Err(error @ Unavailable { .. }) => {
-                        return Err(self.say_if_mixed(error.into()).await);
+                match release_for(&self.options, channel).await {
+                    Ok(now) if now.release != release => continue,
+                    Err(error @ Error::Download(Unavailable { .. })) => {
+                        return Err(self.say_if_mixed(error).await);
                     }
                     _ => {}
                 }
@@ -83,7 +84,7 @@ impl Request {
             None
         };
         let carry_out = async {
-            let (found, channel) = self.find_release().await?;
+            let (Assigned { release: found, is_ahead }, channel) = self.find_release().await?;
             *release = Some(found.clone());
             if self.mode.commits() {
                 notice::send_earlier(&self.options.client, folder).await;
@@ -94,6 +95,7 @@ impl Request {
                 site: site.clone(),
                 release: found,
                 channel,
+                is_ahead,
                 mode: self.mode,
                 trust,
             };
@@ -110,14 +112,17 @@ impl Request {
     }
 
     /// The release, and the channel that led to it.
-    async fn find_release(&self) -> Result<(Name, Option<Name>), Error> {
-        let Options { client, folder, .. } = &self.options;
+    async fn find_release(&self) -> Result<(Assigned, Option<Name>), Error> {
+        let folder = &self.options.folder;
+        let named = |release| Assigned { release, is_ahead: false };
         Ok(match &self.target {
-            Target::Channel(channel) => (client.channel(channel).await?, Some(channel.clone())),
-            Target::Release(release) => (release.clone(), None),
+            Target::Channel(channel) => {
+                (release_for(&self.options, channel).await?, Some(channel.clone()))
+            }
+            Target::Release(release) => (named(release.clone()), None),
             Target::Installed => {
                 let release = read_record(folder).await?.release;
-                (release.ok_or_else(|| Error::NotInstalled(folder.clone()))?, None)
+                (named(release.ok_or_else(|| Error::NotInstalled(folder.clone()))?), None)
             }
         })
     }

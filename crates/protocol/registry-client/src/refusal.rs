@@ -200,6 +200,11 @@ pub enum Refusal {
          the spread folder, or beside it"
     )]
     SeveralGroups,
+    #[error(
+        "{channel} has a rollout of {release}; first run `rollout abort {channel}` or `rollout \
+         finish {channel}`"
+    )]
+    RolloutOpen { channel: Name, release: Name },
 }
 
 impl Refusal {

@@ -20,6 +20,7 @@ mod pack;
 mod parts;
 pub mod patch;
 mod places;
+pub mod rollout;
 mod route;
 mod secret;
 mod stamp;

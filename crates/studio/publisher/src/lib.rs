@@ -40,6 +40,7 @@ mod purge;
 mod reading;
 mod replica;
 mod resign;
+pub mod rollout;
 mod room;
 mod stored;
 mod upload;

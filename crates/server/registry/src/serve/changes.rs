@@ -102,10 +102,11 @@ impl Desk {
         let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
         let binds_secret = may_bind_secret(step);
-        let row = match step {
-            Step::MoveChannel { row, .. } => row.clone(),
+        let (row, is_forced) = match step {
+            Step::MoveChannel { row, allow_kind_change } => (row.clone(), *allow_kind_change),
             Step::MoveChannelFrom(it) => {
-                ChannelRow { channel: it.channel.clone(), release: it.release.clone() }
+                let row = ChannelRow { channel: it.channel.clone(), release: it.release.clone() };
+                (row, it.allow_kind_change)
             }
             Step::Commit(stored) | Step::Publish(stored, _) | Step::SignAgain(stored) => {
                 let mut stake = since.and_then(|since| Stake::of(stored, since));
@@ -158,7 +159,11 @@ impl Desk {
         };
         let search = self.search_under(&row).await?;
         let place = asker.wait(lines.alone(row.channel.publisher())).await?;
-        self.read(move |it, names| vetting::vet_move(it, names, key, &row, &search)).await?;
+        self.read(move |ledger, names| {
+            vetting::vet_rollout(ledger, names, &row, is_forced)?;
+            vetting::vet_move(ledger, names, key, &row, &search)
+        })
+        .await?;
         Ok(vec![place])
     }
 

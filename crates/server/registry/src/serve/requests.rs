@@ -304,6 +304,7 @@ impl Desk {
                 let search = self.search_under(&row).await?;
                 let check = move |ledger: &Ledger, names: &Names| {
                     check_channel(ledger, names, &row, kind, allow_kind_change)?;
+                    vetting::vet_rollout(ledger, names, &row, false)?;
                     vetting::vet_shadows(ledger, names, &row, kind, &search)
                 };
                 self.read(check).await.map(|()| Answer::Done)?

@@ -9,6 +9,7 @@ use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name};
 use ridgeline_registry_client::limits::FOLDER_KEY_ROLLBACK_EIGHTHS;
 use ridgeline_registry_client::{Life, Quota, Refusal};
+use ridgeline_release::rollout::Channels;
 
 use super::channels::{check_name, has_files};
 use super::holds::Withdrawal;
@@ -122,6 +123,25 @@ pub(crate) fn vet_move(
         }
     }
     vet_shadows(ledger, names, row, target.kind, search)
+}
+
+/// Refuses to move a channel past its rollout, since the players in that would miss the move. With
+/// `is_forced`, as by `key undo`, a revoked key's move can still be taken back.
+pub(crate) fn vet_rollout(
+    ledger: &Ledger,
+    names: &Names,
+    row: &ChannelRow,
+    is_forced: bool,
+) -> Result<(), Failure> {
+    let channels = &ledger.tables.channels;
+    let open = Channels::of(&row.channel).ok().and_then(|sides| channels.get(&sides.release.id()));
+    let Some(open) = open.filter(|open| open.release != row.release) else { return Ok(()) };
+    let last_key = names.last_moves(&row.channel, 1)?.pop().and_then(|(_, moved)| moved.by.key);
+    let is_undo = is_forced && last_key.is_some_and(|key| ledger.tables.is_revoked(key));
+    if is_undo || channels.get(&row.channel.id()) == Some(row) {
+        return Ok(());
+    }
+    Err(Refusal::RolloutOpen { channel: row.channel.clone(), release: open.release.clone() }.into())
 }
 
 /// Refuses to take a file from a live release, also one that the log's rule overlooks below level 2.
