@@ -56,7 +56,12 @@ impl Changes {
         let mut targets = Vec::new();
         // Short files share a patch only with those of the same parts.
         let mut shared_by_parts = BTreeMap::<Vec<Label>, Target>::new();
-        let (mut gone_by_path, added) = (HashMap::from_iter(lacking(old, new)), lacking(new, old));
+        let mut gone_by_path = HashMap::from_iter(lacking(old, new));
+        let mut added = lacking(new, old);
+        // These are the players' by now, and would spoil each patch that they shared.
+        let once = HashSet::from_iter(old.shipped_once().chain(new.shipped_once()));
+        gone_by_path.retain(|path, _| !once.contains(path));
+        added.retain(|(path, _)| !once.contains(path));
         let added_bytes: u64 = added.iter().map(|(_, slots)| length(slots)).sum();
         for (path, slots) in &added {
             let before = gone_by_path.remove(path).unwrap_or_default();
