@@ -20,6 +20,7 @@ mod nic;
 mod replacing;
 mod retiring;
 mod rig;
+mod rolling;
 mod scene;
 mod selling;
 mod sharing;

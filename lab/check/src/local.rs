@@ -28,7 +28,7 @@ use crate::scene::{Title, persist};
 use crate::selling::Shop;
 use crate::shipping::Shipping;
 use crate::theft::Theft;
-use crate::{Options, caching, replacing, retiring, sharing};
+use crate::{Options, caching, replacing, retiring, rolling, sharing};
 
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -108,7 +108,7 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, sold, (), ()) = tokio::join!(
+    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, sold, rolled, (), ()) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
@@ -116,6 +116,7 @@ async fn play(
         replacing::play(&load, replacer, random.fork()),
         caching::play(&load, random.clone().fork()),
         shop.play(&load),
+        rolling::play(&load, random.clone().fork()),
         retiring::play(load.clone(), sharer.clone(), random.fork()),
         sharing::outlive(&load, &heir, random.fork())
     );
@@ -124,7 +125,7 @@ async fn play(
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
-    cached.and(sold)?;
+    cached.and(sold).and(rolled)?;
     let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;

@@ -16,7 +16,8 @@
 
 static const char USAGE[] = "usage: launcher CONFIG stat NAME | channel CHANNEL | "
                             "read NAME OFFSET LENGTH | get NAME PATH | update CHANNEL FOLDER | "
-                            "size CHANNEL FOLDER | preload CHANNEL FOLDER | repair FOLDER\n";
+                            "size CHANNEL FOLDER | preload CHANNEL FOLDER | repair FOLDER | "
+                            "play CHANNEL FOLDER | next CHANNEL FOLDER\n";
 
 static int32_t show(void *user, ridgeline_step step, uint64_t done, uint64_t total) {
     static const char *const steps[] = {"scanning", "copying", "downloading", "checking"};

@@ -47,6 +47,10 @@ pub enum Promise {
     Upgrades,
     /// No honest edge serves a paid name without a ticket that covers it.
     Tickets,
+    /// An install has exactly the parts that its player chose, all of one release.
+    Parts,
+    /// Each step of a rollout holds for every update that begins 2 s after it.
+    Rollouts,
     /// A healed cluster works.
     Progress,
 }

@@ -4,9 +4,9 @@ use ridgeline_install::{Blob, Note, RecordHeader, Subject};
 use ridgeline_proof::{Hash, Name, codec};
 use ridgeline_release::patch::{self, Step};
 use ridgeline_release::{
-    Block, Chunk, Content, DeltaHead, DeltaIndex, Entry, Layout, Manifest, Node, Packing,
-    PatchEntry, Secret, Selection, ancestors, pack_chunk, pack_frame, route, total_length,
-    unpack_chunks, unpack_frame,
+    Block, Chunk, Content, DeltaHead, DeltaIndex, Entry, Group, Layout, Manifest, Node,
+    OptionalPart, Packing, Parts, PatchEntry, Secret, Selection, ancestors, pack_chunk, pack_frame,
+    route, total_length, unpack_chunks, unpack_frame,
 };
 
 use super::Decoder;
@@ -17,6 +17,7 @@ pub const ALL: &[Decoder] = &[
         samples: || vec![release().encode().expect("short")],
         feed: layout,
     },
+    Decoder { name: "release-parts", samples: divided_manifests, feed: parts },
     Decoder { name: "secret-manifest", samples: secret_manifests, feed: secret_manifest },
     Decoder { name: "secret", samples: || vec![secret().to_text().into()], feed: secret_text },
     Decoder { name: "packed-chunk", samples: packed_chunks, feed: packed_chunk },
@@ -64,6 +65,34 @@ fn layout(bytes: &[u8]) -> bool {
         let yielded: u64 = runs.iter().map(|run| total_length(&run.chunks)).sum();
         assert_eq!(yielded, manifest.files().map(|(_, content)| content.length()).sum::<u64>());
     }
+    true
+}
+
+fn divided_manifests() -> Vec<Vec<u8>> {
+    let [name, os] = ["fr", "linux"].map(|text| text.parse().expect("a label"));
+    let parts = Parts {
+        list: vec![OptionalPart {
+            name,
+            os: vec![os],
+            default: true,
+            required: false,
+            later: true,
+        }],
+        groups: vec![Group::default(), Group { parts: vec![0], is_once: true }],
+        of_entries: vec![1],
+    };
+    vec![
+        release().with_parts(Some(parts)).and_then(|manifest| manifest.encode()).expect("they fit"),
+    ]
+}
+
+fn parts(bytes: &[u8]) -> bool {
+    let Ok(manifest) = Manifest::decode(bytes) else { return false };
+    let names =
+        manifest.parts().into_iter().flat_map(|parts| &parts.list).map(|part| part.name.clone());
+    let whole = manifest.select(&names.collect(), |_| false).expect("it is all there");
+    assert_eq!(whole.entries(), manifest.entries());
+    _ = (manifest.part_sizes(), manifest.select(&Default::default(), |_| true));
     true
 }
 

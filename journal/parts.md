@@ -1,0 +1,42 @@
+# Parts are a filter on one manifest
+
+Three systems, eight languages and HD textures made 48 releases of each patch.
+
+## Where the list goes
+
+| Option | A launcher of 0.3.1 | Otherwise |
+|---|---|---|
+| A release for each part, and a list of them | Works, with 12 folders | No single commit, so parts fall out of step |
+| A file beside the manifest | Installs every system and language | One more ask in each update, and an edge that denies the file makes a player fetch everything |
+| **In the manifest, as format 3** | Refuses, and changes nothing | It is signed, patched and encrypted with the rest |
+
+Only a release that has parts uses format 3.
+
+## What an install does
+
+`Manifest::select` gives a smaller manifest, and the update runs on that unchanged. Dropping a part is then the same as a release that dropped its files, with the same care for the player's changes. A delta
+keeps short files of different parts in different patches, so that a player needs no source from a part that they lack. Files that are shipped once are in no patch: one changed settings file made a test's update fetch 200 kB more.
+
+- **The record holds choices, not only the result.** Otherwise a new default part could not be told from one that the player had refused.
+- **With no record of parts, the disk is asked.** Up to 32 files of each part are looked for. Going by defaults would delete a French player's voices on the day that the game is first divided.
+- **A file in two parts comes with either.** "French and HD" cannot be said, and needs a part of its own. Shared files are the commoner case.
+- **A file that is shipped once loses its row** in the record, so it stays the player's even when a later release drops it.
+- **`--complete` stays on the installed release.** Following the channel could replace files under the running game.
+
+## Cost
+
+On loopback in the test profile, with files of 8 kB in ten equal shares, of which the player has two. Installs and publishes ran once on a busy machine, and the rest are medians of three.
+
+| | 100 files | 30,000 files |
+|---|---|---|
+| Publish, whole and divided | 0.17 s, 0.23 s | 10.1 s, 7.9 s |
+| Install, whole and two shares | 0.12 s, 0.08 s | 2.4 s, 0.45 s |
+| Downloaded for the two | 174 kB for 160 | 49.5 MB for 48 |
+| Changing one part for another | 101 kB for 80 | 24.07 MB for 24 |
+| An update with nothing to do, whole and divided | 41 ms, 91 ms | 98 ms, 127 ms |
+
+The last is slower because a divided release does not take the short cut that reads only the record.
+
+## Not built
+
+A game's own reads do not go ahead of `--complete`. That needs priorities in the client's transport.

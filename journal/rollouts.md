@@ -1,0 +1,30 @@
+# A rollout is two more channels
+
+A rollout must be as fresh as a channel, keep its release from being retired, be logged, and be undone after a theft. Channels do all four.
+
+| Option | Cost |
+|---|---|
+| A wider channel row | A new encoding in every node and proof, which 0.3.1 cannot read |
+| A channel that points to a file with the plan | The registry does not know the release in that file, so it could be retired |
+| **One channel for the release, and one for the share** | Two writes for some steps |
+
+`CHANNEL.ridgeline-rollout` points to the new release. `CHANNEL.ridgeline-share` points to an empty file whose name ends in the share, and is absent during a halt. So `halt` and `abort` publish nothing.
+
+The registry has one new rule: a channel does not move past its rollout. Without it, the players in the rollout would miss a hotfix.
+
+## Two writes are not atomic
+
+Every state between them is harmless. A release without a share is a halt. `finish` moves the channel first, and a launcher that is ahead reads the channel last, so it never goes back and forth. `start` first points the side channel to the
+present release, so the registry's checks of a move, such as public to secret, apply to the rollout.
+
+## What an update pays
+
+It asks for the side channel together with the channel, and believes one edge that says it is absent. Asking a second edge would cost every update a round trip. A lying edge can so keep an install out of a rollout. It cannot take one back: an install that
+is ahead has a mark, and then doubts that answer as it does any other.
+
+On loopback in the test profile, an update with nothing to do took 41 ms for 100 files and 98 ms for 30,000. Outside an open rollout's share it took 100 and 135 ms, since it then reads the share too.
+`start` took 0.26 and 0.86 s with its estimate of the download, and every other step about 0.1 s or less.
+
+## An install's place
+
+It is a hash of the machine, the folder and the release. A random number in the install would be simpler, but a dry run and a first install would then disagree, and deleting the game would draw again.
