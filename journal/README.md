@@ -18,6 +18,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A launch on real machines](launch.md) | Stands in part |
 | [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
 | [A region is one cache](a-region-is-one-cache.md) | Stands |
+| [A cache is an edge whose parent is a launcher](caches.md) | Stands |
 | [The own region first](own-region-first.md) | Stands |
 | [What five real regions showed](five-regions.md) | Stands |
 | [When a player leaves an edge, and how it learns of others](leaving-an-edge.md) | Overtaken |
@@ -40,6 +41,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [One account for each payer](one-account.md) | Stands in part |
 | [Long lines, and wide botnets](long-lines.md) | Stands |
 | [Tickets from any login service](tickets.md) | Stands in part |
+| [Paid folders: the rule is in the account, and a ticket has a key](paid-folders.md) | Stands |
 | [When the flood overflows the receive queue](lost-packets.md) | Stands in part |
 | [A receive core that a flood overruns](overrun.md) | Stands |
 | [A cold edge in a flood](flooded-links.md) | Stands |

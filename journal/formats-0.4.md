@@ -88,5 +88,4 @@ These are not built. None needs a migration:
 |---|---|
 | Several groups of origins for a publisher | [Built otherwise](several-groups.md). The plan was: an operator's signed record that gives a key its group, in a section. A key without one has the account's group. Cores and origins need it too, so it is sent on links of the level that adds it. Bindings already name their key, and do not change |
 | A commit that carries a channel's move | A `Change` and a `Step` with a commit, its terms and a `Move`, which apply the two existing rules in one draft. The statement already has the channel's position |
-| Ticket rules for folders | An operator's signed record for each publisher, in a section, sent to edges in the same way. Its hash belongs under the seats' signatures, beside the tables' head |
 | Witnesses | A second list that the root key signs with the seats, in its own section. What a witness keeps is its own file, and no part of the ledger |

@@ -1,0 +1,39 @@
+# A cache is an edge whose parent is a launcher
+
+200 machines in a café each pulled the whole patch through one line. An edge would cure that, but it needs the root key's signature and learns every unreleased name.
+
+## Where it gets names and bytes
+
+| Option | Against it |
+|---|---|
+| A relay that follows the catalogue | It learns every name, and needs a record |
+| The relay's own fetcher, pointed at edges | It would need the choice of edge, proxies and the lease a second time |
+| **The edge's store and front end, over a launcher's client** | One more copy of each byte on a miss |
+
+So a cache checks keys with the launcher's code, and edges see one player.
+
+## What a launcher takes from it
+
+Only content. If a cache also answered for names, it could withhold a retire until its bulletin aged, and each denial would need a second opinion. The price is that a launcher still talks to an edge.
+
+A launcher cannot tell a slow cache from a crowded one: 200 players on 1 Gbit/s get 5 Mbit/s each, and leaving would be the worst that they could do. So it leaves only below 2 Mbit/s, and returns only after a trial in the background.
+
+Discovery is one broadcast, on request. With mDNS a cache would announce itself unasked, and launchers would need a resolver on three systems.
+
+## False names
+
+At first each false name cost about four asks, since a client doubts a denial: 32 names made 124 asks that edges charged as waste. Now a cache makes one, and rations them. A stream of false names that goes on for long, at a cache that fetches nothing, may still put it in debt.
+
+## Measured
+
+One machine, the test profile, and two network namespaces joined by a link of 1 Gbit/s with no added delay. Copies are the bytes that the link carried towards the café, headers too, over the content's length. Each was run once.
+
+| Case | Seconds | Copies |
+|---|---|---|
+| 200 launchers get 315 MB at once, from a cold cache | 7.7 | 1.02 |
+| 200 install 201 files of 14.6 MB in all | 5.6 | 1.15 |
+| One gets the 315 MB with no cache | 2.9 | 1.00 |
+
+On loopback, 10 kB took 30 ms with a warm cache or with none, and 775 ms with a frozen one. The 315 MB took 0.29 s from the cache, and 0.36 s from an edge.
+
+Each launcher's own questions to edges cost up to 11 kB in the install. So with 200 of them, the goal of 1.1 copies is missed for a patch under about 22 MB. It has not run on a real cluster.
