@@ -93,13 +93,13 @@ fn a_paid_name_needs_a_ticket_that_covers_it_on_every_transport() {
         download(config)
     };
     for bad in wrong.iter().map(String::as_str).chain(["", "junk"]) {
-        for via in ["direct", "http"] {
+        for via in ["direct", "tcp", "http"] {
             assert_eq!(overlay.get(PAID, &["--via", via, "--ticket", bad]), Err(6), "{via}");
         }
         assert!(matches!(by_requests(bad), Err(Error::NotEntitled { .. })));
         assert_eq!(by_http(&overlay, PAID, bad), 403);
     }
-    for via in ["direct", "http"] {
+    for via in ["direct", "tcp", "http"] {
         assert!(overlay.get(PAID, &["--via", via, "--ticket", &ticket]).unwrap() == bytes, "{via}");
     }
     assert!(by_requests(&ticket).unwrap() == bytes);
@@ -147,7 +147,7 @@ fn nothing_that_a_launcher_sends_opens_the_folder_to_someone_who_sees_it() {
     let listener = heard.clone();
     config.edges[0].udp =
         tap(config.edges[0].udp, move |sent| listener.lock().unwrap().extend(sent));
-    config.via = Some(Via::Direct);
+    config.via = Some(Via::Tcp);
     assert!(download(config).unwrap() == bytes);
 
     let mut heard = heard.lock().unwrap().clone();

@@ -203,7 +203,7 @@ fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses
     };
     let nodes = [("registry", 7400), ("origin", 7410), ("core", 7420), ("edge", 7430)];
     fs::write(path("layout.toml"), format!("nodes = [{}]", nodes.map(node).concat())).unwrap();
-    server.ridgeline("overlay create layout.toml net").succeeds();
+    server.ridgeline("overlay create layout.toml net --data state").succeeds();
     for (id, _) in nodes {
         server.start(id, "\n[filter]\nxdp = false\n");
     }

@@ -126,7 +126,10 @@ fn pages_from_any_site_may_read_files_and_failures() {
     edge.publish("/studio/a", 10);
     let asks = ["Origin: https://game.example", "Access-Control-Request-Headers: range"];
     let preflight = edge.connect().fetch("OPTIONS", "/studio/a", &asks);
-    assert_eq!((preflight.status, preflight.header("access-control-allow-headers")), (204, "*"));
+    assert_eq!(
+        (preflight.status, preflight.header("access-control-allow-headers")),
+        (204, "*, authorization")
+    );
     assert_eq!(edge.get("/studio/a", &[]).header("access-control-expose-headers"), "*");
     for reply in [preflight, edge.get("/studio/a", &[]), edge.get("/studio/b", &[])] {
         assert_eq!(reply.header("access-control-allow-origin"), "*");

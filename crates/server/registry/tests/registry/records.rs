@@ -141,8 +141,9 @@ async fn a_commit_with_no_statement_leaves_earlier_names_in_doubt() {
     let key = &group.key;
     let other = group.grant("studio", 1).await;
     group.commit(&other, &bindings(&other, &["earlier"])).await.unwrap();
+    // A live secret release has no live neighbour, whichever comes first.
+    group.publisher(&other).retire(&[name("/studio/1/earlier")]).await.unwrap();
     group.commit(key, &bindings(key, &[".ridgeline/secret", "file", ""])).await.unwrap();
-    // A secret release takes no neighbour while it is live.
     group.publisher(key).retire(&[name(RELEASE)]).await.unwrap();
     group.publish("/studio/1/later").await;
     let expected =
