@@ -9,7 +9,7 @@ its own order of writing and undoing. Seven notes in [bugs/](bugs) are of a file
 ## The record and the plan
 
 `.ridgeline/record` now holds all of it, so one write begins a commit and one takes it back. A row has what was placed and by whom (an update, the
-player, or unknown), and what an unfinished commit meant to put there. `Changes::plan` maps the rows, what is on the
+player, or unknown), what an unfinished commit meant to put there, and a field for an optional part. `Changes::plan` maps the rows, what is on the
 disk and the wanted manifest to actions, and gives each thing that is in the way one of three fates: delete, keep the difference, or displace.
 The commit only checks that the thing is still what was seen.
 

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use ridgeline_proof::{Label, Name};
 use ridgeline_release::{Manifest, OptionalPart};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::error::Error;
 
@@ -66,6 +66,14 @@ fn list_of(manifest: &Manifest) -> &[OptionalPart] {
 }
 
 impl Selection {
+    pub fn is_blank(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn or_blank<'de, D: Deserializer<'de>>(rest: D) -> Result<Self, D::Error> {
+        Ok(Self::deserialize(rest).unwrap_or_default())
+    }
+
     /// Every part of a release.
     pub fn all(manifest: &Manifest) -> Self {
         let names = list_of(manifest).iter().map(|part| part.name.clone());

@@ -81,19 +81,11 @@ fn install_details(bytes: &[u8]) -> bool {
 /// player's, an incoming folder and a part.
 fn record() -> Vec<Vec<u8>> {
     let game = (Some(Hash::of(b"fern")), vec!["/studio/stable"]);
-    let row = (Some((1_u8, 1_u8, "target")), Some(0_u8));
-    let parts = (vec![("hd", true)], Some(vec!["hd"]));
+    let row = (Some((1_u8, 1_u8, "target")), Some(0_u8), Some("hd"));
     let signers = vec![KeyId([1; 16])];
-    vec![codec::encode(&(
-        2_u8,
-        Some("/studio/1"),
-        signers,
-        game,
-        parts,
-        true,
-        false,
-        vec![("a", row)],
-    ))]
+    let record = (2_u8, Some("/studio/1"), signers, game, true, false, vec![("a", row)]);
+    let parts = (vec![("hd", true)], Some(vec!["hd"]));
+    vec![codec::encode(&record), codec::encode(&(&record, parts))]
 }
 
 fn install_record(bytes: &[u8]) -> bool {

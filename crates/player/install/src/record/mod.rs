@@ -10,7 +10,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::state_file;
-use ridgeline_proof::{Hash, KeyId, Name};
+use ridgeline_proof::{Hash, KeyId, Label, Name};
 use ridgeline_release::{Manifest, Node, STATE_FOLDER};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -97,6 +97,8 @@ pub(crate) struct Row {
     pub placed: Option<Placed>,
     /// What an unfinished commit meant to put there.
     pub incoming: Option<Box<Shipped>>,
+    /// Always `None`. The format has room for a part here, but a path can be in several.
+    pub part: Option<Label>,
 }
 
 impl Row {
@@ -126,13 +128,15 @@ pub(crate) struct Record<R = Rows> {
     /// The key that had signed it then. Version 0.2.0 recorded none, and 0.3 may have left two.
     pub signers: Vec<KeyId>,
     pub game: Game,
-    pub parts: Selection,
     /// That commit has not ended, so the files may be of two releases.
     pub is_unfinished: bool,
     /// That commit was a download's, which deletes the record when it ends.
     pub is_passing: bool,
     /// A list of pairs has the same encoding as a map, and is quicker to decode.
     pub rows: R,
+    /// Last, since a record that knows of no parts ends before it.
+    #[serde(skip_serializing_if = "Selection::is_blank", deserialize_with = "Selection::or_blank")]
+    pub parts: Selection,
 }
 
 impl Record {
