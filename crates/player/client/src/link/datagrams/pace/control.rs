@@ -133,7 +133,9 @@ impl Control {
             Phase::Cruising if self.epochs == 0 => self.probe,
             Phase::Cruising | Phase::Dipping => 0.0,
         };
-        (self.path.rate() * (1.0 + raise + self.boost)).min(self.rivals.pace_max(&self.path))
+        let probing = self.path.rate() * (1.0 + raise);
+        let boosted = (probing * (1.0 + self.boost)).min(self.path.sure_capacity());
+        boosted.max(probing).min(self.rivals.pace_max(&self.path))
     }
 
     /// The time from a burst that is requested now to the next.
@@ -161,7 +163,9 @@ impl Control {
         self.path.note_round_trip(now, round_trip, drained.saturating_sub(before));
         self.epoch.least = Some(self.epoch.least.map_or(round_trip, |least| least.min(round_trip)));
         let drained_since = self.drained.saturating_sub(drained);
-        let standing = self.path.standing();
+        // A few round trips tell a queue from jitter, but long requests would not bring them in time.
+        let is_rare = self.path.time_for(self.request_frames().into()) > REQUEST_TIME / 2;
+        let standing = if is_rare { round_trip } else { self.path.standing() };
         // However uneven the path is, a short queue must have room for the next burst.
         let tolerable = (self.room.spare(&self.path) / 2.0)
             .clamp(QUEUE_FRAMES, self.path.rate().max(QUEUE_FRAMES));
