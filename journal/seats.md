@@ -1,5 +1,7 @@
 # Seats
 
+Partly overtaken by [witnesses](witnesses.md): seats now endorse each state once, and no longer each bulletin. The last section was a sketch of those.
+
 ## The problem
 
 In 0.3.1 one replica's signature spoke for the registry, its folder could begin an era, and its seeds said who votes. Three known issues

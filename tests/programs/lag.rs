@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use ridgeline_proof::Role;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 
 use crate::common::{BINARY, Overlay, eventually};
@@ -23,16 +24,22 @@ fn make_build(overlay: &Overlay, files: usize) {
     }
 }
 
-/// Holds the full-sized packets from `port` to `rate`, so that pages are slow and rounds are not.
-fn slow_down(port: u16, rate: &str) {
+/// Holds the full-sized packets from the edge's parents to `rate`, so that pages are slow and rounds are not.
+fn slow_down(overlay: &Overlay, rate: &str) {
     for rule in [
         "qdisc add dev lo root handle 1: htb",
         &format!("class add dev lo parent 1: classid 1:1 htb rate {rate}"),
         "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0 0xfc00 at 2 flowid 1:0",
-        &format!(
-            "filter add dev lo parent 1: protocol ip prio 2 u32 match ip sport {port} 0xffff flowid 1:1"
-        ),
     ] {
+        output_of(Command::new("tc").args(rule.split(' ')));
+    }
+    for parent in
+        overlay.nodes().iter().filter(|node| matches!(node.role, Role::Core | Role::Origin))
+    {
+        let port = parent.control.port();
+        let rule = format!(
+            "filter add dev lo parent 1: protocol ip prio 2 u32 match ip sport {port} 0xffff flowid 1:1"
+        );
         output_of(Command::new("tc").args(rule.split(' ')));
     }
 }
@@ -56,7 +63,7 @@ fn behind_a_large_publish(rate: &str) -> (Overlay, [TcpStream; 2]) {
     }
     make_build(&overlay, 18_000);
     let downloads = names.map(|name| begin_download(&overlay, name));
-    slow_down(overlay.node("core-0").unwrap().control.port(), rate);
+    slow_down(&overlay, rate);
     overlay.line("publish build /studio/game").succeeds();
     overlay.line("retire /studio/leak").succeeds();
     std::thread::sleep(REVOCATION_WINDOW);
@@ -113,7 +120,7 @@ fn a_channel_leads_to_known_files_at_an_edge_that_is_behind_and_hides_no_new_one
     overlay.line("channel set /studio/a /studio/a/2").succeeds();
     assert_eq!(overlay.curl("edge-0", "/studio/a/file", &[]), (200, b"2".into()));
     make_build(&overlay, 18_000);
-    slow_down(overlay.node("core-0").unwrap().control.port(), "300kbit");
+    slow_down(&overlay, "300kbit");
     overlay.line("publish build /studio/game").succeeds();
     overlay.publish("/studio/a/file", b"its own");
     overlay.line("channel set /studio/stable /studio/a/1").succeeds();
@@ -185,7 +192,7 @@ fn pages_cost_no_lease_on_a_line_where_rounds_share_their_queue() {
     overlay.publish("/studio/live", b"cached");
     assert_eq!(overlay.curl("edge-0", "/studio/live", &[]).0, 200);
     make_build(&overlay, 18_000);
-    slow_down(overlay.node("core-0").unwrap().control.port(), "300kbit");
+    slow_down(&overlay, "300kbit");
     output_of(Command::new("tc").args("filter del dev lo parent 1: prio 1".split(' ')));
     overlay.line("publish build /studio/game").succeeds();
     let end = Instant::now() + 2 * REVOCATION_WINDOW;
@@ -205,7 +212,7 @@ fn replacing_a_key_fails_no_download_at_an_edge_with_a_slow_line() {
     overlay.publish("/studio/live", &vec![7; FILE_BYTES]);
     eventually("it serves", || overlay.curl("edge-0", "/studio/live", &[]).0 == 200);
     let mut download = begin_download(&overlay, "/studio/live");
-    slow_down(overlay.node("core-0").unwrap().control.port(), "100kbit");
+    slow_down(&overlay, "100kbit");
     overlay.line("key add studio").succeeds();
     overlay.line("key resign --all").succeeds();
     overlay.revoke_key();
@@ -229,7 +236,7 @@ fn our_clients_download_outlives_new_signatures_at_an_edge_that_is_behind() {
     let mut get = get.stdout(Stdio::piped()).spawn().unwrap();
     let mut bytes = get.stdout.take().unwrap();
     bytes.read_exact(&mut [0]).unwrap();
-    slow_down(overlay.node("core-0").unwrap().control.port(), "100kbit");
+    slow_down(&overlay, "100kbit");
     overlay.line("key add studio").succeeds();
     overlay.line("key resign --all").succeeds();
     let rest = std::io::copy(&mut bytes, &mut std::io::sink()).unwrap();

@@ -322,12 +322,14 @@ impl Pages {
         let upstream = &self.shared.upstream;
         let caller = &mut self.suppliers.caller;
         // A frozen parent shows in the handshake, and is not given a page's time.
-        within(PAGE_TIME_MIN, caller.open(upstream, to)).await?;
+        let mut link = within(PAGE_TIME_MIN, upstream.link(to, caller.take_link(to))).await?;
         let (positions, gaps) = self.shared.names.catalogue.current().next_page(size);
         let request = CatalogueRequest::Page(SparseRequest { positions, gaps, size });
-        let limit = patience(limit, caller.round_trip());
-        let reply = within(limit, caller.ask_at(upstream, to, &request)).await;
-        reply.inspect_err(|error| warn_if_late(to, error))
+        // A parent that many are copying from may be silent for most of that time.
+        let reply = within(patience(limit, link.round_trip()), link.call(&request)).await;
+        let reply = reply.inspect_err(|error| warn_if_late(to, error))?;
+        caller.keep_link(to, link);
+        Ok(reply)
     }
 }
 

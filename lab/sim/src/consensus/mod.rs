@@ -109,6 +109,12 @@ impl<'a> World<'a> {
 
     fn run(&mut self, trouble: Range<Duration>) -> Verdict {
         (0..self.hosts.len()).try_for_each(|host| self.take(Step::Start(host)))?;
+        // Faults may leave no time for a commit, and a run with none would have nothing to lose.
+        while self.clients.record.lock().operations.of("commit") == 0 && self.now < trouble.end {
+            self.tick()?;
+        }
+        let delay = self.now.saturating_sub(trouble.start);
+        let trouble = trouble.start + delay..trouble.end + delay;
         let (mut next_fault, calm_max) = (trouble.start, [800, 2500, 6000][fastrand::usize(..3)]);
         while self.now < trouble.end || !self.steps.is_empty() {
             if self.now >= next_fault && trouble.contains(&self.now) {

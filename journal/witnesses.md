@@ -1,0 +1,78 @@
+# Witnesses
+
+## The problem
+
+Every lease needed the registry's leader and a majority. Two dead replicas, one dead and one rebooted, or full disks stopped every download,
+cached or not: by channel at once, and by name after 8 s. An election held requests for 1.6 s. P4 allows better. A relay needs only to have heard, within 10 s, from
+someone who would know of any acknowledged revocation.
+
+[The manual](../docs/witnesses.md) has what was built, and `witness/src/rule.rs` the rules.
+
+## Choices
+
+**Every change waits for the witnesses, not only withdrawals.** The first plan let publishes skip them, with "not found" unavailable during an outage. But `update` asks
+for deltas that may not exist, and origins collect by what a fresh view lacks. That plan needed two kinds of freshness in relays, origins and players.
+Now there is one, and rounds never touch Raft. The price is in the table below.
+
+**A witness holds a state only once its host has the entries.** Sending withdrawn names with the head would keep Retire, but a cold install of the new release also needs its
+bindings. Origins copy the catalogue anyway. Relays can still hear of an unacknowledged state whose entries die with the replicas. So a view has two heads, and a relay needs only the acknowledged one.
+
+**The seating names the witnesses.** A second signed list would have needed its own order, files and switch.
+
+**A lease also needs half of the seats or half of the origins.** With "any three" alone, five replicas and three origins would need six for a change. Two replicas and an origin down would then block publishing, which it did not before.
+
+**A change of witnesses needs no entry in the log.** A joint quorum would, and a revocation must be acknowledged without the log. Instead the seating counts those that have left, and each
+counts as lacking until something is acknowledged under the new seating.
+
+**Stamps in place of crash vectors.** A second round of asking would also show that holders held at one time, but costs a round trip on every change. Stamps cost one only after a restart.
+
+**A launcher waits out an outage only if its studio says so.** `outage_wait_seconds` is zero by default, since callers rely on a call ending at its time-out.
+
+## What it costs
+
+Three regions 150 ms apart each have a replica, an origin and a core. These are medians of six or seven whole commands, in the test profile on a busy machine. The
+first column is the same program without seats, so with Raft's reads and one signature.
+
+| | Without | With witnesses |
+|---|--:|--:|
+| A round, as an HTTP "not found" | 173 ms | 168 ms |
+| `channel set` | 882 ms | 1,130 ms |
+| `retire` | 1,516 ms | 1,798 ms |
+| `publish` of a small file | 1,063 ms | 1,363 ms |
+
+So each change takes two more round trips. At no distance the difference was within the noise. Under faults at 400 ms, the simulation's writers finish 1,497 commits in 300 seeds, from 2,438.
+The rate of commits under load, and a new player's first byte in five regions, have not been measured.
+
+When the leader dies, the longest wait for a request through a channel is 0.78 s, and 1.07 s when it freezes (one run each). That was 1.6 s, and **misses the goal of 0.5 s**.
+By reading, the rest is the core in the leader's region opening a far link. Keeping one open to a second replica should end it.
+
+These are blocked now, and were not before:
+
+- Any change of names or channels, and the acknowledgement of a revocation, with three of six witnesses down. All origins being down is such a case.
+- Reading names, while a change is logged and cannot be acknowledged.
+- Delivery, with all three origins and one replica down.
+- A retire or a rollback waits until enough witnesses have copied any large commit before it. A revocation does not.
+- Changes, after two witnesses have been expelled at once while a third is down.
+
+## The model
+
+It explores one revocation under reboots, lost disks and one change of witnesses, with one witness copying at a time. The usual tests cover panels up to 3 and 3, and changes in panels up to four.
+Larger panels are an ignored test, which has not been run to its end. Six weaker rules each hide a revocation. The model found two holes in the first rules:
+
+- With two seats, one word gave a lease. A drained seat could then give leases alone. Two now need both.
+- A poll went by the seating that was settled when its last answer came. A witness that had answered could forget, and count again under the old seating in between. A poll now goes by what it knew at its start.
+
+## Wrong guesses
+
+- A replica signed an ordinary bulletin beside a certificate with an unlogged revocation. `lab check` showed a lying edge stripping the certificate for a player that knew no seats. Such a bulletin now has its own label.
+- A lone replica's witness counted as soon as it had heard "all" of its panel, so an old disk gave leases. Without origins, it now waits for the replica's own rule for starting.
+- The simulation took any applied entry for acknowledged, and the story of a forgotten acknowledgement lost a revocation. Witnesses made both untrue, so one now asks the leader and the other loses a grant.
+
+## What is left
+
+- The endorsement and the push are two round trips in a row. Seats could endorse unasked as they apply, and send that to the origins themselves.
+- A witness does not sync the catalogue's entries. After a power cut to all within 5 s of a change, delivery waits for the registry.
+- Witnesses take a restore's era at once, so delivery stops while that is held back.
+- Origins still report seatings to the replicas. Witnesses could take that over.
+- `overlay seat` does not check that the witnesses run. With two of them down, the switch stops delivery until one is back.
+- A player checks eight signatures for a bulletin. The issuer's two and a known seating's could be skipped.
