@@ -228,13 +228,26 @@ fn edges_keep_their_leases_with_every_core_dead() {
 }
 
 #[test]
-fn a_relay_that_reaches_too_few_witnesses_stops() {
+fn a_relay_that_reaches_too_few_witnesses_stops_and_an_update_can_wait_that_out() {
     let mut studio = start();
     REPLICAS.iter().chain(&ORIGINS[..1]).for_each(|id| studio.kill(id).unwrap());
     thread::sleep(REVOCATION_WINDOW);
     assert_eq!(studio.curl("edge-0", "/studio/game-1/data", &[]).0, 503);
     let status = studio.line("status").succeeds();
     assert!(status["delivery"]["sentence"].to_string().contains("2 of 6 witnesses"), "{status}");
+
+    studio.line("overlay export launcher launcher").succeeds();
+    let update = "--config launcher/ridgeline.toml update /studio/stable game --timeout 2";
+    studio.line(update).fails_with(5);
+    let settings = studio.path("launcher/ridgeline.toml");
+    let patient = format!("outage_wait_seconds = 300\n{}", fs::read_to_string(&settings).unwrap());
+    fs::write(settings, patient).unwrap();
+    let mut launcher = std::process::Command::new(crate::common::BINARY);
+    let mut launcher =
+        launcher.args(update.split(' ')).current_dir(studio.path("")).spawn().unwrap();
+    thread::sleep(Duration::from_secs(15));
+    studio.restart("origin-0").unwrap();
+    assert!(launcher.wait().unwrap().success());
 }
 
 #[cfg(feature = "program-tests")]

@@ -73,6 +73,10 @@ pub struct Config {
     pub via: Option<Via>,
     /// How long a call may go without progress. While edges say "busy", it waits three times that.
     pub timeout: Duration,
+    /// How much longer a call waits while edges keep saying that they cannot serve.
+    // With it an update outlasts an outage of the overlay. Zero, because a call would otherwise outlast
+    // its documented time-out. Set it for unattended updates. See journal/witnesses.md.
+    pub outage_wait: Duration,
     /// A ticket from the game's login service, which gives priority under a flood and opens the paid
     /// folders that it names. May be empty.
     pub ticket: Vec<u8>,
@@ -109,6 +113,7 @@ impl Config {
             line_rate: None,
             via: None,
             timeout: TIMEOUT,
+            outage_wait: Duration::ZERO,
             ticket: Vec::new(),
             ticket_file: None,
             source: None,
@@ -138,6 +143,7 @@ impl Config {
             edge_cache: file.edge_cache(),
             caches: file.caches.clone(),
             find_caches: file.find_caches,
+            outage_wait: Duration::from_secs(file.outage_wait_seconds.unwrap_or(0).into()),
             loaded: Some(known),
             ..defaults
         })

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::LEASE;
 use ridgeline_wire::{Ask, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -118,12 +119,27 @@ impl<'a> Effort<'a> {
                 left = left.min(self.crowd_timeout().saturating_sub(now - progressed));
             }
         }
+        if left.is_zero() {
+            left = self.outage_left(now, self.shared.progressed().max(self.began));
+        }
         if left.is_zero() { Err(self.timed_out()) } else { Ok(left) }
     }
 
     /// Fails if it has `waited` for longer than even a crowd explains, whatever other calls have got.
     pub fn outlasts_a_crowd(&self, waited: Duration) -> Result<(), Error> {
         if waited >= self.crowd_timeout() { Err(self.timed_out()) } else { Ok(()) }
+    }
+
+    /// What is left of the wait for an outage that began at `since`, if edges still report one. One may
+    /// hold an ask for up to a lease before it does.
+    fn outage_left(&self, now: Time, since: Time) -> Duration {
+        let config = &self.shared.config;
+        match self.shared.edges.outage_reported() {
+            Some(reported) if now - reported < config.timeout.max(LEASE) => {
+                config.timeout.saturating_add(config.outage_wait).saturating_sub(now - since)
+            }
+            _ => Duration::ZERO,
+        }
     }
 
     fn crowd_timeout(&self) -> Duration {
@@ -193,7 +209,7 @@ impl<'a> Effort<'a> {
         self.is_crowded |= fault.is_busy();
         let most = if self.is_crowded { self.crowd_timeout() } else { self.shared.config.timeout };
         let now = Time::now();
-        if now - troubled_since >= most {
+        if now - troubled_since >= most && self.outage_left(now, troubled_since).is_zero() {
             return Err(self.timed_out());
         }
         self.time_left(now).map(drop)

@@ -48,6 +48,9 @@ pub struct Config {
     /// Whether to look for caches on the local network too.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub find_caches: bool,
+    /// How much longer than its time-out a player waits, while edges say that they cannot serve.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outage_wait_seconds: Option<u32>,
     /// How large an edge is beside the others, by its id, if not 1.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub edge_sizes: BTreeMap<Label, NonZeroU32>,
@@ -74,6 +77,7 @@ impl Config {
             edge_cache: None,
             caches: Vec::new(),
             find_caches: false,
+            outage_wait_seconds: None,
             edge_sizes: BTreeMap::new(),
             edges: Vec::new(),
             path: PathBuf::new(),

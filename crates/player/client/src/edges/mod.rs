@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use ridgeline_proof::{Hash, Label, Time};
+use ridgeline_wire::Refusal;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -51,6 +52,7 @@ struct State {
     /// When the table may next be fetched. `None` if edges are not to be learned.
     next_lesson: Option<Time>,
     trouble: Option<(Time, String)>,
+    outage_reported: Option<Time>,
     /// The region that was asked for, while no edge is known in it. One may be learned.
     unknown_region: Option<Label>,
 }
@@ -81,6 +83,7 @@ impl Edges {
             members: config.members_known(),
             next_lesson: config.learns().then_some(Time::ZERO),
             trouble: None,
+            outage_reported: None,
             config,
         };
         Ok(Self { state: Mutex::new(state), news })
@@ -127,6 +130,11 @@ impl Edges {
     /// which may have to wait for a bulletin or an earlier run before they can be verified.
     pub fn attended(&self) -> Time {
         self.current(Time::now()).attended
+    }
+
+    /// When an edge last said that it cannot serve.
+    pub fn outage_reported(&self) -> Option<Time> {
+        self.state.lock().outage_reported
     }
 
     /// The link to ask on. At a first start it waits for the nearest region to answer.
@@ -341,6 +349,11 @@ impl State {
     }
 
     fn blame(&mut self, now: Time, link: &Arc<EdgeLink>, fault: Fault) {
+        if let Fault::Refused(Refusal::Unavailable) | Fault::TurnedAway(Refusal::Unavailable) =
+            fault
+        {
+            self.outage_reported = Some(now);
+        }
         let setback = match fault {
             Fault::Left => return,
             _ if fault.is_busy() => Setback::Busy,
