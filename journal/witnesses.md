@@ -76,3 +76,4 @@ Larger panels are an ignored test, which has not been run to its end. Six weaker
 - Origins still report seatings to the replicas. Witnesses could take that over.
 - `overlay seat` does not check that the witnesses run. With two of them down, the switch stops delivery until one is back.
 - A player checks eight signatures for a bulletin. The issuer's two and a known seating's could be skipped.
+- An origin that asks the witnesses itself has its own address as a parent. Its pages then try that address too, which wastes a call and can log a refusal.
