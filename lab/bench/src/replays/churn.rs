@@ -21,6 +21,9 @@ use super::{Report, content, name, read_back, start};
 const NAMES_PER_CALL: u64 = 4000;
 const FILE_BYTES: usize = 8;
 
+/// An origin that is erasing millions of leaves can keep an upload waiting for longer than the default.
+const PATIENCE: Duration = Duration::from_mins(10);
+
 /// The edge has settled once it has not rewritten its catalogue for this long.
 const SETTLED_AFTER: Duration = Duration::from_secs(40);
 
@@ -44,14 +47,14 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     let files = WalkDir::new(&cluster.node("edge-0")?.data_dir).into_iter().flatten();
     let blocks: u64 =
         files.flat_map(|file| std::fs::metadata(file.path())).map(|file| file.blocks()).sum();
-    let memory = cluster.metrics("edge-0")?.sum("process_resident_bytes");
+    let memory = cluster.metrics("edge-0")?.sum("resident_bytes");
     report.add("the edge's disk; its memory", "MB", [blocks as f64 * 512e-6, memory / 1e6]);
     let sample = (0..args.names).step_by(4).step_by(997);
     runtime.block_on(read_back(cluster.config(), sample, FILE_BYTES))
 }
 
 async fn churn(args: &Args, config: &Config) -> Result<()> {
-    let publisher = Publisher::connect(config, &PUBLISHER.parse()?).await?;
+    let publisher = Publisher::connect_within(config, &PUBLISHER.parse()?, PATIENCE).await?;
     let operator =
         RegistryClient::new(Identity::operator(config.root_key()?), config.registries()?.to_vec());
     let stays = |file: &u64| file.is_multiple_of(4);

@@ -17,10 +17,12 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::runtime::Runtime;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::link::tunnel::raise_loopback;
+
+const PIECE_BYTES: usize = 64 << 10;
 
 /// What each connection gets.
 #[derive(Clone, Copy)]
@@ -69,6 +71,7 @@ async fn accept(
         tokio::spawn(async move {
             sleep(path.round_trip).await;
             let mut near = TcpStream::connect(node).await?;
+            rustix::net::sockopt::set_socket_send_buffer_size(&near, 2 * PIECE_BYTES)?;
             far.set_nodelay(true)?;
             near.set_nodelay(true)?;
             let (from_far, to_far) = far.split();
@@ -90,23 +93,27 @@ async fn carry(
 ) -> io::Result<()> {
     /// What may wait for the line, so that a late timer leaves it no gap.
     const QUEUE: Duration = Duration::from_millis(20);
+    // A node that does not read must stop its sender, as it would on a real line.
+    let in_flight = (path.round_trip / 2 + 2 * QUEUE).as_secs_f64() * path.megabits / 8e-6;
+    let window = &Semaphore::new(in_flight as usize + 2 * PIECE_BYTES);
     let (on_the_way, mut arrivals) = mpsc::unbounded_channel();
     let reading = async move {
         let mut line_free = Instant::now();
         loop {
-            let mut piece = Vec::with_capacity(64 << 10);
+            let mut piece = Vec::with_capacity(PIECE_BYTES);
             if from.read_buf(&mut piece).await? == 0 {
                 return io::Result::Ok(());
             }
             count.fetch_add(piece.len() as u64, Ordering::Relaxed);
+            let room = window.acquire_many(piece.len() as u32).await;
             let crossing = Duration::from_secs_f64(piece.len() as f64 * 8e-6 / path.megabits);
             line_free = line_free.max(Instant::now()) + crossing;
-            let _ = on_the_way.send((line_free + path.round_trip / 2, piece));
+            let _ = on_the_way.send((line_free + path.round_trip / 2, piece, room));
             sleep_until(line_free - QUEUE).await;
         }
     };
     let writing = async {
-        while let Some((due, piece)) = arrivals.recv().await {
+        while let Some((due, piece, _room)) = arrivals.recv().await {
             sleep_until(due).await;
             to.write_all(&piece).await?;
         }
