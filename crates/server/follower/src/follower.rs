@@ -283,7 +283,7 @@ impl Follower {
         self.0.published.permits().leased(now.counting_pauses())
     }
 
-    /// Whether the lease holds and `key` is valid; see [`Permits::granted`]. Takes no lock.
+    /// Whether the lease holds and `key` is valid; see [`crate::Permits::granted`]. Takes no lock.
     pub fn may_use(&self, now: Time, key: KeyId) -> Result<(), Refusal> {
         self.0.published.permits().granted(now.counting_pauses(), key).map(drop)
     }
