@@ -1,0 +1,69 @@
+# An update costs the patch, not the game
+
+## The problem
+
+A patch of 38 MB to a pack of 4 GB read 12 GB, wrote 4 GB and needed 4 GB free. The survey hashed the pack, the stage copied it on one core, the download
+began only then, and the check read it all again. With 200,000 files, a run with nothing to do took 4 s and wrote 47 MB.
+[Today's figures](../docs/performance/updates.md) are apart. Those here are single runs on a very busy machine, and show only the size of each step.
+
+## One pass
+
+BLAKE3 is a tree, so a file's digest can be put together from sections that are hashed in any order. A staged file is hashed as it is written, by the copy and the
+download alike, and the two run side by side. Parts of a section wait in memory, up to 16 MiB in all, and only the other sections are read back.
+
+The copy checks no chunk, and a long file is taken by its stamp. The digest then covers what was copied, and the chunks that were not are read apart. Any surprise has one
+answer: the call starts again and reads everything. That took the place of a fallback for each kind of surprise.
+
+**A wrong guess:** that bytes which were hashed on their way to a file are in it. When a staged file was deleted in mid-download, the next write made it again, and a file
+with a hole passed its check. Now only the first open creates it. A program that writes into the stage during the download is still not seen, as it was when all was read back.
+
+## Which way for a long file
+
+| A 1% patch to 1 GB | Read, MB | Written, MB | Spare, MB |
+|---|--:|--:|--:|
+| Whole, in one pass | 1,051 | 1,005 | 1,003 |
+| In place, where assets keep their offsets (the patch is 8 MB) | 41 | 42 | 29 |
+
+| Question | Options | Chosen |
+|---|---|---|
+| What proves a file that is not read? | Equal chunk hashes in two signed manifests have only 64 bits. Hashes in the manifest would break launchers of 0.3.1 | Section hashes kept by the install. They add up to the digest, so they need no trust and no sync |
+| The size of a section | By calculation 256 KiB writes over 8 times the patch | 64 KiB, whose hashes are 0.05% of the game |
+| How are they staged? | A sparse file takes its whole length on NTFS and FAT | End to end |
+| After a kill | Going forward needs no old bytes, but may finish a revoked release | Back, with the code that a failure uses. It first requires every byte to be old or new, and the result to have the old digest, so a file that the player has changed since is left alone |
+| Is the file in use? | `/proc` misses other users and containers | A write lease on Linux, which also makes a later opener wait. No sharing on Windows, and a cut of one byte to find a mapping |
+| Shifted packs with little room | Shifting within the file needs a log as long as the file, or a sync for each window | One file at a time, keeping the chunks that it drops |
+
+Files take turns only when room is short, because their copying cannot overlap the download, and the game cannot start meanwhile.
+
+The first sweep of faults numbered every write. Threads took turns differently in each run, so most steps inside the patch were never hit. The test noticed because it counts the mixed files that it has seen.
+
+## Many files
+
+| Change | Gain, for 100,000 files |
+|---|---|
+| Read the record once, walk the sorted lists side by side, `stat` on all cores, and write nothing that is unchanged | Nothing to do: about 1.4 to 0.45 s |
+| Answer that case from the record and the stamps alone | 0.45 to 0.12 s |
+| Stage a new folder in its final shape. A fifth of the time was spent waiting for the one stage folder's lock | Install: 9.8 to 5.7 s, though on another file system |
+| Sync up to 4,096 files each by itself, side by side | One update had waited 50 s in `syncfs`, beside other programs' writes |
+
+## Publishing
+
+Chunks whose bytes are evenly spread, and that are either new or moved as they were, get a patch of their own by zstd alone. Evenness is not enough by itself: noise with scattered corrections needs bsdiff.
+
+| Processor seconds; download in MB | Before | Chi-squared up to 400 (chosen) | Up to 2,000 | That, at level 3 |
+|---|--:|--:|--:|--:|
+| A shifted pack of 1 GB | 31.7; 14.82 | 5.0; 14.82 (at level 3) | | |
+| Panda3D's wheel as one zip file | 56.6; 34.62 | 55.4; 34.62 (at level 3) | 4.8; 35.13 | 5.5; 35.31 |
+| The same, unpacked | 36.3; 4.83 | 35.2; 4.83 (at level 3) | | 37.6; 4.83 |
+| LZ4 bundles of its files | 29.4; 4.13 | | 25.0; 4.13 | |
+
+The looser bound lost, since every player pays its 1.5%, and another zip file may cost more.
+
+## What is left
+
+- **Publishing many small files** still compresses and sends every block, since each has an edited file. Keeping the old frames would make a release depend on its base, and a rerun must
+  give the same bytes. Shorter frames would lengthen every first install. Neither was built. About half of what is sent is the files' names.
+- **Publishing a pack** still reads it four times: to cut it, for its blocks, for the upload and for the last check. Cutting is only 14% of the time, so predicting cuts from the base was not built.
+- **An update of many files** still decodes two manifests, checks every path twice and writes the whole record twice. A record of changed rows would end most of that.
+- **Memory:** two manifests are held both encoded and decoded, which is about 4.6 MB for each GB of the game. Less needs a manifest that is read in place.
+- **Windows** was tried only under Wine. NTFS fills a file with zeros up to a write far ahead, which a fast download beside a slow copy may cause. ReFS's block cloning is not used.
