@@ -98,6 +98,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Releases: 8 KiB chunks, a manifest that patches itself, and zstd in a pack](release-encoding.md) | Stands in part |
 | [What `update` may change, and how it backs out](safe-updates.md) | Stands in part |
 | [One row for each path of an install](install-record.md) | Stands |
+| [An update costs the patch, not the game](an-update-costs-the-patch.md) | Stands |
 | [Parts are a filter on one manifest](parts.md) | Stands |
 | [A rollout is two more channels](rollouts.md) | Stands |
 | [Preloads are kept by content, and believed in nothing](preloads.md) | Stands |

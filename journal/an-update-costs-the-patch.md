@@ -15,7 +15,7 @@ The copy checks no chunk, and a long file is taken by its stamp. The digest then
 answer: the call starts again and reads everything. That took the place of a fallback for each kind of surprise.
 
 **A wrong guess:** that bytes which were hashed on their way to a file are in it. When a staged file was deleted in mid-download, the next write made it again, and a file
-with a hole passed its check. Now only the first open creates it. A program that writes into the stage during the download is still not seen, as it was when all was read back.
+with a hole passed its check. Now only the first open creates it. A program that writes into the stage during the download is not seen, though it was when all was read back.
 
 ## Which way for a long file
 

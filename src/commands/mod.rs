@@ -12,6 +12,7 @@ mod expire;
 mod get;
 #[cfg(unix)]
 mod ingest;
+mod installed;
 mod key;
 mod ls;
 #[cfg(unix)]
@@ -61,6 +62,8 @@ pub enum Command {
     Parts(parts::Args),
     /// Check an install, and repair what is damaged
     Verify(verify::Args),
+    /// Say which release an install holds, and whether an update is half done. Needs no network
+    Installed(installed::Args),
     /// List or bring back files of an install that an update replaced, and that may have been yours
     Restore(restore::Args),
     /// Publish a file, or a folder as a release
@@ -123,6 +126,7 @@ impl Command {
             Self::Update(args) => update::run(args, context),
             Self::Parts(args) => parts::run(args, context),
             Self::Verify(args) => verify::run(args, context),
+            Self::Installed(args) => installed::run(&args),
             Self::Restore(args) => restore::run(args, context),
             #[cfg(unix)]
             Self::Ingest(args) => ingest::run(args, context),

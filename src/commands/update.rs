@@ -201,7 +201,7 @@ impl Done {
         );
         if !outcome.restorable.is_empty() {
             text += &format!(
-                "\n{} replaced files were installed by an earlier version, and may have been yours: \
+                "\n{} replaced files may have been yours, or changed by you: \
                  `ridgeline restore` can bring them back",
                 outcome.restorable.len()
             );

@@ -201,6 +201,35 @@ fn a_failure_after_a_killed_update_says_that_the_install_is_mixed() {
 }
 
 #[test]
+#[expect(unsafe_code, reason = "the C library takes raw pointers")]
+fn a_launcher_can_ask_offline_what_is_installed_and_whether_it_is_half_done() {
+    let mut overlay = small();
+    overlay.line("installed game").fails_with(2);
+    overlay.release("1", &[("a", file("1")), ("b", file("1"))]);
+    overlay.update();
+    let said = overlay.line("installed game").succeeds();
+    assert!(said["release"] == "/studio/1" && said["is_half_done"] == false, "{said}");
+    overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
+    overlay.kill_update_at("game/b");
+    overlay.kill("edge-0").unwrap();
+    assert_eq!(overlay.line("installed game").succeeds()["is_half_done"], true);
+
+    let folder = std::ffi::CString::new(text(&overlay.path("game"))).unwrap();
+    let mut release = [1; ridgeline_proof::limits::NAME_BYTES_MAX + 1];
+    let mut is_half_done = 0;
+    // SAFETY: these are a string, room for a name, and room for a number.
+    let status = unsafe {
+        ridgeline_ffi::ridgeline_installed(
+            folder.as_ptr(),
+            release.as_mut_ptr(),
+            &raw mut is_half_done,
+        )
+    };
+    assert_eq!(status, ridgeline_client::Status::Ok);
+    assert!(release.starts_with(b"/studio/2\0") && is_half_done == 1);
+}
+
+#[test]
 fn so_does_a_failure_after_a_kill_among_the_removals_of_links() {
     let (mut overlay, game) = (small(), ("game", file("1")));
     let [a, b] = ["a", "b"].map(|path| (path, Thing::Link("game".into())));
