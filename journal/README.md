@@ -11,6 +11,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Level 2 of the data port: say it, so that nobody has to guess](data-port-level-2.md) | Stands |
 | [Transport: TCP for all bulk data](transport.md) | Stands in part |
 | [Sending to real players](real-players.md) | Stands |
+| [Receiving is what a crowd uses up](receiving.md) | Stands |
+| [A queue for parents](parents-queue.md) | Stands |
 | [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
 | [Pieces: memory for slow readers](pieces.md) | Stands in part |
 | [Passing pieces: what really stopped the crowd](passing.md) | Stands |

@@ -54,10 +54,10 @@ The first runs with that patch gave 14 Gbit/s for 21. A local cluster's relays h
 
 ## A card that steers
 
-A veth chooses its queue by the sending core. A prototype ran the filter itself on CPU maps, which needed a changed product. Here the CPU maps come before the
+A veth chooses its queue by the sending core. A prototype ran the filter itself on CPU maps, which needed a changed product. At first the CPU maps came before the
 veth, on cores of their own, so any build runs on it, 0.3.1 included. Real-time threads of one priority do not take turns, so the rule's queues go first.
 
-**It does not yet agree with the other rig under a flood.** A cold edge with 16 fast players, at 3 million forged packets a second:
+**It did not agree with the other rig under a flood.** A cold edge with 16 fast players, at 3 million forged packets a second:
 
 | Rule | Kept | The prototype |
 |---|--:|--:|
@@ -67,4 +67,10 @@ veth, on cores of their own, so any build runs on it, 0.3.1 included. Real-time 
 | That, and TCP timestamps as a stand-in for a secret; the flood reached only 2.7 million | 11% | 78% |
 
 We first blamed the priority, but the run with no rule is as bad. The receive cores take 1.3 µs for a frame and not 0.9, and lose 55 to 65% of the frames and not 45%.
-Left to try: the card's cores hand frames over a few at a time, so the server may be fighting them for the ring's cache lines. Its threads may also be pinned to the wrong queues.
+
+Two causes were found later. The first was the rig's. Each of the card's cores handled every frame of its queue, behind a ring of 8,192, so it was a second bottleneck. In a flood of half the size, on a
+busy Zen 5, the parent's round trip was 1.0 to 5.6 ms against 0.8 to 2.2, and the server took 566,000 frames a second against 826,000. So the CPU maps are gone. The rule's queues are now a second veth, which the
+sending core chooses, and other frames take the same path as on `--rig nic`. The price is that frames are no longer dealt by a hash of their flow.
+
+The second was the product's, and struck either rig by chance: an edge that is flooded before its first player [had no cookies](proved-paths.md#a-node-that-knows-nothing-yet).
+We cannot say how much of the 6% was due to each.

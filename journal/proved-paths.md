@@ -32,6 +32,15 @@ second. The old 50 a second were chosen to keep that queue from filling, which i
   measures the wait for the request. In a flood 83 of 297 near players were taken for distant ones, and their
   pacing timers took 30% of the worker. Such a handshake now counts as no measurement.
 
+## A node that knows nothing yet
+
+In a flood on a path that was not proved, one SYN in 16 got a cookie. A fresh edge with 16 players therefore had no proof in a third of its floods, and its kernel answered
+nearly every SYN. Once players used datagrams, no TCP handshake came to prove a path at all.
+
+A sample of one in three was built first, and did nothing for the second case. Now such a node gives every SYN a cookie, unless it has lately seen the same one. A forger seldom repeats a SYN. A player
+whose cookie was lost does, and the kernel answers that, so a path that loses cookies costs its first 16 players a second or two. After that, or a proof, or a lost trial, the old rule holds.
+An attacker who repeats SYNs still reaches the kernel, until one player has connected by TCP.
+
 ## What is left
 
 On a path that loses cookies, an attacker who guesses one (one in 16 million) and follows it up proves the

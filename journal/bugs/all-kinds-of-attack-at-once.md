@@ -27,6 +27,9 @@ its profile. We take part of that to be the machine's: attackers slow [an edge t
 
 So it does not seem to be what the scheduler gives to bots that is lost. None was kept.
 
+**Found later:** without any forged packet the other kinds left 50%, with both workers full. The floods of connections fill the table, and each newcomer then looked at sixteen
+connections that were in no cache. That was an eighth of a worker, which no account was charged for. The search now ends at the first debtor that has been silent for 2 s.
+
 **Open:** `lab rows flood/all-kinds`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
 
 Found by: the audit of 0.3.0.

@@ -124,7 +124,8 @@ fn both_controls_carry_bytes_and_go_when_dropped() {
     let controls = crate::Controls::register().unwrap();
     let names = [&controls.player, &controls.child].map(|control| control.name().to_owned());
     let (listener, bytes) = (TcpListener::bind("127.0.0.1:0").unwrap(), vec![7; 8 << 20]);
-    for name in &names {
+    for (name, is_frugal) in [(&names[0], false), (&names[0], true), (&names[1], true)] {
+        controls.set_frugal(is_frugal);
         let mut sender = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         SockRef::from(&sender).set_tcp_congestion(name.as_bytes()).unwrap();
         let (bytes, mut received) = (&bytes, Vec::new());

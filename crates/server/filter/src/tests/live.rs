@@ -114,6 +114,27 @@ fn the_kernel_s_own_cookies_still_work() {
 }
 
 #[test]
+fn a_parents_bytes_arrive_whole_by_way_of_a_helper() {
+    for (host, peer) in NODE.into_iter().zip(PEER) {
+        let link = Veth::new();
+        let from = address(peer, DATA_PORT);
+        let parent = link.outside(|| TcpListener::bind(from).unwrap());
+        let filter = start(address(host, DATA_PORT));
+        let tenant = filter.0.tenants.read()[0].clone();
+        let helper = crate::receiving::own_cores().last().unwrap() as u64;
+        // The node takes the helpers away again whenever it looks at its load.
+        eventually(|| {
+            let ends = [TcpStream::connect(from).unwrap(), parent.accept().unwrap().0];
+            let _guard = filter.guard(ends[0].local_addr().unwrap());
+            tenant.slot().helps_parents.set(1);
+            tenant.slot().helpers.iter().for_each(|group| group.set(helper + 1));
+            exchange(&ends);
+            counted(&filter, Verdict::HandedOver) > 100
+        });
+    }
+}
+
+#[test]
 fn forgeries_with_a_parent_s_address_and_ports_do_not_reach_its_connection() {
     for (host, peer) in NODE.into_iter().zip(PEER) {
         let (link, from) = (Veth::new(), address(peer, DATA_PORT));
