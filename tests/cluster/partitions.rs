@@ -158,7 +158,8 @@ fn a_leader_whose_majority_has_a_voter_that_logs_nothing_gives_way_to_one_with_a
     overlay.line("publish build /studio/1").succeeds();
     let _apart = network.part(leader, &others[2..], Cut::All);
     let revoke = format!("key revoke {}", overlay.key);
-    eventually("a revocation gets through", || overlay.line(&revoke).code == 0);
+    // The witnesses would acknowledge it under any leader.
+    eventually("a revocation is logged", || overlay.line(&revoke).json["logged"] == true);
 }
 
 #[test]
@@ -198,6 +199,8 @@ fn a_leader_whose_publish_port_nobody_can_call_blocks_no_revocation() {
     let (overlay, network) = start(|_| {});
     wall_in_the_leader(&overlay, &network, Cut::OtherCalls);
     overlay.revoke_key();
+    // Witnesses need no leader for that, but this does.
+    overlay.line("key add studio").succeeds();
     eventually("the edge knows", || metric(&overlay, "edge-0", "follower_keys_revoked") == 1.0);
 }
 

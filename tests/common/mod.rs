@@ -85,8 +85,14 @@ impl Overlay {
     pub fn leader(&self, replicas: &[&'static str]) -> &'static str {
         let mut leaders = Vec::new();
         eventually("one replica leads", || {
-            let leads = |id: &&str| self.metrics(id).unwrap().sum("registry_leader") == 1.0;
-            leaders = replicas.iter().copied().filter(leads).collect();
+            leaders.clear();
+            for id in replicas {
+                // One that has just started may be slow to answer.
+                let Ok(page) = self.metrics(id) else { return false };
+                if page.sum("registry_leader") == 1.0 {
+                    leaders.push(*id);
+                }
+            }
             leaders.len() == 1
         });
         leaders[0]

@@ -224,9 +224,27 @@ fn installs_and_updates_go_on_at_150_ms_when_every_replica_dies_just_after_a_mov
     studio.play_once(2, "edge-0");
 }
 
-/// An election takes 1.6 s there. The goal of 0.5 s is for an idle machine, so the waits are printed.
+/// A second replica is frozen too, so a request that waited for an election would never be answered.
 #[test]
 fn no_request_waits_for_an_election_at_150_ms() {
+    let (_world, studio) = start_at_150_ms();
+    for signal in ["STOP", "KILL"] {
+        let leader = studio.leader(&REPLICAS);
+        let voter = REPLICAS.into_iter().find(|id| *id != leader).unwrap();
+        let pid = studio.node(leader).unwrap().pid.to_string();
+        studio.longest_wait(|| {
+            studio.pause(voter).unwrap();
+            run("kill", &["-s", signal, &pid]);
+        });
+        studio.play(1, LEASE);
+        [leader, voter].iter().for_each(|id| studio.resume(id).unwrap());
+    }
+}
+
+/// An election takes 1.6 s there. The goal is 0.5 s.
+#[test]
+#[ignore = "a measurement, for an idle machine"]
+fn the_longest_wait_for_a_lost_leader_at_150_ms() {
     let (_world, studio) = start_at_150_ms();
     println!("with no fault: {:?}", studio.longest_wait(|| ()));
     for signal in ["STOP", "KILL"] {

@@ -61,7 +61,8 @@ pub async fn forget_an_acknowledgement(
     let rejoined = || std::future::ready(is_healthy(replicas[1]));
     persist(Instant::now() + COMMAND_PATIENCE, rejoined).await;
     drop(narrow);
-    let reply = within(COMMAND_PATIENCE, Reply::receive(&mut link)).await;
+    // A leader that has committed it waits for the witnesses that it cannot reach, before it says so.
+    let reply = within(2 * COMMAND_PATIENCE, Reply::receive(&mut link)).await;
 
     let others = replicas[3..].iter().filter_map(|replica| replica.publish).collect();
     if !matches!(reply, Ok(Reply::Answered(_))) {

@@ -26,7 +26,7 @@ use crate::world::Verdict;
 
 type Host = hosts::Host<SimulatedReplica>;
 
-/// Faults begin within this span. The registry is founded before it.
+/// Faults begin within this span. A slow registry is still being set up when it starts.
 const TROUBLE: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
 
 /// How long after the last fault every replica must be healthy. A call may hang for 10 s.
@@ -109,13 +109,33 @@ impl<'a> World<'a> {
 
     fn run(&mut self, trouble: Range<Duration>) -> Verdict {
         (0..self.hosts.len()).try_for_each(|host| self.take(Step::Start(host)))?;
-        // Faults may leave no time for a commit, and a run with none would have nothing to lose.
-        while self.clients.record.lock().operations.of("commit") == 0 && self.now < trouble.end {
+        self.suffer(trouble.clone())?;
+        // Faults that began during the founding may have left no commit to lose. More follow the first.
+        if !self.has_committed() {
+            self.recover()?;
+            let deadline = self.now + trouble.end;
+            while !self.has_committed() {
+                if self.now > deadline {
+                    return Err("a healthy registry takes no commit".into());
+                }
+                self.tick()?;
+            }
+            self.suffer(self.now..self.now + (trouble.end - trouble.start))?;
+        }
+
+        self.clients.record.lock().closing = true;
+        self.recover()?;
+        let read_back = self.users.spawn(self.clients.clone().read_back());
+        while !read_back.is_finished() {
             self.tick()?;
         }
-        let delay = self.now.saturating_sub(trouble.start);
-        let trouble = trouble.start + delay..trouble.end + delay;
-        let (mut next_fault, calm_max) = (trouble.start, [800, 2500, 6000][fastrand::usize(..3)]);
+        self.users.block_on(read_back).map_err(|error| error.to_string())?
+    }
+
+    /// Draws faults that begin in this span, and runs until the last has ended.
+    fn suffer(&mut self, trouble: Range<Duration>) -> Verdict {
+        let mut next_fault = trouble.start;
+        let calm_max = [800, 2500, 6000][fastrand::usize(..3)];
         while self.now < trouble.end || !self.steps.is_empty() {
             if self.now >= next_fault && trouble.contains(&self.now) {
                 self.draw_fault();
@@ -123,8 +143,10 @@ impl<'a> World<'a> {
             }
             self.tick()?;
         }
+        Ok(())
+    }
 
-        self.clients.record.lock().closing = true;
+    fn recover(&mut self) -> Verdict {
         let deadline = self.now + RECOVERY;
         while let Some((id, why)) = self.unhealthy() {
             if self.now > deadline {
@@ -132,11 +154,11 @@ impl<'a> World<'a> {
             }
             self.tick()?;
         }
-        let read_back = self.users.spawn(self.clients.clone().read_back());
-        while !read_back.is_finished() {
-            self.tick()?;
-        }
-        self.users.block_on(read_back).map_err(|error| error.to_string())?
+        Ok(())
+    }
+
+    fn has_committed(&self) -> bool {
+        self.clients.record.lock().operations.of("commit") > 0
     }
 
     fn unhealthy(&self) -> Option<(String, String)> {
