@@ -362,6 +362,19 @@ fn changes_that_were_discarded_are_not_made_again_after_another_restore() {
 }
 
 #[test]
+fn origins_that_crash_with_the_registry_still_know_its_last_retires() {
+    let mut overlay = with_two_backups();
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    overlay.kill("registry-0").unwrap();
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    restore(&mut overlay, "monday");
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    await_answers(&overlay);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/2"]);
+}
+
+#[test]
 fn a_redo_needs_no_core_so_retired_content_need_never_be_served() {
     let mut overlay = with_two_backups();
     overlay.kill("core-0").unwrap();

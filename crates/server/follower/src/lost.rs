@@ -30,8 +30,9 @@ pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::R
     let catalogue = shared.names.catalogue.current();
     let old_era = shared.names.era.load(Ordering::Acquire);
     let path = path(&shared.folder.path, view.bulletin.era);
+    let earlier = earlier_loss(shared, old_era);
     // The file exists if the last try to drop the catalogue was cut short.
-    let is_due = catalogue.size() > 0 && !path.exists();
+    let is_due = (catalogue.size() > 0 || earlier.is_some()) && !path.exists();
     let Some(branch) = view.branch().filter(|branch| is_due && old_era >= branch.era) else {
         return Ok(());
     };
@@ -39,7 +40,7 @@ pub(crate) fn keep(shared: &Shared, before: Option<&View>, view: &View) -> io::R
     let mut lost = LostChanges { reached, branch: branch.catalogue.size, ..LostChanges::default() };
     // Positions of two eras cannot be compared, so all of a later era may be news.
     let start = if old_era == branch.era { branch.catalogue.size } else { 0 };
-    if let Some(earlier) = earlier_loss(shared, old_era) {
+    if let Some(earlier) = earlier {
         // The era that ends was itself behind, so its state is no news but for what it has changed.
         let began = earlier.branch;
         visit(shared, start..began, |entry| lost.note(entry))?;

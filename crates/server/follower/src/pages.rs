@@ -388,6 +388,10 @@ async fn append(
         let is_full = is_full(&catalogue, &sparse, &head);
         let Ok(entries) = catalogue.append_sparse(page, subtrees, &head)? else { return Ok(false) };
         observer.appended(&entries);
+        // After a restore of the registry, an origin's copy is the only one of the latest changes.
+        if shared.me.role == Role::Origin && catalogue.size() == head.size {
+            catalogue.sync()?;
+        }
         shared.metrics.pages.inc();
         let hashes = size_of_val(&subtrees[..]) + size_of_val(&page.path[..]);
         shared.metrics.page_bytes.inc_by((entry_bytes(&sparse) + hashes) as u64);
