@@ -31,6 +31,7 @@ use self::limits::{
 use self::memory::Trace;
 use self::packet::{ACK, Frame, Kind, Packet, RST, SYN};
 use self::tables::{PortClaim, Role, Slot, Tables};
+use self::word::blurred;
 
 /// What the rules need to know of the machine.
 pub trait Host {
@@ -200,6 +201,7 @@ impl Case<'_> {
         } else if let Some(verdict) = self.by_position(frame, &mut is_progress) {
             return Some(self.place(verdict, host));
         } else {
+            is_progress = blurred(is_progress.into(), 1) != 0;
             host.socket(packet)
         };
         let is_listening =

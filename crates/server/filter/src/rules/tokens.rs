@@ -123,11 +123,10 @@ impl Case<'_> {
         let udp_at = self.packet.tcp_at;
         let at = udp_at + UDP_BYTES;
         // UDP's length and checksum, the challenge, and the first request as far as its number.
-        let (Some(udp), Some(challenge), Some(request)) =
-            (frame.get(udp_at), frame.get::<4>(at + CHALLENGE_AT), frame.get(at + REQUESTS_AT))
-        else {
-            return false;
-        };
+        // Each is tested before the next is read, or Linux 6's verifier takes one to be unset.
+        let Some(udp) = frame.get(udp_at) else { return false };
+        let Some(challenge) = frame.get::<4>(at + CHALLENGE_AT) else { return false };
+        let Some(request) = frame.get(at + REQUESTS_AT) else { return false };
         let challenge = u64::from(u32::from_le_bytes(challenge));
         let start = self.slot.salt.get() ^ challenge << 32 ^ (self.now / COPY_PERIOD);
         let print = [token, udp, request].into_iter().map(u64::from_le_bytes).fold(start, mix);
