@@ -160,6 +160,13 @@ impl Filter {
         self.0.dropped_by_edge.fetch_add(datagrams, Relaxed);
     }
 
+    /// Has XDP drop the datagrams with this token for `time`.
+    pub fn mute(&self, token: u64, time: Duration) {
+        for tenant in self.0.tenants.read().iter() {
+            tenant.mute(token, time);
+        }
+    }
+
     /// Says that more datagrams with true tokens come than the edge can read. Each call halves the rate
     /// that XDP allows a source, which then recovers by itself.
     pub fn note_overrun(&self) {

@@ -21,8 +21,9 @@ const _: () = assert!(4 * CENSUS_EVERY.as_nanos() < crate::rules::limits::CENSUS
 /// enough for 4 Gbit/s.
 pub const SOURCE_RATE_MAX: u64 = 8000;
 
-/// That rate is halved for as long as the edge stays overrun, down to this. It is enough for 100 Mbit/s.
-pub const SOURCE_RATE_MIN: u64 = 250;
+/// That rate is halved for as long as the edge stays overrun, down to this. It is enough for 60 Mbit/s.
+pub const SOURCE_RATE_MIN: u64 = 125;
+
 /// How often a node looks at how busy the cores that receive are. `/proc/stat` counts in steps of 10 ms.
 pub const BALANCE_EVERY: Duration = Duration::from_millis(200);
 

@@ -83,6 +83,10 @@ impl Tenant {
         self.tables.rations.set(self.slot(), words(address), bits, per_second, until);
     }
 
+    pub fn mute(&self, token: u64, time: Duration) {
+        self.tables.sources.mute(&self.slot().datagrams, token, now() + time.as_nanos() as u64);
+    }
+
     pub fn is_flooded(&self) -> bool {
         self.slot().is_flooded(now())
     }

@@ -111,6 +111,8 @@ metrics! {
         sessions: Gauge,
         /// Datagrams read from the sockets.
         received: Counter,
+        /// Those of them that were not taken whole, because their session sent more than it may.
+        excess: HotCounter,
         /// Bytes sent in datagrams.
         sent_bytes: HotCounter,
         /// Bursts and single datagrams handed to the kernel.

@@ -111,6 +111,9 @@ pub const PASSED_DATAGRAMS: usize = 512;
 /// Each is forgotten within 8 ms, so one that a player sends again after a time-out passes.
 pub const COPY_PERIOD: u64 = 1 << 23;
 
+/// Places for tokens that are muted.
+pub const MUTED_TOKENS: usize = 1 << 17;
+
 /// Places for the rates of the sources of datagrams.
 pub const SOURCES: usize = 1 << 17;
 

@@ -34,7 +34,8 @@ pub struct Tables {
     pub memory: Memory,
     /// Who is in debt.
     pub rations: Rations,
-    pub(super) sources: Sources,
+    /// Who sends datagrams.
+    pub sources: Sources,
     /// Until when a segment that returns a cookie may be on its way to the second program.
     pub admitting_until: Word,
     handshakes: [Handshake; HANDSHAKES],

@@ -9,7 +9,8 @@ use core::hash::Hasher;
 use siphasher::sip::SipHasher13;
 
 use super::limits::{
-    COPY_PERIOD, FALSE_TOKENS, HELLOS, PASSED_DATAGRAMS, SECOND, SOURCES, TOKEN_PERIOD,
+    COPY_PERIOD, FALSE_TOKENS, HELLOS, MUTED_TOKENS, PASSED_DATAGRAMS, SECOND, SOURCES,
+    TOKEN_PERIOD,
 };
 use super::packet::{Address, Frame};
 use super::tables::{Bucket, Rate};
@@ -40,6 +41,8 @@ pub struct DatagramRules {
     pub key: [Word; 2],
     /// The nanoseconds that each source must leave between its datagrams, or zero for any rate.
     pub source_interval: Word,
+    /// Until when some token is muted.
+    pub muted_until: Word,
     pub(crate) hellos: Bucket,
     false_tokens: Bucket,
 }
@@ -51,6 +54,30 @@ pub struct Sources {
     rates: [Bucket; SOURCES],
     /// Secret hashes of the last datagrams.
     passed: [Word; PASSED_DATAGRAMS],
+    /// Tokens that the edge does not want to hear from, each with until when. One that falls in
+    /// another's place ends that one's time.
+    muted: [[Word; 2]; MUTED_TOKENS],
+}
+
+impl Sources {
+    /// Has datagrams with this token dropped `until` then.
+    pub fn mute(&self, rules: &DatagramRules, token: u64, until: u64) {
+        let [muted, muted_until] = self.place_of(token);
+        muted.set(token);
+        muted_until.set(until);
+        rules.muted_until.set_if_changed(rules.muted_until.get().max(until));
+    }
+
+    #[inline(always)]
+    fn is_muted(&self, token: u64, now: u64) -> bool {
+        let [muted, until] = self.place_of(token);
+        muted.get() == token && now < until.get()
+    }
+
+    #[inline(always)]
+    fn place_of(&self, token: u64) -> &[Word; 2] {
+        &self.muted[(token >> 32) as usize % MUTED_TOKENS]
+    }
 }
 
 /// The token for an address and port.
@@ -94,7 +121,15 @@ impl Case<'_> {
         } else if start != u32::from_le_bytes(REQUESTS) {
             Verdict::Datagram
         } else if check(key, packet.remote, packet.remote_port, u64::from_be_bytes(token), now) {
-            if self.is_copy(frame, token) { Verdict::Copy } else { self.with_true_token() }
+            if now < rules.muted_until.get()
+                && self.tables.sources.is_muted(u64::from_be_bytes(token), now)
+            {
+                Verdict::TooManyRequests
+            } else if self.is_copy(frame, token) {
+                Verdict::Copy
+            } else {
+                self.with_true_token()
+            }
         } else if rules.false_tokens.take(FALSE_TOKENS, now) {
             // The edge answers with a welcome, which heals a player whose address has changed.
             Verdict::Hello

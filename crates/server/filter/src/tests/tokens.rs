@@ -61,6 +61,19 @@ fn copies_are_dropped_but_not_a_new_request_nor_a_later_repeat() {
 }
 
 #[test]
+fn a_muted_token_is_dropped_for_its_time_and_its_neighbour_is_not() {
+    in_both_families(&Settings::default(), |model, bot| {
+        let verdict = |model: &Model, sender| model.judge(requests(sender, model.token(sender))).0;
+        let rules = &model.tables.slots[usize::from(bot.is_ipv6())].datagrams;
+        model.tables.sources.mute(rules, model.token(bot), model.now + SECOND);
+        assert_eq!(verdict(model, bot), Some(TooManyRequests));
+        assert_eq!(verdict(model, SocketAddr::new(bot.ip(), 1)), Some(Requests));
+        model.now += SECOND;
+        assert_eq!(verdict(model, bot), Some(Requests));
+    });
+}
+
+#[test]
 fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
     in_both_families(&Settings::default(), |model, player| {
         let edge = node(player, DATA_PORT);
@@ -95,7 +108,7 @@ fn an_overrun_edge_limits_each_address_however_many_ports_it_has_and_then_recove
         assert_eq!(model.judge(from(model, player.parse().unwrap())).0, Some(Requests));
 
         model.now += SECOND;
-        for _ in 0..15 {
+        for _ in 0..17 {
             tokens::relax(&model.tables.slots[slot].datagrams);
         }
         assert_eq!(count(model, &from(model, bot), Requests), 100_000);

@@ -19,7 +19,6 @@ use ridgeline_wire::datagram::{
     FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk, encode_counted,
     encode_frames,
 };
-use ridgeline_wire::frame::ASKS_OPEN_MAX;
 
 use super::challenges::Challenges;
 use super::job::Job;
@@ -93,20 +92,17 @@ impl OpenAsks {
         self.unread.len() + looked_up + self.queue.len() + self.misses.len()
     }
 
-    pub fn push(&mut self, session: &Session, request: Numbered) {
-        if self.len() < ASKS_OPEN_MAX {
-            self.unread.push_back(request);
-        } else {
-            session.asker.note_request();
-            self.refuse(session, request.number(), Refusal::Busy);
-        }
+    pub fn push(&mut self, request: Numbered) {
+        self.unread.push_back(request);
     }
 
-    pub fn cancel(&mut self, number: u32) {
-        self.unread.retain(|request| request.number() != number);
-        self.files.retain(|(request, _)| request.number() != number);
-        self.queue.retain(|job| job.number != number);
-        self.misses.cancel(number);
+    /// Drops the asks with these numbers, which are in order.
+    pub fn cancel(&mut self, numbers: &[u32]) {
+        let stays = |number| numbers.binary_search(&number).is_err();
+        self.unread.retain(|request| stays(request.number()));
+        self.files.retain(|(request, _)| stays(request.number()));
+        self.queue.retain(|job| stays(job.number));
+        self.misses.retain(stays);
     }
 
     /// The numbers of the asks that wait for a parent, the disk or a round.
@@ -131,6 +127,8 @@ impl OpenAsks {
     pub fn report(&mut self, session: &Session) {
         self.usage.report(session);
         self.last_file = None;
+        self.unread.shrink_to(LOOKUPS_OPEN_MAX);
+        self.queue.shrink_to(LOOKUPS_OPEN_MAX);
     }
 
     /// Answers as much as can be now.

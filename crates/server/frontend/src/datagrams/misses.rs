@@ -71,9 +71,10 @@ impl Misses {
         self.intents.push_back(Intended { number, listed, indexes: span.indexes() });
     }
 
-    pub fn cancel(&mut self, number: u32) {
-        self.waiting.retain(|job| job.number != number);
-        self.intents.retain(|intended| intended.number != number);
+    /// Keeps the asks and intents whose numbers are to stay.
+    pub fn retain(&mut self, stays: impl Fn(u32) -> bool) {
+        self.waiting.retain(|job| stays(job.number));
+        self.intents.retain(|intended| stays(intended.number));
     }
 
     pub fn note_sent(&mut self, bytes: usize) {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
 
-use ridgeline_proof::Time;
+use ridgeline_proof::{Budget, Time};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
     HEADER_BYTES, Header, Kind, MESSAGE_BYTES_MAX, Notice, Request, SESSION_IDLE_MAX,
@@ -17,13 +17,25 @@ use super::challenges::Challenges;
 use super::numbers::SeenNumbers;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
-use crate::limits::{IN_LINE_AFTER, LAP_TIME, QUIET_MAX, UNCHARGED_TIME_MAX};
+use crate::limits::{
+    DEBTOR_DATAGRAMS_PER_SECOND, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX, QUIET_MAX,
+    UNCHARGED_TIME_MAX,
+};
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
 use crate::session::Session;
 use crate::worker::Local;
 
 const NOTICES_PER_DATAGRAM: usize = (MESSAGE_BYTES_MAX - HEADER_BYTES) / Notice::ENCODED_BYTES_MAX;
+
+/// What a player's datagram calls for.
+pub(super) enum Next {
+    Serve,
+    /// It sends more than it may. What was not taken is as if lost.
+    Mute,
+    /// The session ends, for this reason unless the player asked.
+    End(Option<Cut>),
+}
 
 pub(super) struct Player {
     /// The secret that the player drew for this session.
@@ -33,6 +45,8 @@ pub(super) struct Player {
     pub heard_at: Time,
     session: Session,
     seen: SeenNumbers,
+    /// The datagrams that it may send while it is in debt.
+    ration: Budget,
     asks: OpenAsks,
     pause: Pause,
     /// When it is next told that it waits for its turn.
@@ -74,6 +88,7 @@ impl Player {
             session,
             seen: SeenNumbers::default(),
             asks: OpenAsks::default(),
+            ration: Budget::new(DEBTOR_DATAGRAMS_PER_SECOND, 2 * DEBTOR_DATAGRAMS_PER_SECOND),
             pause: Pause::Done,
             in_line_notice_at: None,
             is_owed_notices: true,
@@ -86,31 +101,57 @@ impl Player {
         })
     }
 
-    /// Takes a datagram. The error says that the session ends, with the reason unless the player asked.
-    pub fn take(&mut self, now: Time, challenge: u32, body: &[u8]) -> Result<(), Option<Cut>> {
+    pub fn open_asks(&self) -> usize {
+        self.asks.len()
+    }
+
+    /// Takes a datagram, and of its asks as many as leave `asks_max` open.
+    pub fn take(&mut self, now: Time, challenge: u32, body: &[u8], asks_max: usize) -> Next {
         self.heard_at = now;
+        let is_debtor = self.session.asker.is_debtor();
+        if is_debtor && !self.ration.take(now) {
+            return Next::Mute;
+        }
         self.is_owed_notices = true;
         let is_proved = self.challenges.take(challenge);
+        // A player needs only a few records before its first content.
+        let has_only_wasted = is_debtor && self.session.asker.content() == 0;
+        let asks_max = if has_only_wasted { LOOKUPS_OPEN_MAX } else { asks_max };
+        let mut cancelled = Vec::new();
+        let mut next = Next::Serve;
         for request in Request::decode_all(body) {
             let numbered = match request {
                 Ok(Request::Frames(ask)) => Numbered::Frames(ask),
                 Ok(Request::Intent(intent)) => Numbered::Intent(intent),
                 Ok(Request::Record(ask)) => Numbered::Record(ask),
                 Ok(Request::Cancel(number)) => {
-                    self.asks.cancel(number);
+                    cancelled.push(number);
                     continue;
                 }
                 // Whoever could end a session without receiving would get a new window with the next.
-                Ok(Request::Close) if is_proved => return Err(None),
-                Err(_) if is_proved => return Err(Some(Cut::Malformed)),
+                Ok(Request::Close) if is_proved => return Next::End(None),
+                Err(_) if is_proved => return Next::End(Some(Cut::Malformed)),
                 Ok(Request::Credential(_) | Request::Close) | Err(_) => continue,
             };
-            if self.seen.insert(numbered.number()) {
-                self.asks.push(&self.session, numbered);
-                self.in_line_notice_at = self.in_line_notice_at.min(Some(now + IN_LINE_AFTER));
+            if self.asks.len() >= asks_max {
+                next = Next::Mute;
+            } else if self.seen.insert(numbered.number()) {
+                self.asks.push(numbered);
+                if !is_debtor {
+                    self.in_line_notice_at = self.in_line_notice_at.min(Some(now + IN_LINE_AFTER));
+                }
             }
         }
-        Ok(())
+        if !cancelled.is_empty() {
+            cancelled.sort_unstable();
+            self.asks.cancel(&cancelled);
+        }
+        next
+    }
+
+    /// Whether it will be woken for its turn, and can do nothing before.
+    pub fn is_in_line(&self) -> bool {
+        self.pause == Pause::InLine
     }
 
     /// Sends what it can, and charges for the time since `began`. Gives when to call it again, unless it is

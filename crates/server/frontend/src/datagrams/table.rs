@@ -12,15 +12,16 @@ use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{Header, NO_CHALLENGE, Notice};
+use ridgeline_wire::frame::ASKS_OPEN_MAX;
 use slab::Slab;
 use tokio::sync::Notify;
 
 use super::Output;
-use super::player::Player;
+use super::player::{Next, Player};
 use super::socket::Route;
 use crate::door;
 use crate::eviction::{self, Holder, Room};
-use crate::limits::{EVICTION_SAMPLE, SWEEP_EVERY};
+use crate::limits::{EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY, WORKER_ASKS_MAX};
 use crate::metrics::Cut;
 use crate::scheduler::Payer;
 use crate::worker::Local;
@@ -57,6 +58,8 @@ pub(super) struct Table {
     keys: HashMap<SocketAddr, usize, RandomState>,
     /// A timer or a waker may outlive its session. Another is then served for nothing.
     timers: BinaryHeap<Reverse<(Time, usize)>>,
+    /// The asks that a session may have open.
+    asks_max: usize,
     pub woken: Arc<Woken>,
 }
 
@@ -67,6 +70,7 @@ impl Table {
             entries: Slab::new(),
             keys: HashMap::default(),
             timers: BinaryHeap::new(),
+            asks_max: ASKS_OPEN_MAX,
             woken: Arc::default(),
         }
     }
@@ -86,13 +90,26 @@ impl Table {
             earlier => match self.open(now, (route, header.session), body, earlier) {
                 Ok(key) => key,
                 Err(why) => {
+                    if why == Refusal::Busy {
+                        self.local.shared.filter.mute(header.token, MUTED_FOR);
+                    }
                     return output.tell_stranger(route, header.session, Notice::TurnedAway(why));
                 }
             },
         };
-        match self.entries[key].player.take(now, header.challenge, body) {
-            Ok(()) => self.serve(key, output),
-            Err(cut) => self.remove(now, key, cut),
+        let player = &mut self.entries[key].player;
+        match player.take(now, header.challenge, body, self.asks_max) {
+            Next::Serve => self.serve(key, output),
+            Next::Mute => {
+                self.local.shared.filter.mute(header.token, MUTED_FOR);
+                self.local.shared.metrics.datagrams.excess.inc();
+                if player.is_in_line() {
+                    output.charge_nobody();
+                } else {
+                    self.serve(key, output);
+                }
+            }
+            Next::End(cut) => self.remove(now, key, cut),
         }
     }
 
@@ -191,14 +208,17 @@ impl Table {
     pub fn sweep(&mut self, output: &mut Output) -> usize {
         let now = output.clock;
         let mut active = 0;
+        let mut asks = 0;
         let mut ended = Vec::new();
         for (key, Entry { player, .. }) in &mut self.entries {
             active += usize::from(now - player.heard_at <= SWEEP_EVERY);
+            asks += player.open_asks();
             ended.extend(player.sweep(now, output).err().map(|cut| (key, cut)));
         }
         for (key, cut) in ended {
             self.remove(now, key, cut);
         }
+        self.asks_max = if asks > WORKER_ASKS_MAX { LOOKUPS_OPEN_MAX } else { ASKS_OPEN_MAX };
         active
     }
 

@@ -23,8 +23,19 @@ pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 /// The answers that a worker sends each second to those who have no session. The rest get none.
 pub const STATELESS_ANSWERS_PER_SECOND: u32 = 20_000;
 
-/// The receive buffer asked for. It holds a tenth of a second of a full worker's requests.
-pub const DATAGRAM_RECEIVE_BYTES: usize = 8 << 20;
+/// The datagrams that a debtor's session may send each second, and twice as many at once. Reading them
+/// takes no turn, so past this the session is muted.
+pub const DEBTOR_DATAGRAMS_PER_SECOND: u32 = 32;
+
+/// How long XDP drops the datagrams of a session that is muted, or was refused a place.
+pub const MUTED_FOR: Duration = Duration::from_millis(500);
+
+/// The asks that all sessions of a worker may have open: about 40 MiB. Past it, each may have only
+/// [`LOOKUPS_OPEN_MAX`](super::LOOKUPS_OPEN_MAX).
+pub const WORKER_ASKS_MAX: usize = 1 << 18;
+
+/// The receive buffer asked for. The kernel doubles it, and may count a page for each datagram.
+pub const DATAGRAM_RECEIVE_BYTES: usize = 16 << 20;
 
 /// The send buffer asked for, which bounds what waits for the card. Past it, bursts are dropped.
 pub const DATAGRAM_SEND_BYTES: usize = 4 << 20;

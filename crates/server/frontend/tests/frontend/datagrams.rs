@@ -387,6 +387,27 @@ fn an_intent_fetches_just_its_segments_and_only_so_far_ahead() {
 }
 
 #[test]
+fn asks_past_the_bound_cost_no_answer_and_can_be_sent_again() {
+    let edge = Edge::start();
+    edge.publish(PATCH, RUN_BYTES);
+    let mut player = Player::of(&edge);
+    // Each would take 50 s, so all stay open.
+    let pacing = Pacing { burst: 1, micros_per_frame: u16::MAX };
+    for _ in 0..ridgeline_wire::frame::ASKS_OPEN_MAX / 16 {
+        let slow = |_| FramesAsk { pacing, ..player.ask(PATCH, 0, 0..RUN_FRAMES_MAX) };
+        let asks = [(); 16].map(slow).map(Request::Frames);
+        player.send(&asks);
+    }
+    let absent = [Request::Frames(player.ask("/studio/absent", 0, 0..1))];
+    player.send(&absent);
+    eventually(|| edge.metric("udp_excess_total") == 1);
+    player.send(&[Request::Cancel(1)]);
+    player.send(&absent);
+    let refusal = player.until(|answer| answer.refusal().is_some()).refusal();
+    assert_eq!(refusal, Some(Refusal::NotFound));
+}
+
+#[test]
 fn players_on_a_full_uplink_are_told_that_they_are_in_line() {
     let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &serve);
