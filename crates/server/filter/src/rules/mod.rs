@@ -165,7 +165,7 @@ pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Optio
         }
         Kind::Udp | Kind::IcmpAboutUdp => case.datagram(host)?,
         Kind::TruncatedTcp => Verdict::Malformed,
-        Kind::Tcp | Kind::IcmpAboutTcp => case.segment(frame, host)?,
+        Kind::Tcp | Kind::IcmpAboutTcp => case.place(case.segment(frame, host)?, host),
     };
     Some((claim.slot(), verdict))
 }
@@ -199,7 +199,7 @@ impl Case<'_> {
         let socket = if self.is_sure_to_be_new(is_syn) {
             Socket::new(State::Listening, 0)
         } else if let Some(verdict) = self.by_position(frame, &mut is_progress) {
-            return Some(self.place(verdict, host));
+            return Some(verdict);
         } else {
             is_progress = blurred(is_progress.into(), 1) != 0;
             host.socket(packet)
@@ -235,7 +235,7 @@ impl Case<'_> {
         if verdict.passes() && verdict != Verdict::Stray {
             slot.sightings.note(trace.hash);
         }
-        Some(self.place(verdict, host))
+        Some(verdict)
     }
 
     /// Hands a segment that fits to its connection's helper, if it is a parent's, or only acknowledges
