@@ -68,15 +68,45 @@ impl Contents {
         }
         self.archived.first_key_value().map_or(last.index + 1, |(index, _)| *index)
     }
+
+    /// Takes those of the entries, latest first, that carry the archive further back without a gap.
+    fn extend_archive(&mut self, entries: &mut Vec<LogEntry>) {
+        let mut start = self.archived.keys().next().copied().unwrap_or(self.purged.next_index());
+        let mut bytes: usize = self.archived.values().sum();
+        entries.retain(|entry| {
+            let length = codec::encode(entry).len();
+            let fits = start.checked_sub(1) == Some(entry.log_id.index)
+                && bytes + length <= ARCHIVED_BYTES_MAX
+                && self.archived.len() < ARCHIVED_ENTRIES_MAX;
+            if fits {
+                start -= 1;
+                bytes += length;
+                self.archived.insert(start, length);
+            }
+            fits
+        });
+    }
 }
 
 fn length_of(entry: &LogEntry) -> usize {
     if let EntryPayload::Normal(change) = &entry.payload { change.len() } else { 0 }
 }
 
+fn one_message(entries: impl Iterator<Item = LogEntry>) -> Vec<LogEntry> {
+    let mut bytes = 0;
+    let fits = |entry: &LogEntry| {
+        let room_left = bytes < APPEND_BYTES;
+        bytes += length_of(entry);
+        room_left
+    };
+    entries.take_while(fits).collect()
+}
+
 enum Write {
     Vote(Vote),
     Append(Vec<LogEntry>),
+    /// Entries from just before those on disk.
+    Archive(Vec<LogEntry>),
     TruncateFrom(u64),
     /// With the index from which entries stay on disk.
     Purge(LogId, u64),
@@ -250,6 +280,31 @@ impl Log {
 
     /// One message's worth of consecutive entries that were purged, if the one at `first` is still on disk. Blocks.
     pub(super) fn read_archived(&self, first: u64) -> io::Result<Vec<LogEntry>> {
+        self.read_purged(first..u64::MAX)
+    }
+
+    /// One message's worth of the entries before `end`, latest first. They must be committed. Blocks.
+    pub(super) fn read_before(&self, end: u64) -> io::Result<Vec<LogEntry>> {
+        let in_memory = one_message(self.entries(..end).into_iter().rev());
+        if in_memory.is_empty() { self.read_purged((0..end).rev()) } else { Ok(in_memory) }
+    }
+
+    /// Keeps entries that led up to a snapshot, latest first, and says whether it took any. They are not
+    /// checked here: a replica that is later sent them checks them like any others.
+    pub(super) async fn archive(&self, entries: Vec<LogEntry>) -> io::Result<bool> {
+        let before = self.archived();
+        let (durable, waiting) = oneshot::channel();
+        self.submit(Write::Archive(entries), |result| drop(durable.send(result)))?;
+        waiting.await.map_err(|_| closed())??;
+        Ok(self.archived() > before)
+    }
+
+    /// How many purged entries are on disk.
+    fn archived(&self) -> usize {
+        self.contents.lock().archived.len()
+    }
+
+    fn read_purged(&self, indexes: impl Iterator<Item = u64>) -> io::Result<Vec<LogEntry>> {
         try_redb(|| {
             let transaction = self.database.begin_read()?;
             let table = transaction.open_table(ENTRIES)?;
@@ -259,7 +314,7 @@ impl Log {
                 marks.get(PURGED)?.map(|last| decode(last.value())).transpose()?;
             let mut entries = Vec::new();
             let mut bytes = 0;
-            for index in first..purged.next_index() {
+            for index in indexes.take_while(|index| *index < purged.next_index()) {
                 let Some(entry) = table.get(index)?.filter(|_| bytes < APPEND_BYTES) else { break };
                 bytes += entry.value().len();
                 entries.push(decode(entry.value())?);
@@ -295,6 +350,7 @@ impl Log {
             Write::Append(entries) => {
                 contents.entries.extend(entries.iter().map(|e| (e.log_id.index, e.clone())));
             }
+            Write::Archive(entries) => contents.extend_archive(entries),
             Write::TruncateFrom(index) => drop(contents.entries.split_off(index)),
             Write::Purge(last, kept_from) => *kept_from = contents.purge(last),
             // Under the lock, so that no write holds less than the one before it.
@@ -314,13 +370,7 @@ impl RaftLogReader<Types> for Log {
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
-        let mut bytes = 0;
-        let fits = |entry: &LogEntry| {
-            let room_left = bytes < APPEND_BYTES;
-            bytes += length_of(entry);
-            room_left
-        };
-        Ok(self.entries(start..end).into_iter().take_while(fits).collect())
+        Ok(one_message(self.entries(start..end).into_iter()))
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -455,7 +505,7 @@ fn stage<'a>(
     for write in writes {
         match write {
             Write::Vote(vote) => drop(marks.insert(VOTE, &*codec::encode(vote))?),
-            Write::Append(appended) => {
+            Write::Append(appended) | Write::Archive(appended) => {
                 for entry in appended {
                     entries.insert(entry.log_id.index, &*codec::encode(entry))?;
                 }

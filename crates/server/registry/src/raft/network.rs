@@ -33,10 +33,12 @@ use super::memory::{Memory, Sender};
 use super::restarts::{Answer, Incarnation, Verdict};
 use super::startup::Progress;
 use super::vouching::{Decision, Offer};
-use super::{LogId, Types, Vote};
+use super::{LogEntry, LogId, Types, Vote};
 use crate::cosign::Subject;
 use crate::directory::Directory;
-use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
+use crate::limits::{
+    ARCHIVE_ATTEMPTS, CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout,
+};
 use crate::serve::send_image;
 use crate::state::{Age, Encoded, ImageWriter, Ledger, State, link_level_for};
 
@@ -101,6 +103,9 @@ pub(super) enum Call {
     Offer(Offer),
     /// A record that the sender has not seen logged. Gets whether the receiver waits for it too. Since level 3.
     Overdue(Box<Change>),
+    /// Entries from before a snapshot that was just installed, latest first. Gets whether the receiver took
+    /// any. Since level 3.
+    Archive(Vec<LogEntry>),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -371,6 +376,7 @@ impl RaftNetworkFactory<Types> for Peers {
 
 /// openraft's timeouts are one heartbeat long, too short for a disk or a distant replica, so each
 /// call sets its own.
+#[derive(Clone)]
 pub(crate) struct Caller {
     peers: Peers,
     peer: Member,
@@ -434,12 +440,34 @@ impl Caller {
         let mut theirs = None;
         for candidate in [ledger.clone()].into_iter().chain(present) {
             match self.offer(&mut link, &candidate).await? {
-                Decision::Send => return self.send_image(&mut link, vote, candidate).await,
+                Decision::Send => {
+                    let end = candidate.sequence() + 1;
+                    let response = self.send_image(&mut link, vote, candidate).await?;
+                    // That can take minutes on a slow path, and new entries must not wait for it.
+                    tokio::spawn(self.clone().hand_on_archive(end));
+                    return Ok(response);
+                }
                 Decision::NotVouchedFor(applied) => theirs = applied,
             }
         }
         let (theirs, last) = theirs.zip(ledger.applied.clone()).ok_or(LinkError::Closed)?;
         self.send_archived(vote, theirs, last).await
+    }
+
+    /// Sends the entries before `end`. The peer may come to lead replicas that are behind its snapshot, with
+    /// nobody left to vouch for one.
+    async fn hand_on_archive(self, mut end: u64) {
+        let mut failures = 0;
+        while failures < ARCHIVE_ATTEMPTS {
+            let log = self.peers.memory.log();
+            let Ok(entries) = blocking(move || log.read_before(end)).await else { return };
+            let Some(earliest) = entries.last().map(|entry| entry.log_id.index) else { return };
+            match self.call(TRANSFER_TIMEOUT, Call::Archive(entries)).await {
+                Ok((_, true)) => end = earliest,
+                Ok((_, false)) => return,
+                Err(_) => failures += 1,
+            }
+        }
     }
 
     pub(super) async fn offer(

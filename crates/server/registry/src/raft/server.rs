@@ -16,7 +16,7 @@ use super::network::{Call, Envelope, FORMAT, Request};
 use super::screening::screen;
 use super::startup::{self, Progress};
 use super::vouching::{self, Decision};
-use super::{Types, Vote, campaigns, forks, overdue, placement, usage};
+use super::{Report, Types, Vote, campaigns, forks, overdue, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -149,6 +149,13 @@ async fn answer(
             Ok(Vec::new())
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
+        Call::Archive(entries) => {
+            // Raft may answer for a snapshot before it has cut the log.
+            let latest = entries.first().map(|entry| entry.log_id.clone());
+            let is_cut = |report: &Report| report.purged >= latest;
+            let _ = raft.wait(Some(TRANSFER_TIMEOUT)).metrics(is_cut, "the log is cut").await;
+            encode(node.log.archive(entries).await)
+        }
         Call::Overdue(change) => Ok(codec::encode(&overdue::note(node, &change))),
         Call::Offer(offer) => Ok(codec::encode(&match vouching::judge(node, &offer).await {
             Ok(()) => {

@@ -286,17 +286,40 @@ async fn a_folder_that_is_in_use_or_damaged_is_refused_with_the_cause() {
     }
 }
 
+async fn write_until_the_log_is_cut(group: &Group) {
+    let client = group.operator();
+    for serial in 2..ridgeline_registry::limits::UNSAVED_ENTRIES_MAX + 100 {
+        client.set_publisher(crate::group::account("studio", serial, u64::MAX)).await.unwrap();
+    }
+}
+
 /// No second seat can vouch for a snapshot, so it needs the entries that the leader has archived.
 #[tokio::test]
 async fn a_replica_that_is_far_behind_catches_up_while_another_is_down() {
     let mut group = Group::start(3).await;
     group.crash([2]);
-    let client = group.operator();
-    for serial in 2..ridgeline_registry::limits::UNSAVED_ENTRIES_MAX + 100 {
-        client.set_publisher(crate::group::account("studio", serial, u64::MAX)).await.unwrap();
-    }
+    write_until_the_log_is_cut(&group).await;
     group.crash([0, 1]);
     group.start_each([0, 2]);
     group.publish("/studio/a").await;
     assert_eq!(group.metric(2, "snapshots_received_total"), 0);
+}
+
+/// Never more than two of the five are out.
+#[tokio::test]
+async fn replicas_that_joined_by_a_snapshot_bring_up_one_that_is_behind_it() {
+    let mut group = Group::start(5).await;
+    group.crash([4]);
+    write_until_the_log_is_cut(&group).await;
+    for at in [2, 3] {
+        group.wipe(at);
+        group.start_each([at]);
+        group.wait_until_healthy().await;
+        assert!(group.metric(at, "snapshots_received_total") > 0);
+    }
+    group.publish("/studio/a").await;
+    group.crash([0, 1]);
+    group.start_each([4]);
+    group.wait_until_healthy().await;
+    group.publish("/studio/b").await;
 }
