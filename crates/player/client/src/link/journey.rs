@@ -77,8 +77,9 @@ impl Journey<'_> {
                     *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
                     sessions_lost = SESSIONS_LOST_MAX;
                 }
+                Ending::Flooded if exchange.traffic.received > before => {}
                 Ending::Silent if exchange.traffic.received == before => sessions_lost += 2,
-                Ending::Silent | Ending::Forgotten => sessions_lost += 1,
+                Ending::Silent | Ending::Flooded | Ending::Forgotten => sessions_lost += 1,
             }
             exchange.restart();
         }

@@ -11,7 +11,6 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    /// Starts from the number that got the hello through.
     pub fn new(count: u32) -> Self {
         Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false }
     }
@@ -25,9 +24,9 @@ impl Copies {
         self.count
     }
 
-    /// Whether more are sent than a session starts with.
+    /// Whether more are sent than a bad line would explain.
     pub fn are_needed(&self) -> bool {
-        self.count > Self::of_hello(0)
+        self.count > COPIES_MAX / 2
     }
 
     /// The copies of requests that a caller is waiting for.

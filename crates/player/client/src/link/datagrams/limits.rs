@@ -38,6 +38,13 @@ pub const REPEATS_MAX: u8 = 2;
 /// The most copies of one datagram of requests. One of them gets through 70% loss, 16 times in 17.
 pub const COPIES_MAX: u32 = 8;
 
+/// The least time between copies. An edge's receive queue is full in spells, so those that are sent
+/// together are lost together.
+pub const COPIES_APART: Duration = Duration::from_micros(400);
+
+/// While copies are needed, a session repeats a request and bears silence this many times as long.
+pub const FLOOD_PATIENCE: u8 = 4;
+
 /// The requests that are answered in a row, after which one copy fewer is sent.
 pub const COPIES_FADE_AFTER: u32 = 48;
 

@@ -7,7 +7,7 @@ use ridgeline_wire::datagram::{
 };
 
 use super::copies::Copies;
-use super::limits::COPIES_MAX;
+use super::limits::{COPIES_APART, COPIES_MAX};
 
 #[derive(Debug)]
 pub(super) struct Outbox {
@@ -23,6 +23,9 @@ pub(super) struct Outbox {
     /// Datagrams that are full, and the one that is being filled.
     full: Vec<Vec<u8>>,
     open: Vec<u8>,
+    /// Datagrams that were sent, each with the copies that are still to follow, and when the next do.
+    echoes: Vec<(Vec<u8>, u32)>,
+    echo_at: Time,
 }
 
 /// A hello is as long as a frame, and so is its answer. So no session opens on a path that drops frames.
@@ -44,6 +47,8 @@ impl Outbox {
             credential,
             full: Vec::new(),
             open: Vec::new(),
+            echoes: Vec::new(),
+            echo_at: now,
         }
     }
 
@@ -81,8 +86,16 @@ impl Outbox {
         }
     }
 
-    /// Gives `send` each datagram, and how many times to send it.
-    pub fn flush(&mut self, now: Time, mut send: impl FnMut(&[u8], u32)) {
+    /// Gives `send` each datagram that is due. Says when the next copy is.
+    pub fn flush(&mut self, now: Time, mut send: impl FnMut(&[u8])) -> Option<Time> {
+        if now >= self.echo_at {
+            self.echoes.retain_mut(|(datagram, left)| {
+                send(datagram);
+                *left -= 1;
+                *left > 0
+            });
+            self.echo_at = now + COPIES_APART;
+        }
         let is_urgent = std::mem::take(&mut self.is_urgent);
         let copies = if std::mem::take(&mut self.is_insistent) {
             COPIES_MAX
@@ -91,13 +104,16 @@ impl Outbox {
         } else {
             self.copies.count()
         };
-        for datagram in self.full.drain(..) {
-            send(&datagram, copies);
-        }
         if !self.open.is_empty() {
-            send(&self.open, copies);
-            self.open.clear();
+            self.full.push(std::mem::take(&mut self.open));
             self.last_sent = now;
         }
+        for datagram in self.full.drain(..) {
+            send(&datagram);
+            if copies > 1 {
+                self.echoes.push((datagram, copies - 1));
+            }
+        }
+        Some(self.echo_at).filter(|_| !self.echoes.is_empty())
     }
 }

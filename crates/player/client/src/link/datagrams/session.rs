@@ -17,8 +17,8 @@ use ridgeline_wire::{Ask, Refusal};
 
 use super::flight::{Flight, Sent, State};
 use super::limits::{
-    FETCHING_FOR, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, OUTGROWN_BYTES, REPEATS_MAX,
-    REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
+    FETCHING_FOR, FLOOD_PATIENCE, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, OUTGROWN_BYTES,
+    REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
 };
 use super::outbox::Outbox;
 use super::pace::{BURST_MAX, Pace, Share, Turn};
@@ -33,6 +33,8 @@ pub(in crate::link) enum Ending {
     Forgotten,
     /// Nothing comes any more.
     Silent,
+    /// The same while a flood was displacing requests, which a connection would bear worse.
+    Flooded,
     /// The path is one on which a connection does better. Nothing is left on its way.
     Outgrown,
     /// The link is over too.
@@ -252,9 +254,13 @@ impl Session {
             let idle_until = self.outbox.last_sent + IDLE_MAX;
             return if at.now < idle_until { Ok(idle_until) } else { Err(Fault::Closed.into()) };
         }
-        let silent_until =
-            self.silent_from + SESSION_SILENCE + (self.flight.usual + self.flight.variation) * 2;
+        let silent_until = self.silent_from
+            + SESSION_SILENCE * self.patience().into()
+            + (self.flight.usual + self.flight.variation) * 2;
         if at.now >= silent_until {
+            if self.outbox.copies.are_needed() {
+                return Err(Ending::Flooded);
+            }
             at.pace.note_silence(self.silent_from);
             return Err(Ending::Silent);
         }
@@ -262,6 +268,10 @@ impl Session {
             self.outbox.confirm();
         }
         Ok(next.map_or(silent_until, |next| next.min(silent_until)))
+    }
+
+    fn patience(&self) -> u8 {
+        if self.outbox.copies.are_needed() { FLOOD_PATIENCE } else { 1 }
     }
 
     /// Takes what the link's users have asked, cancelled and learned since the last call.
@@ -341,6 +351,8 @@ impl Session {
 
     /// Removes an overdue request, or sets it aside.
     fn give_up(&mut self, at: &mut Surroundings<'_>, place: usize) {
+        let repeats_max = REPEATS_MAX * self.patience();
+        let is_line_to_blame = at.pace.is_overflowing() && !self.outbox.copies.are_needed();
         let sent = &mut self.flight.requests[place];
         let wanted = self.wanted.get_mut(&sent.ask).expect("its requests go when an ask does");
         if wanted.awaits_length() && (sent.is_answered() || sent.stretch.frames.start > 0) {
@@ -351,11 +363,11 @@ impl Session {
         // A request for a bulletin gets a notice at once, and a new one would wait for another round.
         let was_request_lost = match sent.is_record {
             true => !wanted.is_constant(),
-            false => sent.missing() >= WHOLE_LOSS_FRAMES_MIN && !at.pace.is_overflowing(),
+            false => sent.missing() >= WHOLE_LOSS_FRAMES_MIN && !is_line_to_blame,
         };
         // Under a new number, a download would be counted twice.
         let must_repeat = matches!(wanted.ask, Ask::Downloaded { .. });
-        let should_repeat = is_unheard && was_request_lost && sent.repeats < REPEATS_MAX;
+        let should_repeat = is_unheard && was_request_lost && sent.repeats < repeats_max;
         if is_unheard {
             self.outbox.copies.note_silence();
             if self.flight.note_time_out(at.now, place) && self.flight.is_backing_off() {

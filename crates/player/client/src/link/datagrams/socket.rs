@@ -18,7 +18,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::copies::Copies;
 use super::limits::{
-    BUFFERED_TIME_MIN, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX, READS_AT_ONCE,
+    BUFFERED_TIME_MIN, COPIES_APART, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX, READS_AT_ONCE,
     RECEIVE_BUFFER_BYTES,
 };
 use super::outbox::{Outbox, hello};
@@ -69,14 +69,11 @@ impl Socket {
     }
 
     /// A datagram for which the system has no room is one more loss.
-    fn send(&self, datagram: &[u8], copies: u32) -> io::Result<()> {
-        for _ in 0..copies {
-            match SockRef::from(&self.inner).send(datagram) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                outcome => outcome?,
-            };
+    fn send(&self, datagram: &[u8]) -> io::Result<()> {
+        match SockRef::from(&self.inner).send(datagram) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
+            outcome => outcome.map(drop),
         }
-        Ok(())
     }
 
     /// Gives `take` the datagrams of one system call, if any have come. Says whether more may be waiting.
@@ -140,7 +137,7 @@ pub(in crate::link) struct Greeted {
     pub round_trip: Duration,
 }
 
-/// Sends hellos until the edge answers one. Each round has its own session id, and so its own time.
+/// Sends hellos until the edge answers one. Each has its own session id, and so its own time.
 pub(in crate::link) async fn greet(
     edge: SocketAddr,
     source: Option<IpAddr>,
@@ -149,23 +146,23 @@ pub(in crate::link) async fn greet(
     let mut hellos = Vec::new();
     let mut wait = HELLO_AGAIN_AFTER;
     for round in 0..HELLO_ROUNDS_MAX {
-        let session = u64::from_le_bytes(ridgeline_proof::random_bytes());
-        hellos.push((session, Time::now()));
-        socket.send(&hello(session), Copies::of_hello(round))?;
-        let answer = tokio::select! {
-            biased;
-            answer = timeout(wait, socket.welcome(&hellos)) => answer,
-            error = socket.refusal() => return Err(error),
-        };
-        if let Ok(answer) = answer {
-            let (welcome, round) = answer?;
-            let copies = Copies::new(Copies::of_hello(round));
-            return Ok(Greeted {
-                socket,
-                welcome,
-                copies,
-                round_trip: Time::now() - hellos[round].1,
-            });
+        let copies = Copies::of_hello(round);
+        for copy in 1..=copies {
+            let session = u64::from_le_bytes(ridgeline_proof::random_bytes());
+            hellos.push((session, Time::now()));
+            socket.send(&hello(session))?;
+            let pause = if copy == copies { wait } else { COPIES_APART };
+            let answer = tokio::select! {
+                biased;
+                answer = timeout(pause, socket.welcome(&hellos)) => answer,
+                error = socket.refusal() => return Err(error),
+            };
+            if let Ok(answer) = answer {
+                let (welcome, lost) = answer?;
+                let round_trip = Time::now() - hellos[lost].1;
+                let copies = Copies::new(Copies::of_hello(lost));
+                return Ok(Greeted { socket, welcome, copies, round_trip });
+            }
         }
         wait = wait * 3 / 2;
     }
@@ -255,9 +252,8 @@ impl Carrier<'_> {
             None => self.socket.inner.poll_recv_ready(context).is_ready(),
         };
         let mut sent = Ok(());
-        self.session
-            .outbox
-            .flush(now, |datagram, copies| sent = self.socket.send(datagram, copies));
+        let echo = self.session.outbox.flush(now, |datagram| sent = self.socket.send(datagram));
+        next = echo.map_or(next, |echo| echo.min(next));
         sent.map_err(broken)?;
         if next != self.alarm {
             self.alarm = next;
@@ -322,6 +318,6 @@ impl Drop for Carrier<'_> {
     fn drop(&mut self) {
         self.session.close(&mut self.pace.lock());
         // If this is lost, the edge forgets the session later.
-        self.session.outbox.flush(Time::now(), |datagram, _| drop(self.socket.send(datagram, 1)));
+        self.session.outbox.flush(Time::now(), |datagram| drop(self.socket.send(datagram)));
     }
 }

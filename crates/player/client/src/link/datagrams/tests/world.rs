@@ -265,9 +265,8 @@ impl World {
         let next =
             next.unwrap_or_else(|ending| panic!("{ending:?} at {now:?} in {:?}", self.scene));
         let mut sent = Vec::new();
-        session.outbox.flush(now, |datagram, copies| {
-            sent.extend(std::iter::repeat_n(datagram.to_vec(), copies as usize));
-        });
+        let echo = session.outbox.flush(now, |datagram| sent.push(datagram.to_vec()));
+        let next = echo.map_or(next, |echo| echo.min(next));
         let step = self.scene.line.timer_micros * 1000;
         let wake = Time::from_nanos((next.as_nanos() / step + 1) * step);
         if timer.is_none_or(|timer| wake < timer) {
