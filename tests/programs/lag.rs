@@ -30,6 +30,8 @@ fn slow_down(overlay: &Overlay, rate: &str) {
         "qdisc add dev lo root handle 1: htb",
         &format!("class add dev lo parent 1: classid 1:1 htb rate {rate}"),
         "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0 0xfc00 at 2 flowid 1:0",
+        // Up to 1,151 bytes: a round with a certificate and a revoked key's row has about 1,024.
+        "filter add dev lo parent 1: protocol ip prio 1 u32 match u16 0x400 0xff80 at 2 flowid 1:0",
     ] {
         output_of(Command::new("tc").args(rule.split(' ')));
     }
