@@ -15,7 +15,9 @@ The copy checks no chunk, and a long file is taken by its stamp. The digest then
 answer: the call starts again and reads everything. That took the place of a fallback for each kind of surprise.
 
 **A wrong guess:** that bytes which were hashed on their way to a file are in it. When a staged file was deleted in mid-download, the next write made it again, and a file
-with a hole passed its check. Now only the first open creates it. A program that writes into the stage during the download is not seen, though it was when all was read back.
+with a hole passed its check. So did one that another program had written to. Now such hashes count only for a long file that we alone could write from its
+first byte to its check: by a lease on Linux, which is given up as soon as anyone opens the file, and by the sharing mode on Windows. Every other file is read back, which for many short files
+has not been timed. A file's times cannot show another's write, since our own go on beside it.
 
 ## Which way for a long file
 
@@ -34,6 +36,7 @@ with a hole passed its check. Now only the first open creates it. A program that
 | Shifted packs with little room | Shifting within the file needs a log as long as the file, or a sync for each window | One file at a time, keeping the chunks that it drops |
 
 Files take turns only when room is short, because their copying cannot overlap the download, and the game cannot start meanwhile.
+A pack that is open frees no room, so one that a scanner had open at the moment of the plan once got the update refused. The plan now waits a little in that case.
 
 The first sweep of faults numbered every write. Threads took turns differently in each run, so most steps inside the patch were never hit. The test noticed because it counts the mixed files that it has seen.
 

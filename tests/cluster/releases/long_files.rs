@@ -295,3 +295,64 @@ fn a_staged_file_that_is_deleted_during_the_download_does_not_pass_for_whole() {
     assert!(*is_deleted.lock().unwrap());
     overlay.assert_installed("1");
 }
+
+#[test]
+fn what_another_program_writes_into_the_stage_during_the_download_is_not_installed() {
+    let overwrite: fn(&Path) = |staged| {
+        let length = staged.metadata().unwrap().len();
+        (0..length - 3).step_by(500_000).for_each(|offset| rot(staged, offset));
+    };
+    let replace: fn(&Path) = |staged| {
+        let length = staged.metadata().unwrap().len();
+        fs::remove_file(staged).unwrap();
+        File::create(staged).unwrap().set_len(length).unwrap();
+    };
+    let overlay = small();
+    for (version, length) in [("1", 4 * MIB), ("2", LONG)] {
+        overlay.release(version, &[("pack", Thing::File(noise(1, length)))]);
+        for spoil in [overwrite, replace] {
+            let stage = overlay.path("game/.ridgeline/stage");
+            let pending = Arc::new(Mutex::new(Some(spoil)));
+            let once = pending.clone();
+            overlay.update_with(|install| {
+                install.with_rate_limit(length as u64).with_progress(move |now| {
+                    if now.step == Step::Downloading
+                        && now.done > length as u64 * 3 / 4
+                        && let Some(Ok(staged)) = fs::read_dir(&stage).unwrap().next()
+                        && staged.metadata().unwrap().len() > MIB as u64
+                        && let Some(spoil) = once.lock().unwrap().take()
+                    {
+                        spoil(&staged.path());
+                    }
+                })
+            });
+            assert!(pending.lock().unwrap().is_none());
+            overlay.assert_installed(version);
+            fs::remove_dir_all(overlay.path("game")).unwrap();
+        }
+    }
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn packs_take_turns_though_a_scanner_has_one_open_for_a_moment() {
+    let overlay = small();
+    let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
+    let release = |version, change: fn(&[u8]) -> Vec<u8>| {
+        let pack = |seed| Thing::File(change(&noise(seed, LONG)));
+        overlay.release(version, &[("other", pack(1)), ("pack", pack(2))]);
+    };
+    release("1", <[u8]>::to_vec);
+    overlay.update();
+    release("2", shifted);
+    disk.leave_free(LONG as u64 * 3 / 2);
+    overlay.update_while(Some(Step::Scanning), |pack| {
+        let opened = File::open(pack).unwrap();
+        std::thread::spawn(move || {
+            std::thread::sleep(std::time::Duration::from_secs(1));
+            drop(opened);
+        });
+    });
+    fs::remove_file(overlay.path("game/filler")).unwrap();
+    overlay.assert_installed("2");
+}

@@ -62,7 +62,7 @@ ssize_t write(int file, const void *bytes, size_t length) {
     return syscall(SYS_write, file, bytes, length);
 }
 
-ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
+ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     return fails(file, offset + length) ? -1 : syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 

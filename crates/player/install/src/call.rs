@@ -526,7 +526,8 @@ impl Call {
             site.tidy();
             replaced.rescue_staged(site, &disk)?;
         }
-        let mut layout = Layout::choose(work, &disk, &changes)?;
+        let choose = if self.mode.commits() { Layout::choose_to_fit } else { Layout::choose };
+        let mut layout = choose(work, &disk, &changes)?;
         let check = |()| preflight::check(work, &disk, &changes);
         match stored.map_or(Ok(()), |stored| stored.and_then(check)) {
             // What earlier calls have left may be all that is in the way.

@@ -43,14 +43,24 @@ impl Exclusive {
     }
 }
 
+impl Drop for Exclusive {
+    fn drop(&mut self) {
+        system::release(&self.file);
+    }
+}
+
 #[cfg(target_os = "linux")]
-mod system {
+pub(crate) mod system {
     use std::fs::File;
     use std::os::fd::AsRawFd;
     use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
     use std::path::Path;
+    use std::sync::Arc;
+    use std::thread;
 
     use libc::{F_GETLEASE, F_SETLEASE, F_SETOWN, F_UNLCK, F_WRLCK, SIGURG, c_int};
+
+    use crate::limits::OPENERS_CHECKED_EVERY;
 
     /// From `asm-generic/fcntl.h`.
     const F_SETSIG: c_int = 10;
@@ -69,15 +79,28 @@ mod system {
         Some(file)
     }
 
-    pub fn is_undisturbed(file: &File) -> bool {
-        control(file, F_GETLEASE, 0) == F_WRLCK
+    /// As [`open`], but a program that opens the file is soon let in. It is disturbed from then on.
+    pub fn open_as_only_writer(path: &Path) -> Option<Arc<File>> {
+        let file = Arc::new(open(path)?);
+        let watched = Arc::downgrade(&file);
+        let let_in = move || {
+            while watched.upgrade().is_some_and(|file| is_undisturbed(&file)) {
+                thread::sleep(OPENERS_CHECKED_EVERY);
+            }
+            if let Some(file) = watched.upgrade() {
+                release(&file);
+            }
+        };
+        thread::Builder::new().spawn(let_in).ok().map(|_| file)
     }
 
-    impl Drop for super::Exclusive {
-        fn drop(&mut self) {
-            // A process that the launcher is just starting has a copy of the descriptor.
-            control(&self.file, F_SETLEASE, F_UNLCK);
-        }
+    /// Closing is not enough: a process that the launcher is just starting has a copy of the descriptor.
+    pub fn release(file: &File) {
+        control(file, F_SETLEASE, F_UNLCK);
+    }
+
+    pub fn is_undisturbed(file: &File) -> bool {
+        control(file, F_GETLEASE, 0) == F_WRLCK
     }
 
     #[expect(unsafe_code, reason = "rustix has no leases")]
@@ -88,9 +111,10 @@ mod system {
 }
 
 #[cfg(not(target_os = "linux"))]
-mod system {
+pub(crate) mod system {
     use std::fs::File;
     use std::path::Path;
+    use std::sync::Arc;
 
     #[cfg(windows)]
     pub fn open(path: &Path) -> Option<File> {
@@ -103,6 +127,22 @@ mod system {
     pub fn open(_: &Path) -> Option<File> {
         None
     }
+
+    #[cfg(windows)]
+    pub fn open_as_only_writer(path: &Path) -> Option<Arc<File>> {
+        use std::os::windows::fs::OpenOptionsExt;
+
+        use windows_sys::Win32::Storage::FileSystem::{FILE_SHARE_DELETE, FILE_SHARE_READ};
+        let sharing = FILE_SHARE_READ | FILE_SHARE_DELETE;
+        File::options().write(true).share_mode(sharing).open(path).ok().map(Arc::new)
+    }
+
+    #[cfg(not(windows))]
+    pub fn open_as_only_writer(_: &Path) -> Option<Arc<File>> {
+        None
+    }
+
+    pub fn release(_: &File) {}
 
     pub fn is_undisturbed(_: &File) -> bool {
         true

@@ -126,6 +126,17 @@ pub const NOTICE_PROBE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// program in after `fs.lease-break-time`, which is 45 s unless it has been changed.
 pub const OPENER_WAIT_MAX: Duration = Duration::from_secs(30);
 
+/// Long staged files that are guarded against other programs' writes. Each takes a descriptor, and on
+/// Linux a thread. Any more are read back.
+pub const GUARDED_FILES_MAX: usize = 128;
+
+/// How often we look whether a program waits to open a staged file, or has closed an installed one.
+pub const OPENERS_CHECKED_EVERY: Duration = Duration::from_millis(50);
+
+/// An update that has room only if some files are closed waits so long for that. A virus scanner or
+/// an indexer has a file open only for a moment.
+pub const CLOSING_WAIT_MAX: Duration = Duration::from_secs(10);
+
 /// The longest tick of the clock by which Linux and Windows give files their times.
 pub const CLOCK_TICK: Duration = Duration::from_millis(16);
 

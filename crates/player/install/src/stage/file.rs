@@ -1,19 +1,22 @@
-//! One staged file, which is hashed as it is written.
+//! One staged file, which is hashed as it is written if it has a [`Guard`], and is otherwise read back.
 
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::Method;
+use super::guard::Guard;
 use crate::error::{Error, at};
-use crate::limits::{BATCH_BYTES, PARTIAL_SECTIONS_MAX, SECTION_BYTES, WRITE_BACK_BYTES};
+use crate::limits::{
+    BATCH_BYTES, LONG_FILE_BYTES, PARTIAL_SECTIONS_MAX, SECTION_BYTES, WRITE_BACK_BYTES,
+};
 use crate::ownership::open_to_write;
 use crate::progress::Meter;
 use crate::sections::{self, SectionHash, read_range, write_at};
@@ -35,7 +38,15 @@ pub(crate) struct StagedFile {
     pub is_resumed: bool,
     slots: Mutex<Vec<Slot>>,
     written: AtomicU64,
-    has_been_opened: Mutex<bool>,
+    access: Mutex<Access>,
+}
+
+/// How a staged file is written.
+enum Access {
+    Unopened,
+    Guarded(Guard),
+    /// Each writer opens it, and so may any other program.
+    Unguarded,
 }
 
 /// What is known of one staged section.
@@ -66,22 +77,28 @@ impl StagedFile {
             is_resumed: false,
             slots,
             written: AtomicU64::new(0),
-            has_been_opened: Mutex::new(false),
+            access: Mutex::new(Access::Unopened),
         }
     }
 
-    /// Opens it for writing. Only the first call makes it: if a cleaner or a virus scanner has deleted it
-    /// since, what has been hashed is no longer there.
-    pub fn open(&self) -> Result<File, Error> {
-        let mut has_been_opened =
-            self.has_been_opened.lock().expect("nothing panics under the lock");
-        if !*has_been_opened {
+    /// Opens it for writing. Only the first call makes it, since a cleaner or a virus scanner may delete it.
+    pub fn open(&self) -> Result<Arc<File>, Error> {
+        let mut access = self.access();
+        if let Access::Unopened = *access {
             let file = open_to_write(&self.path).map_err(at(&self.path))?;
-            *has_been_opened = true;
-            return Ok(file);
+            *access = Access::Unguarded;
+            if self.full_length < LONG_FILE_BYTES {
+                return Ok(Arc::new(file));
+            }
+            drop(file);
+            *access = Guard::new(&self.path).map_or(Access::Unguarded, Access::Guarded);
         }
+        if let Access::Guarded(guard) = &*access {
+            return Ok(guard.file.clone());
+        }
+        drop(access);
         let opened = if_present(File::options().write(true).open(&self.path));
-        opened.map_err(at(&self.path))?.ok_or_else(|| Error::changed(&self.path))
+        opened.map_err(at(&self.path))?.map(Arc::new).ok_or_else(|| Error::changed(&self.path))
     }
 
     /// Says that `range` gets its bytes in another way than by [`StagedFile::write`].
@@ -92,13 +109,15 @@ impl StagedFile {
         }
     }
 
-    /// Writes through `file`, which is this thread's own handle.
+    /// Writes through `file`, which [`StagedFile::open`] has given.
     pub fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
         write_at(file, offset, bytes)?;
         let length = bytes.len() as u64;
-        for (slot, part) in sections::cut(offset..offset + length, SECTION_BYTES) {
-            let bytes = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
-            self.note(slot, (part.start % SECTION_BYTES) as usize, bytes);
+        if matches!(*self.access(), Access::Guarded(_)) {
+            for (slot, part) in sections::cut(offset..offset + length, SECTION_BYTES) {
+                let bytes = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
+                self.note(slot, (part.start % SECTION_BYTES) as usize, bytes);
+            }
         }
         let before = self.written.fetch_add(length, Ordering::Relaxed);
         if before / WRITE_BACK_BYTES != (before + length) / WRITE_BACK_BYTES {
@@ -107,9 +126,13 @@ impl StagedFile {
         Ok(())
     }
 
-    /// The hash of each staged section. It reads those that were not seen whole. `None` if the file
-    /// has the wrong length.
+    /// The hash of each staged section. It reads those that were not seen whole, or all unless a guard has
+    /// held. `None` if the file has the wrong length.
     pub fn hashes(&self, meter: &Meter) -> io::Result<Option<Vec<SectionHash>>> {
+        let has_only_our_bytes = match std::mem::replace(&mut *self.access(), Access::Unguarded) {
+            Access::Guarded(guard) => guard.has_held(&self.path),
+            Access::Unopened | Access::Unguarded => false,
+        };
         if !self.path.metadata().is_ok_and(|found| found.len() == self.length) {
             return Ok(None);
         }
@@ -120,7 +143,7 @@ impl StagedFile {
         for ((number, slot), into) in (0..).zip(slots).zip(&mut hashes) {
             let range = sections::range(number, self.length);
             match slot {
-                Slot::Hashed(hash) => {
+                Slot::Hashed(hash) if has_only_our_bytes => {
                     *into = hash;
                     seen_bytes += range.end - range.start;
                 }
@@ -128,16 +151,19 @@ impl StagedFile {
             }
         }
         meter.add(seen_bytes)?;
-        if !unseen.is_empty() {
-            let batches = unseen.chunks_mut((BATCH_BYTES / SECTION_BYTES) as usize).par_bridge();
-            batches.try_for_each_init(Vec::new, |bytes, batch| {
-                let file = File::open(&self.path)?;
-                batch.iter_mut().try_for_each(|(number, range, into)| {
-                    read_range(&file, range.clone(), bytes)?;
-                    **into = self.hash(*number, bytes);
-                    meter.add(bytes.len() as u64)
-                })
-            })?;
+        let read_back = |bytes: &mut Vec<u8>, batch: &mut [(u32, Range<u64>, &mut SectionHash)]| {
+            let file = File::open(&self.path)?;
+            batch.iter_mut().try_for_each(|(number, range, into)| {
+                read_range(&file, range.clone(), bytes)?;
+                **into = self.hash(*number, bytes);
+                meter.add(bytes.len() as u64)
+            })
+        };
+        let mut batches = unseen.chunks_mut((BATCH_BYTES / SECTION_BYTES) as usize);
+        if batches.len() > 1 {
+            batches.par_bridge().try_for_each_init(Vec::new, read_back)?;
+        } else if let Some(batch) = batches.next() {
+            read_back(&mut Vec::new(), batch)?;
         }
         Ok(Some(hashes))
     }
@@ -160,6 +186,10 @@ impl StagedFile {
     fn hash(&self, slot: u32, bytes: &[u8]) -> SectionHash {
         let section = self.method.sections().map_or(slot, |sections| sections[slot as usize]);
         sections::hash(section, self.full_length, bytes)
+    }
+
+    fn access(&self) -> MutexGuard<'_, Access> {
+        self.access.lock().expect("nothing panics under the lock")
     }
 
     fn slots(&self) -> MutexGuard<'_, Vec<Slot>> {
@@ -196,7 +226,7 @@ impl Slot {
 /// Writes chunks, without a system call for each while they follow one another in one file.
 #[derive(Default)]
 pub(crate) struct Sink<'a> {
-    open: Option<(&'a StagedFile, File)>,
+    open: Option<(&'a StagedFile, Arc<File>)>,
     offset: u64,
     gathered: Vec<u8>,
 }
@@ -241,7 +271,9 @@ mod tests {
             let length = bytes.len() as u64;
             let staged =
                 StagedFile::new(0, folder.path().join(seed.to_string()), Method::Whole, length);
-            let file = open_to_write(&staged.path).unwrap();
+            open_to_write(&staged.path).unwrap();
+            *staged.access() = Guard::new(&staged.path).map_or(Access::Unguarded, Access::Guarded);
+            let file = staged.open().unwrap();
             let mut parts = Vec::from_iter(sections::cut(0..length, random.u64(3000..150_000)));
             random.shuffle(&mut parts);
             for (_, range) in parts {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use rayon::prelude::*;
 use ridgeline_durable::folder_of;
@@ -15,7 +16,7 @@ use crate::changes::{Action, Changes, Fate};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::found::{Disk, Found};
-use crate::limits::LONG_FILE_BYTES;
+use crate::limits::{CLOSING_WAIT_MAX, LONG_FILE_BYTES, OPENERS_CHECKED_EVERY};
 use crate::ownership::create_folders;
 use crate::site::free_space;
 use crate::work::Work;
@@ -36,6 +37,8 @@ pub(crate) struct Job<'a> {
     room: Room,
     /// The old file is long, and is deleted, which frees its room.
     frees_room: bool,
+    /// It would, if it were not in another program's use.
+    is_in_use: bool,
 }
 
 /// The files to stage.
@@ -70,6 +73,27 @@ impl<'a> Layout<'a> {
                 layout.jobs = layout.tightest(work, |job| {
                     work.site.volume(work.file(job.entry).0).stage() == stage
                 });
+            }
+        }
+        Ok(layout)
+    }
+
+    /// As [`Layout::choose`]. While room is lacking, it waits a little for long files that are in use.
+    pub fn choose_to_fit(work: &'a Work, disk: &'a Disk, changes: &Changes) -> Result<Self, Error> {
+        let began = Instant::now();
+        let mut layout = Self::choose(work, disk, changes)?;
+        let is_closed =
+            |job: &Job| Exclusive::open(&work.site.root.join(work.file(job.entry).0)).is_some();
+        while layout.jobs.iter().any(|job| job.is_in_use)
+            && rooms(work, &layout.jobs)
+                .iter()
+                .any(|(stage, room)| room.bytes() > free_space(stage))
+            && began.elapsed() < CLOSING_WAIT_MAX
+        {
+            std::thread::sleep(OPENERS_CHECKED_EVERY);
+            work.watcher.check().map_err(at(&work.site.root))?;
+            if layout.jobs.iter().any(|job| job.is_in_use && is_closed(job)) {
+                layout = Self::choose(work, disk, changes)?;
             }
         }
         Ok(layout)
@@ -124,11 +148,13 @@ impl<'a> Layout<'a> {
             return Some(whole);
         }
         let frees_room = Exclusive::open(&work.site.root.join(path)).is_some();
-        let whole = Job { frees_room, ..whole };
+        let is_in_use = !frees_room && matches!(found, Some(Found::File { is_linked: false, .. }));
+        let whole = Job { frees_room, is_in_use, ..whole };
         if whole.is_resumed {
             return Some(whole);
         }
-        let partly = |method| Job { frees_room, ..self.job(work, *entry, Some(old), method) };
+        let partly =
+            |method| Job { frees_room, is_in_use, ..self.job(work, *entry, Some(old), method) };
         let keeps_mode = found.is_some_and(|found| !found.has_other_mode(node));
         let mut job = None;
         if keeps_mode && is_data(listed) && !running::is_launchers(work, path) {
@@ -182,7 +208,17 @@ impl<'a> Layout<'a> {
         if is_resumed {
             room.lasting = room.lasting.saturating_sub(allocated(&staged).unwrap_or(0));
         }
-        Job { entry, new, old, method, staged, is_resumed, room, frees_room: false }
+        Job {
+            entry,
+            new,
+            old,
+            method,
+            staged,
+            is_resumed,
+            room,
+            frees_room: false,
+            is_in_use: false,
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 
 mod copy;
 mod file;
+mod guard;
 mod layout;
 mod method;
 mod system;
