@@ -171,6 +171,8 @@ pub(super) struct Arrival {
     pub ask: u32,
     /// Whether it is the first frame of its request.
     pub is_first: bool,
+    /// Whether its request lacks no other.
+    pub is_last: bool,
     /// Whether it shows that its request was lost, since only the repeat was answered.
     pub needed_repeat: bool,
     /// The time since the frame before it in its request, if that came last.
@@ -272,7 +274,8 @@ impl Flight {
         if !self.requests[place].is_record {
             self.flowed = now + self.requests[place].pauses_left();
         }
-        if self.requests[place].missing == 0 {
+        arrival.is_last = self.requests[place].missing == 0;
+        if arrival.is_last {
             self.requests.remove(place);
         }
         Some(arrival)

@@ -108,7 +108,7 @@ impl Session {
 
     /// Whether it is only the pace that keeps its asks waiting, and not the edge.
     pub fn is_held_back(&self) -> bool {
-        self.flight.requests.is_empty() && !self.wanted.is_empty()
+        self.flight.requests.is_empty() && self.next_wanted().is_some()
     }
 
     /// Does not count this time as the edge's silence.
@@ -150,7 +150,7 @@ impl Session {
         }
         let Some(wanted) = self.wanted.get_mut(&arrival.ask) else { return Ok(()) };
         wanted.put(frame.index, frame.payload);
-        if wanted.is_held && arrival.is_first {
+        if wanted.is_held && (arrival.is_first || arrival.is_last) {
             let mut own = self.flight.requests.iter().filter(|sent| sent.ask == arrival.ask);
             wanted.is_held = own.any(|sent| matches!(sent.state, State::Fetching(_)));
         }

@@ -1,6 +1,7 @@
 //! Sessions on simulated lines. Every byte that they deliver is checked.
 
 mod edge;
+mod held;
 mod line;
 mod rival;
 mod world;
