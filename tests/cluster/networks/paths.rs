@@ -176,3 +176,47 @@ fn no_datagram_goes_around_a_proxy() {
         assert_eq!(watched.recv(&mut [0; 2000]).is_ok(), proxy.is_empty());
     }
 }
+
+#[test]
+fn a_ticket_is_proved_again_on_each_new_session_and_so_keeps_its_priority() {
+    let overlay = lone_edge();
+    crate::paid::sell(&overlay, 1);
+    let ticket = crate::paid::mint(&overlay, "--names /studio/dlc");
+    assert!(overlay.get(crate::paid::PAID, &["--ticket", &ticket]).is_ok());
+    let accepted =
+        || overlay.metrics("edge-0").unwrap().sum_where("serve_tickets", "result", "good");
+    let runtime = Runtime::new().unwrap();
+    for treatment in [Treatment::Rebind, Treatment::Block] {
+        let mut config = Config::of(overlay.config()).unwrap();
+        let edge = &mut config.edges[0];
+        let middlebox = runtime.block_on(Middlebox::start(IPV4, edge.udp, Treatment::Pass));
+        edge.udp = middlebox.address;
+        let mut config = Config::new(config.anchor, config.edges);
+        config.ticket = ticket.clone().into();
+        let mut before = 0.0;
+        let _client = runtime.block_on(download(config, |_| {
+            before = accepted();
+            middlebox.set(treatment);
+        }));
+        assert!(accepted() > before, "{treatment:?}");
+    }
+}
+
+#[test]
+fn a_paid_download_goes_on_in_a_new_session_and_by_tcp() {
+    let overlay = lone_edge();
+    crate::paid::sell(&overlay, 1);
+    overlay.line(&format!("publisher set studio --require-ticket {NAME}")).succeeds();
+    assert_eq!(overlay.get(NAME, &[]), Err(6));
+    let ticket = crate::paid::mint(&overlay, "--names /studio");
+    for treatment in [Treatment::Move, Treatment::Block] {
+        let mut config = Config::of(overlay.config()).unwrap();
+        Runtime::new().unwrap().block_on(async {
+            let middlebox = Middlebox::start(IPV4, config.edges[0].udp, Treatment::Pass).await;
+            config.edges[0].udp = middlebox.address;
+            let mut config = Config::new(config.anchor, config.edges);
+            config.ticket = ticket.clone().into();
+            download(config, |_| middlebox.set(treatment)).await;
+        });
+    }
+}

@@ -91,12 +91,25 @@ impl Shared {
     }
 }
 
-/// Proves a new link's ticket in the background, so that it has its priority, and is rarely refused.
+/// Proves a new link's ticket in the background, and again on each later session of the link. So it has
+/// its priority, and is rarely refused.
 pub(crate) fn prove_soon(link: &Arc<EdgeLink>) {
-    if link.ticket.claims().is_some_and(|claims| claims.signer().is_none()) {
-        let link = link.clone();
-        tokio::spawn(async move { prove(&link, None).await });
+    if link.ticket.claims().is_none_or(|claims| claims.signer().is_some()) {
+        return;
     }
+    let mut sessions = link.sessions();
+    let link = Arc::downgrade(link);
+    tokio::spawn(async move {
+        while let Some(link) = link.upgrade() {
+            let _ = prove(&link, None).await;
+            drop(link);
+            // `prove` has followed the link to its present session.
+            sessions.mark_unchanged();
+            if sessions.changed().await.is_err() {
+                return;
+            }
+        }
+    });
 }
 
 /// Lets a cache fetch the folder of `name` for a few minutes.
@@ -107,12 +120,20 @@ pub(crate) async fn lend(link: &Arc<EdgeLink>, name: &Name) -> Result<(), Fault>
 
 /// Shows that this client has the key of the link's ticket.
 pub(crate) async fn prove(link: &Arc<EdgeLink>, loan: Option<Loan>) -> Result<(), Fault> {
+    let sessions = link.sessions();
     let exchange = async {
-        let challenge = link.ask(Ask::Challenge).part().await?;
-        let challenge = PublicKey(challenge[..].try_into().or(Err(Invalid::Malformed))?);
-        let proof =
-            link.ticket.prove(challenge, loan).ok_or(Fault::Refused(Refusal::NotEntitled))?;
-        link.ask(Ask::Prove(proof)).part().await.map(drop)
+        loop {
+            let challenge = link.ask(Ask::Challenge).part().await?;
+            let session = *sessions.borrow();
+            let challenge = PublicKey(challenge[..].try_into().or(Err(Invalid::Malformed))?);
+            let proof =
+                link.ticket.prove(challenge, loan).ok_or(Fault::Refused(Refusal::NotEntitled))?;
+            let outcome = link.ask(Ask::Prove(proof)).part().await.map(drop);
+            // A challenge holds only on the session that gave it.
+            if *sessions.borrow() == session {
+                return outcome;
+            }
+        }
     };
     timeout(PROOF_WAIT_MAX, exchange).await.unwrap_or(Err(Fault::Withheld))
 }

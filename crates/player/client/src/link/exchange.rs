@@ -15,6 +15,7 @@ use ridgeline_wire::Ask;
 use ridgeline_wire::frame::{
     CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, LEVEL, NOTES, Request, encode_hello,
 };
+use tokio::sync::watch;
 
 use super::{Tally, Transport};
 use crate::choice::Traffic;
@@ -33,7 +34,7 @@ pub(super) struct Exchange {
     pub ticket: Bytes,
     /// The way that got through last, and how many have.
     pub transport: Option<Transport>,
-    pub sessions: u32,
+    pub sessions: watch::Sender<u32>,
     /// Whether [`Self::set_file_length`] has news for a session of datagrams.
     pub has_new_lengths: bool,
     /// Whether frames that anyone could have sent have turned out false.
@@ -97,6 +98,11 @@ impl super::EdgeLink {
     pub fn level(&self) -> u32 {
         self.exchange.lock().level
     }
+
+    /// Counts the connections and sessions that have carried it. The edge takes each for a new player.
+    pub fn sessions(&self) -> watch::Receiver<u32> {
+        self.exchange.lock().sessions.subscribe()
+    }
 }
 
 /// What a connection starts with.
@@ -113,7 +119,7 @@ impl Exchange {
             output: opening_words(ticket),
             ticket: Bytes::copy_from_slice(ticket),
             transport: None,
-            sessions: 0,
+            sessions: watch::Sender::new(0),
             has_new_lengths: false,
             suspects_forgery: false,
             writer: None,

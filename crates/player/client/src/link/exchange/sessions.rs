@@ -15,7 +15,7 @@ impl Exchange {
     /// Takes note that a way to the edge has opened.
     pub fn begin(&mut self, transport: Transport) {
         self.transport = Some(transport);
-        self.sessions += 1;
+        self.sessions.send_modify(|count| *count += 1);
     }
 
     /// Makes the output that of a new connection, with all that open asks still lack.
