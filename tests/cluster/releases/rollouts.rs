@@ -1,5 +1,7 @@
 //! Staged rollouts.
 
+mod races;
+
 use std::fs;
 
 use ridgeline_release::rollout::Share;

@@ -28,6 +28,10 @@ pub enum RolloutError {
         "the rollout had been finished, so every player gets {0}; roll back with `channel set`"
     )]
     Finished(Name),
+    #[error(
+        "{0} has this rollout already, halted or with another share; change that with `rollout set`"
+    )]
+    Begun(Name),
     #[error("the channel's name is too long for a rollout: {0}")]
     Name(#[from] NameError),
     #[error(transparent)]
@@ -110,30 +114,59 @@ impl Rollout {
             _ => return Err(RegistryError::from(Refusal::UnknownName(release.clone())).into()),
         }
         let marker = self.publish_marker(publisher, share).await?;
-        let may_move = |seen: &Sighting| match &seen.release {
-            Some(other) if *other != from => {
-                let open =
-                    Refusal::RolloutOpen { channel: channel.clone(), release: other.clone() };
-                Err(RegistryError::from(open).into())
-            }
-            _ => Ok(()),
-        };
         if client.see_channel(&self.sides.release).await?.release.as_ref() != Some(release) {
-            // By way of the present release, so that the registry checks that players can use the new one.
-            move_channel(client, &self.sides.release, &from, false, may_move).await?;
-            client.delete_channels(std::slice::from_ref(&self.sides.share)).await?;
-            let moved =
-                move_channel(client, &self.sides.release, release, allow_kind_change, may_move)
-                    .await;
-            if let Err(MoveError::Registry(RegistryError::Refused(why))) = &moved
-                && !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
-            {
-                self.close().await?;
-            }
-            moved?;
+            self.open(&from, release, allow_kind_change).await?;
         }
-        move_channel(client, &self.sides.share, &marker, true, |_| Ok(())).await?;
+        let seen = client.see_channel(&self.sides.share).await?;
+        let opened = client.see_channel(&self.sides.release).await?;
+        if opened.release.as_ref() != Some(release) {
+            return Err(RegistryError::from(self.refusal_for(&opened)).into());
+        }
+        // A halt or a share from after the opening stands, also if this start is run again.
+        if seen.last_entry > opened.last_entry && seen.release.as_ref() != Some(&marker) {
+            return Err(RolloutError::Begun(channel));
+        }
+        client.move_channel_from(&seen, &marker, true).await?;
         self.state().await
+    }
+
+    /// Points the side channel to `release`, with no share. It goes by way of the channel's present
+    /// release, so that the registry checks that players can use the new one.
+    async fn open(
+        &self,
+        from: &Name,
+        release: &Name,
+        allow_kind_change: bool,
+    ) -> Result<(), MoveError> {
+        let Self { client, sides, .. } = self;
+        // It is read first, so that the share of a start that overtakes this one is not taken for it.
+        let has_old_share = client.see_channel(&sides.share).await?.release.is_some();
+        let is_at_present = |seen: &Sighting| match seen.release.as_ref() == Some(from) {
+            true => Ok(()),
+            false => Err(RegistryError::from(self.refusal_for(seen)).into()),
+        };
+        let is_free =
+            |seen: &Sighting| if seen.release.is_none() { Ok(()) } else { is_at_present(seen) };
+        move_channel(client, &sides.release, from, false, is_free).await?;
+        if has_old_share {
+            client.delete_channels(std::slice::from_ref(&sides.share)).await?;
+        }
+        let moved =
+            move_channel(client, &sides.release, release, allow_kind_change, is_at_present).await;
+        if let Err(MoveError::Registry(RegistryError::Refused(why))) = &moved
+            && !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
+        {
+            self.close().await?;
+        }
+        moved.map(drop)
+    }
+
+    /// Why a start cannot go on, when another step has left the side channel as it is `seen`.
+    fn refusal_for(&self, seen: &Sighting) -> Refusal {
+        match seen.release.clone() {
+            Some(release) => Refusal::RolloutOpen { channel: self.channel.clone(), release },
+            None => Refusal::ChannelMoved(seen.channel.clone()),
+        }
     }
 
     /// Changes the share, or ends a halt. Installs that have the release keep it, also under a smaller share.
@@ -143,17 +176,45 @@ impl Rollout {
         self.state().await?;
         let marker = self.publish_marker(publisher, share).await?;
         self.client.move_channel_from(&seen, &marker, true).await?;
-        self.state().await
+        self.unfinished_state().await
     }
 
     /// Gives the release to no further install. Those that have it keep it.
     pub async fn halt(&self) -> Result<State, RolloutError> {
+        // This entry stops a start or a set that has yet to write its share.
+        if self.state().await?.share.is_none()
+            && let Err(error) = self.client.keep_channel(self.sides.share.clone()).await
+        {
+            tracing::debug!("a start that is under way is not stopped: {error}");
+        }
         self.client.delete_channels(std::slice::from_ref(&self.sides.share)).await?;
-        self.state().await
+        self.unfinished_state().await
+    }
+
+    /// Fails if the channel itself has the release, since no share then holds anyone back.
+    async fn unfinished_state(&self) -> Result<State, RolloutError> {
+        let side = self.client.see_channel(&self.sides.release).await?;
+        let state = self.state().await?;
+        match state.from.as_ref() == Some(&state.release) {
+            true => Err(self.not_under_way(&side, state.release)),
+            false => Ok(state),
+        }
+    }
+
+    /// The error when the `side` channel has the channel's own release. That is so after the first write
+    /// of a finish, and after that of a start.
+    fn not_under_way(&self, side: &Sighting, release: Name) -> RolloutError {
+        match &side.last_move {
+            Some((_, moved)) if moved.from.is_none() => {
+                RolloutError::NoRollout(self.channel.clone())
+            }
+            _ => RolloutError::Finished(release),
+        }
     }
 
     /// Ends the rollout, so that the next update takes every install back. Gives how it stood.
     pub async fn abort(&self) -> Result<State, RolloutError> {
+        let side = self.client.see_channel(&self.sides.release).await?;
         let state = self.state().await?;
         self.close().await?;
         // This entry stops a finish that has looked already.
@@ -161,7 +222,7 @@ impl Rollout {
             tracing::debug!("a finish that is under way is not stopped: {error}");
         }
         if self.client.see_channel(&self.channel).await?.release.as_ref() == Some(&state.release) {
-            return Err(RolloutError::Finished(state.release));
+            return Err(self.not_under_way(&side, state.release));
         }
         Ok(state)
     }

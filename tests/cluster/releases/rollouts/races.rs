@@ -1,0 +1,158 @@
+//! One operator's step is held up between two of its writes, while another operator takes a step.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::task::{Context, Wake, Waker};
+
+use ridgeline_publisher::Publisher;
+use ridgeline_publisher::rollout::{Rollout, RolloutError, State};
+use serde_json::Value;
+use tokio::runtime::Runtime;
+
+use super::{channels, publish, start, versions};
+use crate::common::Overlay;
+
+const CHANNEL: &str = "/studio/stable";
+const SIDE: &str = "/studio/stable.ridgeline-rollout";
+
+struct Signal(Sender<()>);
+
+impl Wake for Signal {
+    fn wake(self: Arc<Self>) {
+        let _ = self.0.send(());
+    }
+}
+
+/// Runs `step` until it has pointed `written` to `target`, then `meanwhile`, and then the rest of `step`.
+fn interrupt(
+    overlay: &Overlay,
+    step: impl AsyncFnOnce(&Rollout, &Publisher) -> Result<State, RolloutError>,
+    (written, target): (&str, &str),
+    meanwhile: impl FnOnce(),
+) -> Result<State, RolloutError> {
+    let runtime = Runtime::new().unwrap();
+    let studio = "studio".parse().unwrap();
+    let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let observer = connect();
+    let is_written = || {
+        let seen = runtime.block_on(observer.registry().see_channel(&written.parse().unwrap()));
+        seen.unwrap().release.is_some_and(|release| release.as_str() == target)
+    };
+    let publisher = connect();
+    let rollout = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    let mut step = pin!(step(&rollout, &publisher));
+    let (signal, woken) = channel();
+    let waker = Waker::from(Arc::new(Signal(signal)));
+    while !is_written() {
+        let _inside = runtime.enter();
+        woken.try_iter().for_each(drop);
+        assert!(step.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        woken.recv().unwrap();
+    }
+    meanwhile();
+    runtime.block_on(step)
+}
+
+fn start_for_all(
+    release: &str,
+) -> impl AsyncFnOnce(&Rollout, &Publisher) -> Result<State, RolloutError> {
+    async |rollout, publisher| {
+        rollout.start(publisher, &release.parse().unwrap(), "100".parse().unwrap(), false).await
+    }
+}
+
+fn percent(overlay: &Overlay) -> Value {
+    overlay.line("rollout show /studio/stable").succeeds()["percent"].take()
+}
+
+#[test]
+fn a_start_that_loses_to_another_leaves_the_winners_share() {
+    let overlay = start();
+    publish(&overlay, 3, "");
+    let lost = interrupt(&overlay, start_for_all("/studio/3"), (SIDE, "/studio/1"), || {
+        overlay.line("rollout start /studio/stable /studio/2 --percent 1").succeeds();
+    });
+    assert!(lost.unwrap_err().to_string().contains("has a rollout of /studio/2"));
+    assert_eq!(percent(&overlay), 1.0);
+}
+
+#[test]
+fn no_start_ends_a_halt_whether_it_is_under_way_or_is_run_again() {
+    let overlay = start();
+    let overtaken = interrupt(&overlay, start_for_all("/studio/2"), (SIDE, "/studio/2"), || {
+        overlay.line("rollout halt /studio/stable").succeeds();
+    });
+    assert!(overtaken.is_err(), "{overtaken:?}");
+    let again = "rollout start /studio/stable /studio/2 --percent 100";
+    assert!(overlay.line(again).fails_with(1).contains("rollout set"));
+    assert_eq!(versions(&overlay), "111");
+
+    overlay.line("rollout set /studio/stable --percent 1").succeeds();
+    overlay.line(again).fails_with(1);
+    assert_eq!(percent(&overlay), 1.0);
+}
+
+#[test]
+fn a_start_that_was_killed_after_any_write_can_be_run_again() {
+    let overlay = start();
+    for targets in [&["/studio/1"][..], &["/studio/1", "/studio/2"]] {
+        for target in targets {
+            overlay.line(&format!("channel set {SIDE} {target}")).succeeds();
+        }
+        assert_eq!(versions(&overlay), "111");
+        for _ in 0..2 {
+            overlay.line("rollout start /studio/stable /studio/2 --percent 1").succeeds();
+        }
+        assert_eq!(versions(&overlay), "211");
+        overlay.line("rollout abort /studio/stable").succeeds();
+        assert_eq!(versions(&overlay), "111");
+    }
+}
+
+#[test]
+fn an_abort_during_a_start_lets_no_secret_release_into_a_public_channel() {
+    let overlay = start();
+    overlay.line("secret new secret").succeeds();
+    publish(&overlay, 3, " --secret secret");
+    let mut said = None;
+    let started = interrupt(&overlay, start_for_all("/studio/3"), (SIDE, "/studio/1"), || {
+        said = Some(overlay.line("rollout abort /studio/stable"));
+    });
+    assert!(started.is_err(), "{started:?}");
+    assert_eq!(channels(&overlay), 1);
+    assert!(said.unwrap().fails_with(3).contains("has no rollout"));
+}
+
+#[test]
+fn a_halt_or_a_smaller_share_that_comes_during_a_finish_says_that_it_is_too_late() {
+    let overlay = start();
+    let too_late = || {
+        for step in ["halt /studio/stable", "set /studio/stable --percent 1"] {
+            let refused = overlay.line(&format!("rollout {step}")).fails_with(1);
+            assert!(refused.contains("had been finished"), "{refused}");
+        }
+    };
+    overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+    interrupt(
+        &overlay,
+        async |rollout, _| rollout.finish().await,
+        (CHANNEL, "/studio/2"),
+        too_late,
+    )
+    .unwrap();
+    assert_eq!(channels(&overlay), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late finish has ended the next rollout")]
+fn a_finish_that_is_held_up_leaves_the_next_rollout() {
+    let overlay = start();
+    publish(&overlay, 3, "");
+    overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+    let next =
+        || drop(overlay.line("rollout start /studio/stable /studio/3 --percent 1").succeeds());
+    interrupt(&overlay, async |rollout, _| rollout.finish().await, (CHANNEL, "/studio/2"), next)
+        .unwrap();
+    assert_eq!(channels(&overlay), 3, "known issue: a late finish has ended the next rollout");
+}
