@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -10,12 +10,13 @@ use ridgeline_proof::Name;
 use ridgeline_release::rollout::Share;
 use serde_json::Value;
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
 use crate::clients::command::{self, Exit};
 use crate::clients::load::Load;
 use crate::clients::publisher::Publisher;
 use crate::judge::Promise;
-use crate::limits::RETRY;
+use crate::limits::{RECOVERY_PATIENCE, RETRY};
 use crate::scene::Scene;
 
 const LANGUAGES: [&str; 2] = ["de", "fr"];
@@ -34,18 +35,27 @@ const STEPS: [(&str, Option<&str>, [bool; 2]); 6] = [
     ("finish", None, [true, true]),
 ];
 
-/// Plays the story until the load stops. The judge knows nothing else of its names.
+/// Plays the story, and once the load has stopped, to the end of a rollout. Every command must then
+/// succeed in time. The judge knows nothing else of its names.
 pub async fn play(load: &Load, random: Rng) -> Result<()> {
-    let story = async {
-        let scene = &load.scene;
-        let channel = Publisher::add(scene, "roller").await?.name_for("stable");
-        Story { scene, channel, dir: scene.dir.join("rolling") }.roll_often(random).await
-    };
-    load.stop.run_until_cancelled(story).await.unwrap_or(Ok(()))
+    let scene = &load.scene;
+    // A launcher of an earlier release knows neither parts nor rollouts.
+    if scene.launcher != scene.binary {
+        return Ok(());
+    }
+    let channel = Publisher::add(scene, "roller").await?.name_for("stable");
+    let stuck = CancellationToken::new();
+    let story =
+        Story { scene, stop: &load.stop, stuck: &stuck, channel, dir: scene.dir.join("rolling") };
+    stuck.run_until_cancelled(story.roll_often(random)).await.unwrap_or(Ok(()))
 }
 
 struct Story<'a> {
     scene: &'a Scene,
+    /// Cancelled when the faults are over.
+    stop: &'a CancellationToken,
+    /// Cancelled when a command has failed for too long after that.
+    stuck: &'a CancellationToken,
     channel: Name,
     dir: PathBuf,
 }
@@ -57,7 +67,7 @@ impl Story<'_> {
         self.insist(&["channel", "set", channel, old.as_str()]).await;
         for version in 1.. {
             let new = self.publish(version).await?;
-            // A short run has time for only four steps.
+            // Half of the rollouts have no abort, which keeps a run short.
             let skipped = if random.bool() { 2 } else { 0 };
             for (step, percent, have_new) in STEPS.into_iter().skip(skipped) {
                 let mut words = vec!["rollout", step, channel];
@@ -72,6 +82,9 @@ impl Story<'_> {
                     let due = if has_new { &new } else { &old };
                     self.update(folder, &id_for(&new, is_early), due, &mut random).await;
                 }
+            }
+            if self.stop.is_cancelled() {
+                break;
             }
             old = new;
         }
@@ -114,16 +127,34 @@ impl Story<'_> {
         self.scene.require(Promise::Parts, &goal, is_right && read(without).is_none());
     }
 
-    /// Repeats a command until it has been done.
+    /// Repeats a command until it has been done. If a healed overlay does not do it, the story ends.
     async fn insist(&self, words: &[&str]) -> Value {
         let scene = self.scene;
+        let mut healed = None;
         loop {
-            match command::run(scene, scene.config.path(), words, sleep(scene.patience)).await {
+            let is_last = self.stop.is_cancelled()
+                && healed.get_or_insert_with(Instant::now).elapsed() >= RECOVERY_PATIENCE;
+            let why = match command::run(scene, scene.config.path(), words, sleep(scene.patience))
+                .await
+            {
                 Exit::Done(json) => return json,
                 // An earlier attempt has ended it.
-                Exit::Failed(_, why) if why.contains("has no rollout") => return Value::Null,
-                Exit::Failed(..) | Exit::Killed => sleep(RETRY).await,
+                Exit::Failed(_, why)
+                    if matches!(words[1], "abort" | "finish") && why.contains("has no rollout") =>
+                {
+                    return Value::Null;
+                }
+                Exit::Failed(_, why) => why,
+                Exit::Killed => "it takes too long".to_owned(),
+            };
+            if is_last {
+                let promise =
+                    if words[0] == "rollout" { Promise::Rollouts } else { Promise::Parts };
+                scene.require(promise, &format!("`{}` succeeds ({why})", words.join(" ")), false);
+                self.stuck.cancel();
+                return std::future::pending().await;
             }
+            sleep(RETRY).await;
         }
     }
 
