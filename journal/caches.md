@@ -22,7 +22,7 @@ Discovery is one broadcast, on request. With mDNS a cache would announce itself 
 
 ## False names
 
-At first each false name cost about four asks, since a client doubts a denial: 32 names made 124 asks that edges charged as waste. Now a cache makes one, and rations them. A stream of false names that goes on for long, at a cache that fetches nothing, may still put it in debt.
+At first each false name cost about four asks, since a client doubts a denial: 32 names made 124 asks that edges charged as waste. Now a cache makes one, and rations them. An address that has used its ration up is refused at once: when its asks waited for a place, 256 connections left nobody else room for a new name. A stream of false names that goes on for long, at a cache that fetches nothing, may still put it in debt.
 
 ## Measured
 

@@ -238,6 +238,26 @@ fn false_names_reach_edges_only_within_a_ration_and_keep_nobody_else_out() {
 }
 
 #[test]
+fn an_address_that_goes_on_past_its_ration_takes_no_room_from_others() {
+    let (overlay, patch) = start(10_000);
+    let cache = Cache::start(&overlay);
+    let open = || RawLink::open([127, 0, 0, 9], cache.address, b"");
+    let mut bots = Vec::from_iter((0..280).map(|_| open()));
+    for number in 0..16 {
+        assert_eq!(
+            open().first_segment(&format!("/studio/false-{number}")),
+            Err(Refusal::NotFound)
+        );
+    }
+    for bot in &mut bots {
+        bot.ask_blindly((0..64).map(|number| format!("/studio/false-{number}")));
+    }
+    eventually("the cache refuses some", || cache.metric("cache_rationed") > 0);
+    assert!(cache.ask(PATCH).unwrap() == patch);
+    assert_eq!(cache.metric("cache_lookups"), 17);
+}
+
+#[test]
 fn bad_settings_are_refused_with_their_cause() {
     let (overlay, _) = start(1);
     let cache = Cache::start(&overlay);

@@ -117,6 +117,17 @@ impl RawLink {
         self.ask(Ask::Run { name: name.parse::<Name>().unwrap().id(), span: Span::starting(0..1) })
     }
 
+    /// Asks for the first segments of these names, and waits for no answer.
+    pub fn ask_blindly(&mut self, names: impl Iterator<Item = String>) {
+        let mut requests = Vec::new();
+        for (id, name) in (2..).zip(names) {
+            let name = name.parse::<Name>().unwrap().id();
+            Request::Ask(id, Ask::Run { name, span: Span::starting(0..1) }).encode(&mut requests);
+        }
+        // The door may have closed it already.
+        let _ = self.stream.write_all(&requests);
+    }
+
     /// The body of the answer's last frame.
     pub fn ask(&mut self, ask: Ask) -> Result<Vec<u8>, Refusal> {
         let mut request = Vec::new();

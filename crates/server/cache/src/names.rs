@@ -108,6 +108,11 @@ impl Names {
         Some((known, age))
     }
 
+    /// Whether `asker` has lately asked for as many false names as it may.
+    pub fn has_used_up_ration(&self, asker: IpAddr) -> bool {
+        self.askers.get(&asker).is_some_and(|ration| ration.is_used_up())
+    }
+
     /// Asks edges about a name that `asker` wants, within its ration.
     pub async fn find_for(&self, asker: IpAddr, name: NameId) -> Found {
         let new = || Ok::<_, Refusal>(Ration::new(NAMES_PER_ASKER));

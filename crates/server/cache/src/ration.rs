@@ -4,6 +4,8 @@
 //! while afterwards. So true names are limited only in how many are open at once.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use ridgeline_wire::Refusal;
 use tokio::sync::Semaphore;
@@ -13,11 +15,20 @@ use crate::limits::{FALSE_NAME_COUNTS_FOR, TURN_WAIT_MAX};
 
 /// A number of places. Clones share them.
 #[derive(Clone)]
-pub(crate) struct Ration(Arc<Semaphore>);
+pub(crate) struct Ration {
+    free: Arc<Semaphore>,
+    /// The places that no false name keeps.
+    usable: Arc<AtomicUsize>,
+}
 
 impl Ration {
     pub fn new(places: usize) -> Self {
-        Self(Arc::new(Semaphore::new(places)))
+        Self { free: Arc::new(Semaphore::new(places)), usable: Arc::new(places.into()) }
+    }
+
+    /// Whether false names keep all of its places.
+    pub fn is_used_up(&self) -> bool {
+        self.usable.load(Relaxed) == 0
     }
 
     /// Runs `lookup` in a place, or refuses as busy if none comes free in time.
@@ -25,12 +36,15 @@ impl Ration {
         &self,
         lookup: impl Future<Output = Result<T, Refusal>>,
     ) -> Result<T, Refusal> {
-        let place = timeout(TURN_WAIT_MAX, self.0.clone().acquire_owned()).await;
+        let place = timeout(TURN_WAIT_MAX, self.free.clone().acquire_owned()).await;
         let place = place.or(Err(Refusal::Busy))?;
         let found = lookup.await;
         if matches!(found, Err(Refusal::NotFound | Refusal::Revoked)) {
+            let usable = self.usable.clone();
+            usable.fetch_sub(1, Relaxed);
             tokio::spawn(async move {
                 sleep(FALSE_NAME_COUNTS_FOR).await;
+                usable.fetch_add(1, Relaxed);
                 drop(place);
             });
         }
@@ -55,7 +69,9 @@ mod tests {
             assert_eq!(ration.spend_on(ready(absent)).await, absent);
         }
         assert_eq!(ration.spend_on(ready(Ok(()))).await, Err(Refusal::Busy));
+        assert!(ration.is_used_up());
         sleep(FALSE_NAME_COUNTS_FOR).await;
+        assert!(!ration.is_used_up());
         assert_eq!(ration.spend_on(ready(Ok(()))).await, Ok(()));
     }
 }

@@ -175,7 +175,9 @@ impl Directory for Source {
         if let Some(listed) = self.current(now, name) {
             return Ok(listed).into();
         }
-        let Ok(place) = self.waiting.clone().try_acquire_owned() else {
+        // Asks that can only wait in vain would leave other askers no place.
+        let place = self.waiting.clone().try_acquire_owned().ok();
+        let Some(place) = place.filter(|_| !self.names.has_used_up_ration(asker)) else {
             self.metrics.rationed.inc();
             return Err(Refusal::Busy).into();
         };
