@@ -17,6 +17,15 @@ The registry has one new rule: a channel does not move past its rollout. Without
 Every state between them is harmless. A release without a share is a halt. `finish` moves the channel first, and a launcher that is ahead reads the channel last, so it never goes back and forth. `start` first points the side channel to the
 present release, so the registry's checks of a move, such as public to secret, apply to the rollout.
 
+Steps can also overtake each other, which `tests/cluster/releases/rollouts/races.rs` tries.
+
+- `start` moves the side channel on only from the present release. From an absent one, as after an `abort`, nothing would be checked.
+- It writes the share only if that channel's log has no entry since the rollout opened. A `halt` with no share to delete therefore logs that the channel stays absent.
+- It deletes only a share that it saw before its first write. Any other belongs to a start that has overtaken it.
+- `halt` and `set` fail once the channel has the release.
+
+The registry cannot delete a channel on a condition. So a `finish` or `abort` that is held up for the whole of another `start` ends that rollout too. That is a known issue, and needs a new kind of change.
+
 ## What an update pays
 
 It asks for the side channel together with the channel, and believes one edge that says it is absent. Asking a second edge would cost every update a round trip. A lying edge can so keep an install out of a rollout. It cannot take one back: an install that
