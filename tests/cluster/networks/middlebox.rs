@@ -14,6 +14,8 @@ use tokio::sync::watch;
 pub enum Treatment {
     Pass,
     Block,
+    /// Drops one datagram in twenty, each way.
+    Lose,
     /// Drops datagrams that a path of 1,280 bytes would not carry, and tells nobody.
     DropLarge,
     /// Sends from other ports.
@@ -33,7 +35,12 @@ pub struct Middlebox {
 
 impl Treatment {
     fn passes(self, datagram: &[u8]) -> bool {
-        self != Self::Block && (self != Self::DropLarge || datagram.len() <= 1232)
+        match self {
+            Self::Block => false,
+            Self::Lose => fastrand::u8(..20) > 0,
+            Self::DropLarge => datagram.len() <= 1232,
+            _ => true,
+        }
     }
 
     /// Flows from before a change of this are forgotten.

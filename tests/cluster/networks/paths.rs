@@ -9,7 +9,7 @@ use tokio::runtime::Runtime;
 
 use super::middlebox::{Middlebox, Treatment};
 use super::smallest;
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, eventually, noise};
 
 const NAME: &str = "/studio/patch";
 
@@ -219,4 +219,24 @@ fn a_paid_download_goes_on_in_a_new_session_and_by_tcp() {
             download(config, |_| middlebox.set(treatment)).await;
         });
     }
+}
+
+#[test]
+fn usage_leaves_out_the_frames_that_a_lossy_path_needs_again() {
+    let overlay = Overlay::start_with(smallest);
+    overlay.publish(NAME, &patch());
+    let mut config = Config::of(overlay.config()).unwrap();
+    Runtime::new().unwrap().block_on(async {
+        let middlebox = Middlebox::start(IPV4, config.edges[0].udp, Treatment::Pass).await;
+        config.edges[0].udp = middlebox.address;
+        let config = Config::new(config.anchor, config.edges);
+        let client = download(config, |_| middlebox.set(Treatment::Lose)).await;
+        assert_eq!(client.report().edges[0].transport, "udp");
+    });
+    let copies = || {
+        let bytes = overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64();
+        bytes.unwrap_or_default() / patch().len() as f64
+    };
+    eventually("the figures have come", || copies() >= 1.0);
+    assert!(copies() < 1.01, "{}", copies());
 }

@@ -2,6 +2,7 @@
 
 mod edge;
 mod held;
+mod hostile;
 mod line;
 mod rival;
 mod world;
