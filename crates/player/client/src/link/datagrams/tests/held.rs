@@ -55,7 +55,7 @@ fn download(seed: u64) {
     let mut on_the_way = Vec::new();
     for _ in 0..100_000 {
         session.poll(at).unwrap();
-        session.outbox.flush(at.now, |datagram, _| {
+        session.outbox.flush(at.now, |datagram| {
             let Ok(Datagram::Message(_, body)) = Datagram::decode(datagram) else { return };
             for request in Request::decode_all(body) {
                 if let Ok(Request::Frames(ask)) = request {
@@ -64,7 +64,7 @@ fn download(seed: u64) {
                 }
             }
         });
-        at.now = at.now + Duration::from_millis(1);
+        at.now += Duration::from_millis(1);
         let due = Vec::from_iter(on_the_way.extract_if(.., |(due, _)| *due <= at.now));
         for datagram in due.iter().flat_map(|(_, ask)| answer(ask, random)) {
             session.receive(at, &datagram).unwrap();

@@ -70,7 +70,7 @@ fn play(random: &mut Rng) -> Result<usize, Ending> {
             at.exchange.set_file_length(id, length);
         }
         session.poll(at)?;
-        session.outbox.flush(at.now, |datagram, _| {
+        session.outbox.flush(at.now, |datagram| {
             let Ok(Datagram::Message(_, body)) = Datagram::decode(datagram) else { return };
             for request in Request::decode_all(body) {
                 let delay = random.u64(..3) * 20;
@@ -81,7 +81,7 @@ fn play(random: &mut Rng) -> Result<usize, Ending> {
                 }
             }
         });
-        at.now = at.now + Duration::from_millis(random.u64(..3));
+        at.now += Duration::from_millis(random.u64(..3));
         for (_, datagram) in Vec::from_iter(on_the_way.extract_if(.., |(due, _)| *due <= at.now)) {
             session.receive(at, &datagram)?;
         }
