@@ -38,7 +38,7 @@ In a flood on a path that was not proved, one SYN in 16 got a cookie. A fresh ed
 nearly every SYN. Once players used datagrams, no TCP handshake came to prove a path at all.
 
 A sample of one in three was built first, and did nothing for the second case. Now such a node gives every SYN a cookie, unless it has lately seen the same one. A forger seldom repeats a SYN. A player
-whose cookie was lost does, and the kernel answers that, so a path that loses cookies costs its first 16 players a second or two. After that, or a proof, or a lost trial, the old rule holds.
+whose cookie was lost does, and the kernel answers that, so a path that loses cookies costs its first two players a second or two. After that, or a proof, or a lost trial, the old rule holds.
 An attacker who repeats SYNs still reaches the kernel, until one player has connected by TCP.
 
 ## What is left

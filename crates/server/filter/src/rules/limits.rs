@@ -40,6 +40,9 @@ pub const TRIAL_GAP_DOUBLINGS: u64 = 8;
 /// The time from a proof to the next trial, which notices if the path has changed.
 pub const TRIAL_GAP_PROVED: u64 = 60 * SECOND;
 
+/// After this many lost cookies, they are taken not to arrive. One may be lost by chance.
+pub const LOST_COOKIES_MAX: u64 = 2;
+
 /// In a flood on a path that is not proved, one SYN in this many gets a cookie.
 pub const SAMPLED_SYNS: u64 = 16;
 

@@ -5,8 +5,8 @@
 //! *proved* only once a cookie that was sent on it has become a connection.
 
 use super::limits::{
-    PATHS, SAMPLE_PERIOD, SAMPLED_SYNS, SEEN_SYN_PERIOD, SEEN_SYN_WORDS, TRIAL_GAP_DOUBLINGS,
-    TRIAL_GAP_FIRST, TRIAL_GAP_PROVED,
+    LOST_COOKIES_MAX, PATHS, SAMPLE_PERIOD, SAMPLED_SYNS, SEEN_SYN_PERIOD, SEEN_SYN_WORDS,
+    TRIAL_GAP_DOUBLINGS, TRIAL_GAP_FIRST, TRIAL_GAP_PROVED,
 };
 use super::packet::Frame;
 use super::word::{Word, mix};
@@ -66,9 +66,9 @@ impl Trials {
         words.into_iter().chain([&self.passed_by]).chain(&self.proved).for_each(|word| word.set(0));
     }
 
-    /// Whether cookies seem not to arrive. One may be lost by chance.
+    /// Whether cookies seem not to arrive.
     pub fn are_failing(&self) -> bool {
-        self.lost.get() >= 2
+        self.lost.get() >= LOST_COOKIES_MAX
     }
 
     #[inline(always)]
@@ -107,7 +107,7 @@ impl Trials {
     /// players use datagrams.
     #[inline(always)]
     pub(super) fn know_nothing(&self) -> bool {
-        self.lost.get() == 0 && self.passed_by.get() < SAMPLED_SYNS
+        self.lost.get() == 0 && self.passed_by.get() < LOST_COOKIES_MAX
     }
 
     #[inline(always)]
@@ -139,7 +139,7 @@ impl Trials {
     pub(super) fn prove(&self, path: Path, now: u64) {
         self.place(path).set(path.0);
         self.next_at.set(now + TRIAL_GAP_PROVED);
-        self.passed_by.set(SAMPLED_SYNS);
+        self.passed_by.set(LOST_COOKIES_MAX);
         for word in [&self.opening, &self.source, &self.unproved, &self.lost] {
             word.set(0);
         }
