@@ -32,7 +32,7 @@ pub struct Settings {
     pub prewarm_mib_per_second: NonZeroU32,
     /// A secret mark for its connections to parents, by which a network card can give their packets
     /// a queue that a flood does not fill.
-    // It lets a cold edge keep most of its rate in a flood. Off, because it needs a rule on the card
+    // With it a cold edge kept 60-77% in a flood. Off, because it needs a rule on the card
     // and a network that leaves the mark alone. Turn it on where you have both. See
     // journal/parents-queue.md.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -13,20 +13,27 @@ use super::model::{DATA_PORT, NODE};
 use super::network::{Namespace, run};
 use crate::give_up_privileges;
 use crate::rules::Verdict;
+use crate::rules::limits::LOST_COOKIES_MAX;
 
 #[test]
 fn on_a_default_veth_newcomers_get_in_during_a_flood() {
     let (link, data) = (Veth::new(), address(NODE[0], DATA_PORT));
     link.lose_replies();
     let (listener, filter) = (TcpListener::bind(data).unwrap(), start(data));
-    for _ in 0..5 {
+    let answers = || [Verdict::FloodSyn, Verdict::Cookie].map(|verdict| counted(&filter, verdict));
+    let mut on_trust = [0; 2];
+    for newcomer in 0..LOST_COOKIES_MAX + 5 {
+        if newcomer == LOST_COOKIES_MAX {
+            on_trust = answers();
+        }
         link.flood(&filter, data);
         let mut peer = link.outside(|| TcpStream::connect_timeout(&data, PATIENCE).unwrap());
         peer.write_all(b"request").unwrap();
         SockRef::from(&listener).set_read_timeout(Some(PATIENCE)).unwrap();
         assert_eq!(listener.accept().unwrap().1, peer.local_addr().unwrap());
     }
-    assert!(counted(&filter, Verdict::FloodSyn) > counted(&filter, Verdict::Cookie));
+    let [by_kernel, by_cookie] = answers();
+    assert!(by_kernel - on_trust[0] > by_cookie - on_trust[1]);
 }
 
 /// As at a core that has just started: it resets a child that it does not know yet, the child calls
