@@ -4,8 +4,8 @@
 //! visit accounts for all the bursts of the next half second, and leaves them here, in a slot for each
 //! millisecond.
 //!
-//! Pacing goes by the timetable's own clock, which stands still while the worker is held up. So a late
-//! worker never sends one player's bursts together, which would overflow that player's queue.
+//! Pacing goes by the timetable's own clock, which stands still while the worker is held up for long.
+//! Otherwise all of a player's bursts would then leave together, and overflow that player's queue.
 
 use std::ops::Range;
 use std::sync::Weak;
@@ -15,7 +15,7 @@ use ridgeline_proof::Time;
 use ridgeline_relay::FramedRun;
 
 use super::socket::Route;
-use crate::limits::{PACING_SLACK, TIMETABLE_BURSTS_MAX, TIMETABLE_REACH};
+use crate::limits::{TIMETABLE_BURSTS_MAX, TIMETABLE_CATCH_UP, TIMETABLE_REACH};
 
 const SLOTS: usize = TIMETABLE_REACH.as_millis() as usize + 2;
 
@@ -75,8 +75,8 @@ impl<T> Timetable<T> {
     /// Moves the clock on, and hands `send` the bursts that are then due, in their order.
     pub fn advance(&mut self, now: Time, mut send: impl FnMut(T)) {
         let mut until = now;
-        if now - self.moved_at > PACING_SLACK {
-            until = self.next_due().map_or(now, |due| now.min(due + PACING_SLACK));
+        if now - self.moved_at > TIMETABLE_CATCH_UP {
+            until = self.next_due().map_or(now, |due| now.min(due + TIMETABLE_CATCH_UP));
         }
         let first = millisecond(self.clock) + 1;
         self.clock += until - self.moved_at;
@@ -112,9 +112,10 @@ mod tests {
     }
 
     #[test]
-    fn bursts_leave_on_time_and_keep_their_distance_after_a_stall() {
+    fn bursts_leave_on_time_and_only_a_short_stall_is_made_up_for() {
         assert_eq!(departures(0..100), [20, 40, 60]);
         assert_eq!(departures([21, 42, 61].into_iter()), [21, 42, 61]);
-        assert_eq!(departures(500..600), [500, 517, 537]);
+        assert_eq!(departures(35..100), [35, 40, 60]);
+        assert_eq!(departures(500..600), [500, 500, 515]);
     }
 }

@@ -62,6 +62,10 @@ pub const PACING_SLACK: Duration = Duration::from_millis(3);
 /// ticket runs out, but not without a lease and a valid key.
 pub const TIMETABLE_REACH: Duration = Duration::from_millis(500);
 
+/// A worker that has been held up sends this much of them at once, and loses the rest of the time. It is
+/// half of a usual line's queue. journal/datagram-edge.md has what a smaller figure cost.
+pub const TIMETABLE_CATCH_UP: Duration = Duration::from_millis(25);
+
 /// The most such bursts: about what a worker can send in that time. Further ones wait in their sessions.
 pub const TIMETABLE_BURSTS_MAX: usize = 1 << 17;
 

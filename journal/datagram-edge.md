@@ -1,0 +1,55 @@
+# The edge's side of datagrams
+
+## The problem
+
+With 10,000 slow players, a 4-core edge gave a quarter to a third of their 25 Gbit/s. TCP made it take in 290,000 acknowledgements for each GB, on the
+cores that a flood fills. A prototype that answered one small datagram with one burst cost 0.16 s/GB where nginx cost 0.81 (240 players, Intel).
+It cost 0.44 when it copied, and 0.55 on a card with no UDP segmentation. It served only hits, and had no defence.
+
+## Choices
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| A frame's size | 12 to a segment, with a header of 6 bytes: packets of 1,400 bytes, or 1,420 in IPv6 | 14 would pass an MTU of 1,280, for a sixth more packets everywhere. Such paths use TCP |
+| Forged frames, when all players get the same bytes | The player names the label. After a failed check it uses a secret one, and the edge copies | A header for each player: a send has at most 17 pieces of memory, so 8 frames. A list of frame hashes after each burst: every player would pay for it always |
+| A bot that aims its true token at an address it has left | Challenges that must come back, and a window past the last one. A new session inherits what is unconfirmed | Short tokens alone bound the time, and not the bytes |
+| State | A session with the same account and checks as a TCP connection | Fixed tables of buckets would be a second scheduler, with no tickets and no debt |
+| Records | By datagram too, so a player needs no TCP handshake in a flood | |
+| Reading ahead | The player states its intents | Guessing wastes fetches at the end of each range, and those count as the player's debt |
+| `usage` | Frames when first sent. A repair is left out only if the edge knows that it sent those frames | The player's own count could be false |
+| When framed memory may be used again | Never. A chunk of 16 MiB is written once and unmapped | Counting the kernel's completions: a send that fails late may use up a number, and a wrong count would leak other content |
+| Hand-over | The new process binds its own sockets. Both derive the token key from the node's key and the boot id | Passing the sockets ties the new process to the old number of workers |
+
+## Measurements
+
+Each figure is one run. No real card was measured.
+
+| On a quiet Zen 3 | s/GB | Lines |
+|---|--:|--:|
+| 240 players, one request for each burst | 0.40 | 99.7% |
+| 2,500 slow players, the same | The worker is full | 44% |
+| 2,500, with several bursts to a request, the timetable, rarer sweeps and coarser charges | 0.70 | 99.8% |
+| 800 players on four cores, 24.4 Gbit/s | 0.52 | 99.9% |
+
+The four changes of the third row were not measured apart, nor was dropping copies in XDP.
+
+**Roofline.** A slow player's queue takes bursts of only about 11 frames, so 2,500 of them need 53,000 sends a second. A send cost the worker about 8 µs,
+most of it in the kernel, and in a flat profile. That alone is 0.55 s/GB. So 25 Gbit/s to such players fills 1.7 of two workers on a Zen 3, and only longer bursts or a
+cheaper send can change that.
+
+## What went wrong
+
+- **Framing on the worker.** The first touch of fresh huge pages took 17% of a core in a virtual machine. A thread of its own now frames.
+- **A timetable that made up for only 3 ms.** It was meant to keep bursts apart, and turned every stall into lost rate. With the edge paused for 15 ms in every 50, 60 fast players
+  got 58% of their lines. With 25 ms they get 93%, and no more of their packets overflow.
+- **A limit for each address was no defence against true tokens.** 4,000 bots each stayed under it, and the socket lost five datagrams in six. Sessions past their bounds are now muted in XDP.
+- **Telling players of a late timetable** showed no gain, in runs whose players' cores were full. It is `experiments/late-timetable.patch`.
+
+## What is left
+
+These are from runs on a host that took up to a fifth of the cores, before the timetable made up for stalls. They need measuring again.
+
+- A full worker collapsed. With 5,000 slow players on one, lines fell to 6%, as players shortened their bursts and repeated their requests.
+- 500,000 junk datagrams a second from 2,048 bots with true tokens left 2,500 players 44% of their lines, and 18 downloads failed. Most of the junk still passed the filter.
+- Bots that take all they can, or never confirm, left them 18%.
+- With no UDP segmentation a byte cost 1.5 s/GB. The edge does not yet choose its transport by its card.
