@@ -43,13 +43,14 @@ cheaper send can change that.
 - **A timetable that made up for only 3 ms.** It was meant to keep bursts apart, and turned every stall into lost rate. With the edge paused for 15 ms in every 50, 60 fast players
   got 58% of their lines. With 25 ms they get 93%, and no more of their packets overflow.
 - **A limit for each address was no defence against true tokens.** 4,000 bots each stayed under it, and the socket lost five datagrams in six. Sessions past their bounds are now muted in XDP.
-- **Telling players of a late timetable** showed no gain, in runs whose players' cores were full. It is `experiments/late-timetable.patch`.
+- **Telling players of a late timetable** showed no gain, in runs whose players' cores were full. It is `experiments/late-timetable/`.
 
 ## What is left
 
 These are from runs on a host that took up to a fifth of the cores, before the timetable made up for stalls. They need measuring again.
 
 - A full worker collapsed. With 5,000 slow players on one, lines fell to 6%, as players shortened their bursts and repeated their requests.
-- 500,000 junk datagrams a second from 2,048 bots with true tokens left 2,500 players 44% of their lines, and 18 downloads failed. Most of the junk still passed the filter.
+- 500,000 junk datagrams a second from 2,048 bots with true tokens left 2,500 players 44% of their lines, and 18 downloads failed. The socket still overflowed,
+  perhaps with the players' own repeats: beside 20 players, 334,000 junk datagrams a second cost the edge's process 0.07 of a core, and the players nothing.
 - Bots that take all they can, or never confirm, left them 18%.
 - With no UDP segmentation a byte cost 1.5 s/GB. The edge does not yet choose its transport by its card.
