@@ -75,7 +75,7 @@ fn lack(node: &Node, change: &Change) -> Option<Lack> {
 }
 
 /// Keeps a record until it has taken effect. Says whether this replica waits for it through no fault of
-/// its own disk.
+/// its own, such as a slow disk, or an old one with which it has yet to catch up.
 pub(crate) fn note(node: &Node, change: &Change) -> bool {
     if !change.is_urgent() || lack(node, change).is_none() {
         return false;
@@ -90,7 +90,8 @@ pub(crate) fn note(node: &Node, change: &Change) -> bool {
             handed.remove(revocation.unwrap_or(OVERDUE_RECORDS_MAX));
         }
     }
-    node.log.writing_for().is_none_or(|time| time < OVERDUE_PAUSE)
+    node.log.last() >= node.memory.floor()
+        && node.log.writing_for().is_none_or(|time| time < OVERDUE_PAUSE)
 }
 
 pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
@@ -153,4 +154,37 @@ async fn waits_too(node: &Node, joined: &Joined, voter: &Member, handed: &Handed
     }
     let call = Call::Overdue(Box::new(handed.change.clone()));
     node.peers.poll(voter, Request::Raft(joined.era, call)).await.unwrap_or(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::{Credential, Identity};
+    use ridgeline_proof::testing::{operator, replica, seating, secret};
+
+    use super::*;
+    use crate::metrics::Metrics;
+    use crate::raft::founding::first_ledger;
+    use crate::raft::{Log, LogId, Vote};
+    use crate::state::State;
+
+    /// It would otherwise refuse the only replica that can bring it up, and could vote for no other.
+    #[tokio::test]
+    async fn a_replica_that_is_still_catching_up_does_not_blame_its_leader() {
+        let folder = tempfile::tempdir().unwrap();
+        let log = Log::open(folder.path()).unwrap();
+        let state = State::open(folder.path(), operator().public()).unwrap();
+        let seats = Some(seating(0, 1, &[0, 1, 2]));
+        state.replace(first_ledger(&replica(0), &[0, 1, 2].map(replica), seats).unwrap()).unwrap();
+        let credential = Credential::Node(operator().sign(&replica(0)));
+        let identity =
+            Identity::new(operator().public(), secret("registry-0"), credential).unwrap();
+        let metrics = Metrics::register(&mut Default::default());
+        let node =
+            Node::new(identity, replica(0), log, state, metrics, Default::default()).unwrap();
+
+        let change = Change::OfferSeating(seating(0, 2, &[0, 1]));
+        assert!(note(&node, &change));
+        node.memory.set_floor(Some(LogId::new(Vote::new(1, replica(2).id).leader_id, 9)));
+        assert!(!note(&node, &change));
+    }
 }
