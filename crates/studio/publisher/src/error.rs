@@ -69,11 +69,16 @@ impl Error {
             Self::NoMajority { faults, .. } => faults.iter().all(|(_, fault)| !fault.is_ours()),
             Self::Registry(RegistryError::Unavailable { .. }) => true,
             Self::Unstored { is_lost, .. } => !is_lost,
-            _ => matches!(
-                self.refusal(),
-                Some(Refusal::StaleReceipts | Refusal::Aborted | Refusal::Claimed(_))
-            ),
+            _ => {
+                self.is_stale()
+                    || matches!(self.refusal(), Some(Refusal::Aborted | Refusal::Claimed(_)))
+            }
         }
+    }
+
+    /// Whether a change only took too long to reach the log, as on a slow path to a busy registry.
+    pub(crate) fn is_stale(&self) -> bool {
+        matches!(self.refusal(), Some(Refusal::StaleReceipts | Refusal::StaleOrder))
     }
 
     /// Whether origins lack bytes that were stored once, and that the call had no source for.
@@ -197,4 +202,21 @@ fn first_few(names: &[Name]) -> String {
 fn list(faults: &[(Label, Fault)]) -> String {
     let each: Vec<_> = faults.iter().map(|(origin, fault)| format!("{origin} {fault}")).collect();
     each.join("; ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_was_only_late_is_worth_another_attempt() {
+        for (refusal, expected) in [
+            (Refusal::StaleReceipts, true),
+            (Refusal::StaleOrder, true),
+            (Refusal::Unsigned, false),
+        ] {
+            let error = Error::from(RegistryError::Refused(refusal));
+            assert_eq!([error.is_stale(), error.is_temporary()], [expected; 2], "{error}");
+        }
+    }
 }

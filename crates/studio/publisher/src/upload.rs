@@ -171,9 +171,7 @@ impl Upload {
             self.check_files_live(&job.bindings).await?;
             let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
             match self.send_commit(commit).await.map_err(Error::from) {
-                Err(error)
-                    if error.refusal() == Some(&Refusal::StaleReceipts) && stale < ATTEMPTS_MAX =>
-                {
+                Err(error) if error.is_stale() && stale < ATTEMPTS_MAX => {
                     stale += 1;
                 }
                 Err(error) => self.find_room(error).await?,
