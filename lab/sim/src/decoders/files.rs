@@ -4,7 +4,7 @@ use std::path::{Component, Path};
 
 use ridgeline_config::Config;
 use ridgeline_node::NodeFile;
-use ridgeline_origin::fuzzing::{read_record, sample_record};
+use ridgeline_origin::fuzzing::{read_dispute, read_record, sample_dispute, sample_record};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_relay::DiskRecord;
 use ridgeline_release::{Chunk, ChunkHash, Content, Entry, Header, Manifest, Node};
@@ -19,6 +19,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "manifest", samples: manifests, feed: manifest },
     Decoder { name: "cache-record", samples: cache_records, feed: cache_record },
     Decoder { name: "origin-record", samples: || vec![sample_record()], feed: read_record },
+    Decoder { name: "origin-dispute", samples: || vec![sample_dispute()], feed: read_dispute },
 ];
 
 fn name(bytes: &[u8]) -> bool {

@@ -1,11 +1,11 @@
 //! The decoders of what an origin reads from its disk, for the fuzzers.
 
-use ridgeline_proof::{Hash, Kind};
+use ridgeline_proof::{Hash, Kind, codec};
 use ridgeline_upload::{Layout, Run, Sketch};
 
 use super::coverage::Extent;
 use super::record::{Header, Located, Part};
-use super::{Outline, TreeRow};
+use super::{Dispute, Outline, TreeRow};
 
 const AT: Extent = Extent { pack: 1, offset: 0, len: 0 };
 
@@ -30,4 +30,22 @@ pub fn read_record(bytes: &[u8]) -> bool {
     let outline = Outline::check(located, &root);
     outline
         .is_some_and(|it| it.payloads(0..1).is_some_and(|first| it.map.locate(first).count() > 0))
+}
+
+/// A row of the index's table of disputes.
+pub fn sample_dispute() -> Vec<u8> {
+    codec::encode(&Dispute {
+        root: Hash::of(b"root"),
+        leaves: 2..5,
+        name: "/studio/a".parse().expect("a valid name"),
+        digest: Hash::of(b"payload"),
+        bound_at: 7,
+        ended_at: 900,
+        until: std::time::Duration::from_millis(86_400_500),
+    })
+}
+
+/// Returns whether `bytes` are such a row.
+pub fn read_dispute(bytes: &[u8]) -> bool {
+    codec::decode::<Dispute>(bytes).is_ok()
 }

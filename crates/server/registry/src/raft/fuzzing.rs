@@ -2,18 +2,19 @@
 
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
-use ridgeline_proof::testing::{TestKey, label, member, seating};
-use ridgeline_proof::{Binding, Hash, Label, Role, UploadId, codec};
-use ridgeline_registry_client::ChangeId;
+use ridgeline_proof::testing::{TestKey, label, member, seating, secret};
+use ridgeline_proof::{Binding, Hash, Label, Role, Signed, UploadId, codec};
+use ridgeline_registry_client::{Change, ChangeId};
 
 use super::ahead::Appended;
 use super::memory::Sender;
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::restarts::{Answer, Incarnations};
 use super::startup::Progress;
+use super::vouching::{Decision, Offer, Testimony};
 use super::{LogEntry, Vote, seat};
 use crate::cosign::Subject;
-use crate::state::{Action, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
+use crate::state::{Action, Age, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
 
 /// Valid Raft requests and replies, a log entry, a change and a ledger, encoded.
 pub fn samples() -> Vec<Vec<u8>> {
@@ -50,6 +51,7 @@ pub fn samples() -> Vec<Vec<u8>> {
         codec::encode(&Envelope { format: FORMAT, sender, request })
     };
     let appended = Appended::from(Ok(Some(entry.log_id.clone())));
+    let age = Age { seat: label("registry-0"), era: 0, seconds: 86_400, before: 900 };
     vec![
         request(Call::AppendShort(append.clone(), vec![Hash::ZERO])),
         request(Call::Append(append)),
@@ -69,6 +71,18 @@ pub fn samples() -> Vec<Vec<u8>> {
         }),
         request(Call::Cosign(Subject::Compaction { size: 900 })),
         request(Call::Cosign(Subject::Withdrawals { positions: 3..800, size: 900 })),
+        request(Call::Age(86_400)),
+        request(Call::Offer(Offer::of(&ledger))),
+        request(Call::Overdue(Box::new(Change::OfferSeating(seating(0, 1, &[0]))))),
+        request(Call::Archive(vec![entry.clone()])),
+        codec::encode(&Envelope {
+            format: FORMAT,
+            sender: sender.clone(),
+            request: Request::Testimony(9),
+        }),
+        codec::encode(&(&sender, Testimony::Had(Hash::ZERO))),
+        codec::encode(&(&sender, Decision::NotVouchedFor(Some(entry.log_id)))),
+        codec::encode(&(&sender, secret("registry-0").sign(&age))),
     ]
 }
 
@@ -79,6 +93,10 @@ pub fn read(bytes: &[u8]) -> bool {
         | codec::decode::<(Sender, Option<Appended>)>(bytes).is_ok()
         | codec::decode::<(Sender, Vec<Label>)>(bytes).is_ok()
         | codec::decode::<(Sender, Option<i64>)>(bytes).is_ok()
+        | codec::decode::<(Sender, Testimony)>(bytes).is_ok()
+        | codec::decode::<(Sender, Decision)>(bytes).is_ok()
+        | codec::decode::<(Sender, Signed<Age>)>(bytes)
+            .is_ok_and(|(_, age)| age.peek_unverified().is_ok())
         | codec::decode::<Page>(bytes).is_ok()
         | codec::decode::<LogEntry>(bytes).is_ok()
         | codec::decode::<Proposal>(bytes).is_ok()
