@@ -31,7 +31,8 @@ The receiver asks the seats itself, before the transfer, for a hash of the whole
 With one of three down, nobody is left to vouch, and a replica that is behind could not catch up. So a log keeps 32 MiB of purged entries on disk, and the leader sends
 those. Two more dead ends showed only in tests:
 
-- A replica that had joined by a snapshot has no earlier entries, so it could not bring up others that were all behind that. Sending some entries with each snapshot would narrow this.
+- A replica that had joined by a snapshot has no earlier entries, so it could not bring up others that were all behind that. That stalled five replicas with only two down.
+  So the archive now follows each snapshot, in the background. The receiver cannot check it, but whoever is later sent those entries does.
 - In seed 6 of the simulation, an empty voter waited for a seat with no vote, which had restarted from a later state than the leader could reach. Such a seat must not count.
 
 Empty seats do not count for an empty receiver, or no registry could be founded or recovered. So whoever has the only state is believed on names, members and accounts.
@@ -40,7 +41,7 @@ Keys and seatings are still checked. Asking for signatures on all members would 
 ### Voters and silence
 
 Raft obeys a change of voters before it is applied, so `raft/screening.rs` judges it when it arrives. `raft/overdue.rs` deposes a leader only if a majority waits for
-the same record. One follower that is behind therefore disturbs nobody.
+the same record. One follower that is behind therefore disturbs nobody. One that is still catching up from an old disk does not count, or it might refuse the only replica that can bring it up.
 
 ### Origins
 
@@ -51,6 +52,8 @@ entry that a compaction may drop. This holds however the entry was certified. No
 
 - A command believes the replica that answers it. A thief can say "done" and drop the change, or log it later.
 - Two quorums of three seats may share only the thief, so it can give the others different signed changes. Ending that takes four seats and a quorum of three.
+- The bound that a commit must fit is worked out by the leader, so a thief can waive a quota of bytes. It can also log the plain grant inside an add-only one, in its place.
+- If most seats are further behind than the archive reaches, nobody can vouch, and the operator must recover from the furthest. A thief could claim to be just as far ahead.
 - A thief can stop the registry, by disturbing elections or by claiming a history that conflicts.
 
 ## A seat that was once alone

@@ -131,3 +131,35 @@ async fn a_leader_holds_back_neither_a_revocation_nor_its_own_expulsion() {
         _ = stall(&group, &mut thief) => {}
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a thief stops the registry")]
+async fn a_leader_that_logs_nothing_holds_back_no_other_change() {
+    let (group, mut thief) = steal().await;
+    group.operator().tables().await.unwrap();
+    for at in HONEST {
+        assert!(thief.append(&group.replica_record(at), None).await);
+    }
+    let client = group.operator().with_patience(Duration::from_secs(8));
+    let outcome = tokio::select! {
+        outcome = client.set_publisher(account("studio", 2, u64::MAX)) => outcome,
+        never = stall(&group, &mut thief) => never,
+    };
+    assert!(outcome.is_ok(), "known issue: a thief stops the registry");
+}
+
+/// They see just what they would after a founding or a recovery.
+#[tokio::test]
+#[should_panic(expected = "known issue: the only state is believed")]
+async fn empty_replicas_take_no_false_snapshot_from_the_only_voter_with_state() {
+    let (mut group, thief) = steal().await;
+    HONEST.into_iter().for_each(|at| group.wipe(at));
+    thief.believe(Lie::Purge(name(KEPT))).unwrap();
+    group.start_each(HONEST);
+    // At first, the other may not answer in time.
+    for _ in 0..10 {
+        let is_taken =
+            eventually(async || thief.send_snapshot(&group.replica_record(1)).await.ok()).await;
+        assert!(!is_taken, "known issue: the only state is believed");
+    }
+}
