@@ -61,7 +61,7 @@ fn a_false_entry_is_refused_before_the_rest_are_read() {
 
 #[test]
 fn a_later_format_is_named_as_such() {
-    assert_eq!(Manifest::decode(&[3, 0, 0, 0, 0]), Err(ManifestError::Format(3)));
+    assert_eq!(Manifest::decode(&[4, 0, 0, 0, 0]), Err(ManifestError::Format(4)));
 }
 
 #[test]
