@@ -83,6 +83,37 @@ fn a_follower_overwrites_neither_a_move_by_hand_nor_a_piece() {
 }
 
 #[test]
+fn a_follower_stops_if_a_piece_changes_after_it_was_published() {
+    let overlay = start(&[]);
+    let follower = overlay.follow("out/index.m3u8");
+    let first = overlay.encode("out", 0, "");
+    overlay.wait_for("/studio/live/index.m3u8", &first);
+    // The encoder has started again, or had listed the piece before it was whole.
+    overlay.write("out/0.ts", noise(9, 100_000));
+    overlay.encode("out", 1, "#EXT-X-ENDLIST\n");
+    assert!(follower.join().unwrap().fails_with(1).contains("/0.ts"));
+    overlay.wait_for("/studio/live/index.m3u8", &first);
+}
+
+#[test]
+fn a_quality_that_the_top_playlist_lists_only_later_is_followed_too() {
+    let overlay = start(&[]);
+    let follower = overlay.follow("out/top.m3u8");
+    let mut top = "#EXTM3U\n".to_owned();
+    for quality in ["hd", "sd"] {
+        let playlist = overlay.encode(&format!("out/{quality}"), 0, "");
+        top += &format!("#EXT-X-STREAM-INF:BANDWIDTH=1\n{quality}/index.m3u8\n");
+        overlay.write("out/top.m3u8", &top);
+        overlay.wait_for("/studio/live/top.m3u8", &top);
+        overlay.wait_for(&format!("/studio/live/{quality}/index.m3u8"), &playlist);
+    }
+    for folder in ["out/hd", "out/sd"] {
+        overlay.encode(folder, 1, "#EXT-X-ENDLIST\n");
+    }
+    assert_eq!(follower.join().unwrap().succeeds()["pieces"], 4);
+}
+
+#[test]
 fn each_file_of_a_folder_is_published_by_itself_and_a_rerun_adds_only_what_is_new() {
     let overlay = start(&[]);
     for number in 0..600 {

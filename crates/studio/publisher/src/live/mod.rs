@@ -6,16 +6,17 @@
 
 mod playlist;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use futures_util::future::try_join_all;
 use ridgeline_durable::{blocking, if_present};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_registry_client::{Form, Sighting, Statement};
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::playlist::Playlist;
@@ -65,23 +66,39 @@ impl Publisher {
     pub async fn follow(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
         let file = path.file_name().unwrap_or_default().to_string_lossy();
         let mut top = Stream::new(self, path.to_owned(), join(folder, &file)?);
-        let (_, playlist) = top.next_version().await?;
-        let mut variants = Vec::new();
-        for variant in BTreeSet::from_iter(&playlist.variants) {
-            let stream = Stream::new(self, path.with_file_name(variant), join(folder, variant)?);
-            variants.push(Stream { is_variant: true, ..stream });
+        let mut followed = BTreeSet::new();
+        let mut running = JoinSet::<Result<usize, LiveError>>::new();
+        let mut pieces = 0;
+        while !(running.is_empty() && top.has_no_more().await?) {
+            top.look_ahead().await;
+            let (bytes, playlist) = tokio::select! {
+                version = top.next_version() => version?,
+                Some(ended) = running.join_next() => {
+                    pieces += ended.expect("following a playlist does not panic")?;
+                    continue;
+                }
+            };
+            let mut added = Vec::new();
+            for variant in &playlist.variants {
+                if followed.insert(variant.clone()) {
+                    let stream =
+                        Stream::new(self, path.with_file_name(variant), join(folder, variant)?);
+                    added.push(Stream { is_variant: true, ..stream });
+                }
+            }
+            // Viewers who find the top playlist must find the others.
+            try_join_all(added.iter_mut().map(Stream::advance)).await?;
+            for variant in added {
+                running.spawn(variant.finish());
+            }
+            top.try_version(bytes, playlist).await?;
         }
-        // Viewers who find the top playlist must find the others.
-        try_join_all(variants.iter_mut().map(Stream::advance)).await?;
-        top.advance().await?;
-        let channel = top.channel.clone();
-        if variants.is_empty() {
-            variants.push(top);
-        }
-        let pieces = try_join_all(variants.into_iter().map(Stream::finish)).await?;
-        Ok(Followed { channel, pieces: pieces.into_iter().sum() })
+        Ok(Followed { channel: top.channel, pieces: pieces + top.pieces })
     }
 }
+
+/// The length and the time of change that pieces had just before they were published.
+type Stamps = BTreeMap<String, (u64, Option<SystemTime>)>;
 
 /// One playlist.
 struct Stream {
@@ -93,45 +110,79 @@ struct Stream {
     seen: Option<Sighting>,
     /// The version that the channel points to.
     last: Option<(Vec<u8>, Playlist)>,
+    /// Those of that version's pieces.
+    stamps: Stamps,
     pieces: usize,
 }
 
 impl Stream {
     fn new(publisher: &Publisher, path: PathBuf, channel: Name) -> Self {
         let publisher = publisher.clone();
-        Self { publisher, path, channel, is_variant: false, seen: None, last: None, pieces: 0 }
+        Self {
+            publisher,
+            path,
+            channel,
+            is_variant: false,
+            seen: None,
+            last: None,
+            stamps: Stamps::new(),
+            pieces: 0,
+        }
     }
 
     /// Gives the number of pieces.
     async fn finish(mut self) -> Result<usize, LiveError> {
         while !self.last.as_ref().is_some_and(|(_, playlist)| playlist.is_ended) {
-            // The look is taken while the encoder works on the next piece.
-            self.seen = self.publisher.registry().see_channel(&self.channel).await.ok();
+            self.look_ahead().await;
             self.advance().await?;
         }
         Ok(self.pieces)
+    }
+
+    /// Looks at the channel while the encoder works on the next piece.
+    async fn look_ahead(&mut self) {
+        if self.last.as_ref().is_some_and(|(_, playlist)| playlist.variants.is_empty()) {
+            self.seen = self.publisher.registry().see_channel(&self.channel).await.ok();
+        }
+    }
+
+    /// Whether the last version is the final one. A list of playlists never says so, and ends with them.
+    async fn has_no_more(&self) -> Result<bool, LiveError> {
+        Ok(match &self.last {
+            None => false,
+            Some((_, playlist)) if playlist.variants.is_empty() => playlist.is_ended,
+            Some((last, _)) => last.starts_with(&self.read().await?),
+        })
     }
 
     /// Publishes the next version. After an outage that is the latest one.
     async fn advance(&mut self) -> Result<(), LiveError> {
         loop {
             let (bytes, playlist) = self.next_version().await?;
-            let error = match self.publish(&bytes, &playlist).await {
-                Ok(()) => {
-                    self.last = Some((bytes, playlist));
-                    return Ok(());
-                }
-                Err(LiveError::Publish(error)) => error,
-                Err(error) => return Err(error),
-            };
-            // The encoder deletes the pieces that it no longer lists.
-            let is_outdated = matches!(error, Error::Read { .. }) && self.read().await? != bytes;
-            if !error.is_temporary() && !is_outdated {
-                return Err(error.into());
+            if self.try_version(bytes, playlist).await? {
+                return Ok(());
             }
-            tracing::warn!("{} is behind: {error}", self.channel);
-            sleep(RETRY_PAUSE).await;
         }
+    }
+
+    /// Says whether it is published. If not, the playlist should be read again.
+    async fn try_version(&mut self, bytes: Vec<u8>, playlist: Playlist) -> Result<bool, LiveError> {
+        let error = match self.publish(&bytes, &playlist).await {
+            Ok(()) => {
+                self.last = Some((bytes, playlist));
+                return Ok(true);
+            }
+            Err(LiveError::Publish(error)) => error,
+            Err(error) => return Err(error),
+        };
+        // The encoder deletes the pieces that it no longer lists.
+        let is_outdated = matches!(error, Error::Read { .. }) && self.read().await? != bytes;
+        if !error.is_temporary() && !is_outdated {
+            return Err(error.into());
+        }
+        tracing::warn!("{} is behind: {error}", self.channel);
+        sleep(RETRY_PAUSE).await;
+        Ok(false)
     }
 
     /// Waits until the file has a whole playlist other than the last one.
@@ -201,7 +252,7 @@ impl Stream {
             is_confirmed_public: given.is_some_and(|given| given.is_confirmed_public),
             ..Statement::new(version.clone(), Form::File)
         };
-        let mut pieces = self.new_pieces(playlist).await?;
+        let (mut pieces, stamps) = self.new_pieces(playlist).await?;
         if self.last.is_none() {
             registry.check_secrecy(&(&statement).into(), false).await.map_err(Error::from)?;
             // After a restart, the playlist may list pieces that have expired.
@@ -213,31 +264,41 @@ impl Stream {
         let (published, _) =
             tokio::try_join!(for_pieces.publish(pieces), for_version.publish(vec![item]))?;
         self.pieces += published.new_names;
-        Ok(move_channel_seen(registry, &seen, &version, false, may_move).await?)
+        move_channel_seen(registry, &seen, &version, false, may_move).await?;
+        self.stamps = stamps;
+        Ok(())
     }
 
-    /// Those that the last version did not list.
-    async fn new_pieces(&self, playlist: &Playlist) -> Result<Vec<Item>, LiveError> {
-        let known = BTreeSet::from_iter(self.last.iter().flat_map(|(_, last)| &last.pieces));
+    /// Those that the last version did not list, and those that have been written since. The registry
+    /// refuses the latter if their bytes differ. Gives the stamps of all.
+    async fn new_pieces(&self, playlist: &Playlist) -> Result<(Vec<Item>, Stamps), LiveError> {
+        let known = self.stamps.clone();
+        let listed = BTreeSet::from_iter(playlist.pieces.iter().cloned());
         let folder = self.channel.as_str().rsplit_once('/').map_or("", |(folder, _)| folder);
-        let mut items = Vec::new();
-        let mut paths = Vec::new();
-        for piece in BTreeSet::from_iter(&playlist.pieces).difference(&known) {
-            let path = self.path.with_file_name(piece);
-            items.push(Item::path(parse(&format!("{folder}/{piece}"))?, &path));
-            paths.push(path);
-        }
+        let folder = folder.to_owned();
+        let beside = self.path.clone();
         let publisher = self.publisher.clone();
-        let check = move || {
-            let with_length = |path: PathBuf| {
-                let length = path.metadata().map_err(unreadable(&path))?.len();
-                Ok((path, length))
-            };
-            let files: Vec<_> = paths.into_iter().map(with_length).collect::<Result<_, Error>>()?;
-            publisher.check_no_keys(files, &[])
+        let find = move || {
+            let mut items = Vec::new();
+            let mut files = Vec::new();
+            let mut stamps = Stamps::new();
+            for piece in listed {
+                let path = beside.with_file_name(&piece);
+                let before = known.get(&piece).copied();
+                let stamp = match path.metadata() {
+                    Ok(found) => (found.len(), found.modified().ok()),
+                    Err(error) => before.ok_or(error).map_err(unreadable(&path))?,
+                };
+                if before != Some(stamp) {
+                    items.push(Item::path(parse(&format!("{folder}/{piece}"))?, &path));
+                    files.push((path, stamp.0));
+                }
+                stamps.insert(piece, stamp);
+            }
+            publisher.check_no_keys(files, &[])?;
+            Ok((items, stamps))
         };
-        blocking(check).await?;
-        Ok(items)
+        blocking(find).await
     }
 }
 
