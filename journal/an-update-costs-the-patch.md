@@ -38,6 +38,9 @@ has not been timed. A file's times cannot show another's write, since our own go
 Files take turns only when room is short, because their copying cannot overlap the download, and the game cannot start meanwhile.
 A pack that is open frees no room, so one that a scanner had open at the moment of the plan once got the update refused. The plan now waits a little in that case.
 
+That cut needs the old file's last section in the log, even where the file only grows. A power cut can keep an overwritten block and lose the file's new times,
+so the record stops trusting the stamp before the first write. The way back after a failure checks the file as the one after a kill does, since the lease ends with the patch.
+
 The first sweep of faults numbered every write. Threads took turns differently in each run, so most steps inside the patch were never hit. The test noticed because it counts the mixed files that it has seen.
 
 ## Many files

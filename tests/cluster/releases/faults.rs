@@ -13,7 +13,7 @@ use crate::common::{Outcome, Overlay, eventually, run, text};
 
 impl Overlay {
     /// An update with one of the faults of `faults.c`.
-    fn faulty_update(&self, fault: &str, value: &str) -> Command {
+    pub(super) fn faulty_update(&self, fault: &str, value: &str) -> Command {
         self.faulty(&["update", CHANNEL, "game"], fault, value)
     }
 
@@ -33,7 +33,7 @@ impl Overlay {
     }
 
     /// Does something while a faulty update waits where its `PAUSE_AT` says.
-    fn while_paused(&self, mut update: Command, act: impl FnOnce()) -> Outcome {
+    pub(super) fn while_paused(&self, mut update: Command, act: impl FnOnce()) -> Outcome {
         std::thread::scope(|scope| {
             let update = scope.spawn(move || Outcome::of(&mut update));
             eventually("the update has paused", || self.path("paused").exists());

@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use ridgeline_client::{Client, Config};
 use ridgeline_install::{Install, Outcome, Step};
+use ridgeline_proof::limits::LEASE;
 
 use super::replaced::restored;
 use super::{CHANNEL, MIB, Thing, downloaded, file, make, rot, small};
@@ -355,4 +356,69 @@ fn packs_take_turns_though_a_scanner_has_one_open_for_a_moment() {
     });
     fs::remove_file(overlay.path("game/filler")).unwrap();
     overlay.assert_installed("2");
+}
+
+/// Installs a pack between the short files `a` and `z`, and publishes changes to all. Gives the old pack too.
+fn before_a_patch_between_renames() -> (Overlay, Vec<u8>) {
+    let overlay = small();
+    let old = noise(1, LONG);
+    let release = |version, pack| {
+        let things = [("a", file(version)), ("pack", Thing::File(pack)), ("z", file(version))];
+        overlay.release(version, &things);
+    };
+    release("1", old.clone());
+    overlay.update();
+    release("2", patched(&old));
+    (overlay, old)
+}
+
+/// Revokes a release's key once its pack is patched in place, and does something to the pack. Gives the error.
+fn revoked_after_the_patch(act: impl FnOnce(&Path)) -> (Overlay, String) {
+    let (overlay, old) = before_a_patch_between_renames();
+    let pack = overlay.path("game/pack");
+    let inode = pack.metadata().unwrap().ino();
+    let outcome = overlay.while_paused(overlay.faulty_update("PAUSE_AT", "game/z"), || {
+        assert!(fs::read(&pack).unwrap() == patched(&old));
+        assert_eq!(pack.metadata().unwrap().ino(), inode);
+        overlay.revoke_key();
+        act(&pack);
+        std::thread::sleep(LEASE);
+    });
+    let error = outcome.fails_with(4).to_owned();
+    (overlay, error)
+}
+
+#[test]
+fn a_patch_in_place_is_taken_back_if_its_release_is_revoked_before_the_end() {
+    let (overlay, error) = revoked_after_the_patch(|_| {});
+    assert!(!error.contains("half done"), "{error}");
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_patch_is_not_taken_back_from_a_pack_that_the_player_has_replaced_meanwhile() {
+    let the_mod = noise(7, LONG + MIB);
+    let (overlay, error) = revoked_after_the_patch(|pack| fs::write(pack, &the_mod).unwrap());
+    assert!(fs::read(overlay.path("game/pack")).unwrap() == the_mod);
+    assert!(error.contains("half done"), "{error}");
+    assert_eq!(fs::read(overlay.path("game/a")).unwrap(), b"1");
+}
+
+#[test]
+fn a_new_file_that_the_player_has_changed_is_kept_when_its_release_is_taken_back() {
+    let edit = |pack: &Path| fs::write(pack.with_file_name("a"), "mine").unwrap();
+    let (overlay, _) = revoked_after_the_patch(edit);
+    overlay.assert_installed("1");
+    assert_eq!(fs::read(overlay.path("game/.ridgeline/displaced/1/a")).unwrap(), b"mine");
+}
+
+/// A power cut can leave a file with some of its new bytes, and with its old times.
+#[test]
+fn a_pack_whose_patch_may_have_begun_is_read_though_it_looks_untouched() {
+    let (overlay, _) = before_a_patch_between_renames();
+    overlay.kill_update_at("game/a");
+    overlay.switch_to("1");
+    let [read, _] = overlay.traffic(UPDATE);
+    assert!(read >= LONG, "{read}");
+    overlay.assert_installed("1");
 }

@@ -66,6 +66,11 @@ ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
     return fails(file, offset + length) ? -1 : syscall(SYS_pwrite64, file, bytes, length, offset);
 }
 
+/* Wine calls it by this name. */
+ssize_t pwrite(int file, const void *bytes, size_t length, off_t offset) {
+    return pwrite64(file, bytes, length, offset);
+}
+
 int fsync(int file) { return fails(file, 0) ? -1 : syscall(SYS_fsync, file); }
 
 int ftruncate64(int file, off64_t length) {

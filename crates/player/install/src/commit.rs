@@ -58,7 +58,13 @@ pub(crate) fn apply(
     confirm: Ask,
 ) -> Result<Committed, Error> {
     let site = &work.site;
-    let rows = std::mem::take(&mut changes.rows);
+    let mut rows = std::mem::take(&mut changes.rows);
+    // A power cut can leave a patched file with new bytes and its old times.
+    for log in prepared.logs() {
+        if let Some(stamp) = rows.get_mut(log.path()).and_then(Row::stamp_mut) {
+            stamp.distrust();
+        }
+    }
     let record = Record { rows, is_unfinished: !changes.actions.is_empty(), ..next };
     let begun = record.write_unless(&before.record, &site.root);
 
@@ -73,6 +79,7 @@ pub(crate) fn apply(
         placed_trees: BTreeSet::new(),
     };
     if let Err(cause) = begun.and_then(|()| commit.carry_out(before, &changes, confirm)) {
+        commit.keep_changed_files(&changes);
         let restore_record = || match Record::read(&site.root) {
             Ok(record) if record == *before.record => Ok(()),
             _ => before.record.write(&site.root),
@@ -207,6 +214,25 @@ impl Commit<'_> {
         cleared.and_then(|()| self.put(entry, Some(&built))).map_err(at(&full))?;
         sections::keep(&work.site, &hashes);
         Ok(())
+    }
+
+    /// Keeps each placed file that someone has changed since, which the way back would move into the stage.
+    /// A failure must not block that way, since the release may be a thief's.
+    fn keep_changed_files(&self, changes: &Changes) {
+        let site = &self.work.site;
+        for file in changes.placed().filter_map(|entry| self.prepared.file(entry)) {
+            let (path, _) = self.work.file(file.entry);
+            let full = site.root.join(path);
+            let placed = self.record.rows.get(path).filter(|row| row.incoming.is_none());
+            if let Some(shipped) = placed.and_then(Row::shipped)
+                && let Ok(found) = full.symlink_metadata()
+                && found.is_file()
+                && !is_still(shipped, &full, &found)
+                && let Ok(home) = site.home_for(path)
+            {
+                let _ = fs::hard_link(&full, &home).or_else(|_| fs::copy(&full, &home).map(drop));
+            }
+        }
     }
 
     /// On a disk that takes two names for one, placing or removing a path can take another away.

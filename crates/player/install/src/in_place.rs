@@ -161,8 +161,16 @@ impl UndoLog {
         self.new_sections()?.write_into(target)
     }
 
-    /// Gives the file its old content, however far the patch came.
+    /// Gives the file its old content, however far the patch came. Fails if that would overwrite what
+    /// someone else has written since.
     pub fn take_back(&self, site: &Site) -> io::Result<()> {
+        match self.reached(&site.root.join(self.path()))? {
+            Reached::AnEnd | Reached::Halfway => self.write_old_sections(site),
+            Reached::Unknown => Err(io::Error::other("it has been changed meanwhile")),
+        }
+    }
+
+    fn write_old_sections(&self, site: &Site) -> io::Result<()> {
         let path = site.root.join(self.path());
         let old = self.old_sections()?;
         if let Some(mut target) = Exclusive::open(&path) {
@@ -188,7 +196,7 @@ impl UndoLog {
         let recovered = match self.reached(&path) {
             // The killed call may not have synced it.
             Ok(Reached::AnEnd) => crate::prepare::sync_one(&path),
-            Ok(Reached::Halfway) => self.take_back(site),
+            Ok(Reached::Halfway) => self.write_old_sections(site),
             Ok(Reached::Unknown) => Ok(()),
             // The log was not complete, so the patch had not begun, or had ended.
             Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(()),

@@ -98,6 +98,11 @@ impl Prepared {
         self.logs.get(&entry)
     }
 
+    /// Those of all such entries.
+    pub fn logs(&self) -> impl Iterator<Item = &UndoLog> {
+        self.logs.values()
+    }
+
     /// What the survey found in a file that is staged in part.
     pub fn old_content(&self, path: &str) -> &Content {
         self.local.content(path).expect("only a file that is there is staged in part")

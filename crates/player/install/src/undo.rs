@@ -212,6 +212,8 @@ impl<'a> Undo<'a> {
 
     /// Takes every change back, the latest first. New files return to the stage.
     pub fn take_back(self, site: &Site) -> Result<(), Error> {
+        // A patch that must stay is in no other change's way.
+        let mut unpatched = Ok(());
         self.done.into_iter().rev().try_for_each(|done| match done {
             Done::Renamed { from: path, to: moved } | Done::Linked { path, old: moved } => {
                 fs::rename(moved, &path).map_err(at(&path))
@@ -230,7 +232,12 @@ impl<'a> Undo<'a> {
                 });
                 copied.and_then(|()| fs::rename(spare, &path)).map_err(at(&path))
             }
-            Done::Patched(log) => log.take_back(site).map_err(at(&site.root.join(log.path()))),
+            Done::Patched(log) => {
+                if let Err(error) = log.take_back(site) {
+                    unpatched = Err(at(&site.root.join(log.path()))(error));
+                }
+                Ok(())
+            }
             Done::Converted(difference) => {
                 let path = difference.path.clone();
                 difference.rebuild().map_err(at(&path))
@@ -238,7 +245,8 @@ impl<'a> Undo<'a> {
             Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
             Done::RemovedFolder(path) => ownership::create_folder(&path).map_err(at(&path)),
             Done::SetMode(path, mode) => fs::set_permissions(&path, mode).map_err(at(&path)),
-        })
+        })?;
+        unpatched
     }
 }
 

@@ -47,6 +47,11 @@ impl Stamp {
         self == now && self.changed.is_some()
     }
 
+    /// Makes it vouch for no file.
+    pub fn distrust(&mut self) {
+        self.changed = None;
+    }
+
     /// The stamp once we have moved the file to `path`, or changed its mode there.
     pub fn renewed(self, path: &Path) -> Self {
         Self { changed: time_of_change(path), ..self }

@@ -41,7 +41,8 @@ impl Room {
 impl Method {
     /// `None` unless that writes fewer bytes than the whole file has.
     pub fn in_place(old: &Content, new: &Content) -> Option<Self> {
-        let mut before = placed(&old.chunks).peekable();
+        // The old file's last chunk counts as changed, since Windows cuts its last byte off to find a mapping.
+        let mut before = placed(&old.chunks).take(old.chunks.len().saturating_sub(1)).peekable();
         let has_changed = |offset, chunk: &Chunk| {
             while before.next_if(|(at, _)| *at < offset).is_some() {}
             before.peek().is_none_or(|(at, was)| *at != offset || was.id() != chunk.id())
@@ -168,7 +169,7 @@ mod tests {
                 content([9].into_iter().chain(1..9).chain([0]).chain(10..1000)),
                 Some(vec![0, 4, 499]),
             ),
-            ("growth", content(0..1003), Some(vec![500, 501])),
+            ("growth", content(0..1003), Some(vec![499, 500, 501])),
             ("a cut", content(0..901), Some(vec![450])),
             ("a late shift", content((0..996).chain(997..1000)), Some(vec![498, 499])),
             ("an early shift", content(1..1000), None),
@@ -176,6 +177,16 @@ mod tests {
         ];
         for (what, new, expected) in cases {
             assert_eq!(Method::in_place(&old, &new), expected.map(Method::InPlace), "{what}");
+        }
+    }
+
+    #[test]
+    fn the_last_byte_that_windows_cuts_off_is_always_logged() {
+        let old = content(0..1000);
+        for new in (997..1004).map(|count| content(0..count)) {
+            let method = Method::in_place(&old, &new).unwrap();
+            let logged = overwritten(method.sections().unwrap(), old.length(), new.length());
+            assert_eq!(logged.last(), Some(499), "{}", new.chunks.len());
         }
     }
 
