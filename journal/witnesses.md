@@ -57,7 +57,8 @@ These are blocked now, and were not before:
 ## The model
 
 It explores one revocation under reboots, lost disks and one change of witnesses, with one witness copying at a time. The usual tests cover panels up to 3 and 3, and changes in panels up to four.
-Larger panels are an ignored test, which has not been run to its end. Six weaker rules each hide a revocation. The model found two holes in the first rules:
+Larger panels are an ignored test, which has not been run to its end. `rule/sums.rs` checks only the arithmetic, for panels up to 7 and 4 of which two of each kind leave.
+Six weaker rules each hide a revocation. The model found two holes in the first rules:
 
 - With two seats, one word gave a lease. A drained seat could then give leases alone. Two now need both.
 - A poll went by the seating that was settled when its last answer came. A witness that had answered could forget, and count again under the old seating in between. A poll now goes by what it knew at its start.
@@ -67,6 +68,8 @@ Larger panels are an ignored test, which has not been run to its end. Six weaker
 - A replica signed an ordinary bulletin beside a certificate with an unlogged revocation. `lab check` showed a lying edge stripping the certificate for a player that knew no seats. Such a bulletin now has its own label.
 - A lone replica's witness counted as soon as it had heard "all" of its panel, so an old disk gave leases. Without origins, it now waits for the replica's own rule for starting.
 - The simulation took any applied entry for acknowledged, and the story of a forgotten acknowledgement lost a revocation. Witnesses made both untrue, so one now asks the leader and the other loses a grant.
+- Accounts were taken to be of no concern to relays, so their changes did not wait. Then they gained paid folders, and one could be acknowledged that some edges never heard of.
+- A witness believed any origin about what had been acknowledged, so a stolen one could end the wait of queries and the stricter rule after a change of witnesses.
 
 ## What is left
 
@@ -74,6 +77,6 @@ Larger panels are an ignored test, which has not been run to its end. Six weaker
 - A witness does not sync the catalogue's entries. After a power cut to all within 5 s of a change, delivery waits for the registry.
 - Witnesses take a restore's era at once, so delivery stops while that is held back.
 - Origins still report seatings to the replicas. Witnesses could take that over.
-- `overlay seat` does not check that the witnesses run. With two of them down, the switch stops delivery until one is back.
+- Only a seat's word counts for what has been acknowledged, but one seat's is enough. Signed answers of the holders would prove it.
 - A player checks eight signatures for a bulletin. The issuer's two and a known seating's could be skipped.
 - An origin that asks the witnesses itself has its own address as a parent. Its pages then try that address too, which wastes a call and can log a refusal.

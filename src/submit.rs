@@ -4,6 +4,7 @@
 #[cfg(unix)]
 pub mod outbox;
 pub mod revocation;
+pub mod switch;
 
 use std::fmt;
 use std::fs::File;
@@ -41,6 +42,9 @@ pub struct Parcel {
     /// For a revocation: the origins that take it too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<SocketAddr>,
+    /// Whether it has a seating, from a folder that knows of none in force.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    may_switch: bool,
     changes: Vec<Change>,
 }
 
@@ -67,7 +71,9 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let revokes = changes.iter().any(|change| matches!(change, Change::Revoke(_)));
     let witnesses = if revokes { revocation::witnessing_origins(config) } else { Vec::new() };
     let registries = config.registries()?.to_vec();
-    let parcel = Parcel { version: Version, registries, witnesses, changes };
+    let may_switch = changes.iter().any(|change| matches!(change, Change::OfferSeating(_)))
+        && matches!(config.seating(), Ok(None));
+    let parcel = Parcel { version: Version, registries, witnesses, may_switch, changes };
     if let Some(outbox) = &config.outbox {
         return Ok(Delivery { parcel: Some(parcel.save_in(outbox, config)?) });
     }
@@ -100,7 +106,12 @@ impl Parcel {
                     revocation::deliver(client, &self.witnesses, &signed).await?;
                     Ok(())
                 }
-                Change::OfferSeating(seating) => client.offer_seating(seating).await,
+                Change::OfferSeating(seating) => {
+                    if self.may_switch {
+                        switch::check_witnesses(client, &seating).await?;
+                    }
+                    client.offer_seating(seating).await
+                }
             };
             match outcome {
                 Ok(()) => committed += 1,

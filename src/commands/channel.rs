@@ -124,7 +124,12 @@ async fn delete(context: &Context, channels: Vec<Name>) -> Result<Report> {
     let (client, tables) = registry::connect_for(context.config()?, &channels[0]).await?;
     let (mut text, mut deleted) = (String::new(), Vec::new());
     for channel in &channels {
-        let release = target(&tables, channel).ok_or_else(|| unknown(channel))?;
+        let release = match target(&tables, channel) {
+            Some(release) => Some(release),
+            // Unlike the tables, this shows no deletion that too few witnesses hold.
+            None => client.see_channel(channel).await.map_err(failed)?.release,
+        };
+        let release = release.ok_or_else(|| unknown(channel))?;
         text += &format!("deleted {channel}, which pointed to {release}\n");
         deleted.push(json!({"channel": channel, "release": release}));
     }

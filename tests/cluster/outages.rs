@@ -122,6 +122,31 @@ fn relays_that_have_seen_a_change_which_no_origin_holds_go_on_without_the_replic
 }
 
 #[test]
+fn no_rerun_calls_a_change_done_that_too_few_witnesses_hold() {
+    let changes = [
+        "publisher set studio --ticket-keys login.pub --require-ticket /studio/game-1/",
+        "channel delete /studio/first",
+        "channel set /studio/stable /studio/game-1",
+    ];
+    thread::scope(|scope| {
+        for change in changes {
+            scope.spawn(move || {
+                let mut studio = start();
+                studio.ship(2);
+                studio.line("ticket key login.pem --public login.pub").succeeds();
+                ORIGINS.iter().for_each(|id| studio.kill(id).unwrap());
+                for _ in 0..2 {
+                    assert_eq!(studio.line(change).code, 5, "{change}");
+                }
+                studio.restart("origin-0").unwrap();
+                wait_for_spare(&studio, 1);
+                studio.line("channel set /studio/second /studio/game-1 --no-estimate").succeeds();
+            });
+        }
+    });
+}
+
+#[test]
 fn relays_and_origins_start_again_with_the_registry_dead_and_a_key_still_stops() {
     let mut studio = start();
     add_another_publisher(&studio);
@@ -130,6 +155,7 @@ fn relays_and_origins_start_again_with_the_registry_dead_and_a_key_still_stops()
     for id in ["origin-0", "core-0", "core-1", "edge-0", "edge-1"] {
         studio.restart(id).unwrap();
     }
+    ["core-0", "core-1"].iter().for_each(|id| studio.wait_until_healthy(id).unwrap());
     for edge in ["edge-0", "edge-1"] {
         studio.wait_until_healthy(edge).unwrap();
         studio.play_once(1, edge);
@@ -211,6 +237,8 @@ fn delivery_resumes_after_a_power_cut_that_one_replica_does_not_come_back_from()
 
     reboot(&mut studio, "origin-0");
     studio.wait_until_healthy("edge-0").unwrap();
+    // The edge can have its lease before the cores and origins have theirs.
+    eventually("it fetches", || studio.curl("edge-0", "/studio/game-2/data", &[]).0 == 200);
     studio.play_once(2, "edge-0");
 }
 

@@ -60,6 +60,29 @@ fn an_overlay_is_upgraded_node_by_node_and_then_switched_once() {
     move_unsigned().fails_with(1);
 }
 
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_switch_is_refused_while_it_would_stop_delivery() {
+    use ridgeline_overlay::local::Tweak;
+
+    let mut overlay = Overlay::start_with(|plan| {
+        plan.tweaks.push(Tweak::env("origin-2", "RIDGELINE_LAB", "previous-level"));
+    });
+    overlay.publish("/studio/a", b"a");
+    overlay.kill("origin-1").unwrap();
+    let refusal = overlay.line("overlay seat").fails_with(1);
+    assert!(refusal.contains("origin-1") && refusal.contains("origin-2"), "{refusal}");
+    assert_eq!(seats_in(&overlay, "cluster/seats-latest.toml"), None);
+
+    let online = fs::read_to_string(overlay.config_path()).unwrap();
+    fs::write(overlay.path("cluster/offline.toml"), format!("outbox = 'outbox'\n{online}"))
+        .unwrap();
+    overlay.line("--config cluster/offline.toml overlay seat").succeeds();
+    let submit = "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
+    assert!(overlay.line(submit).fails_with(1).contains("origin-1"));
+    assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 200);
+}
+
 #[test]
 fn exports_get_a_seating_only_once_it_is_in_force() {
     let mut overlay =

@@ -297,6 +297,26 @@ fn a_node_of_any_role_outlives_a_next_process_that_fails_with_the_folder() {
 }
 
 #[test]
+fn settings_that_cannot_work_on_this_host_leave_the_running_process_alone() {
+    let mut overlay = Overlay::start_with(|plan| plan.registries = 1);
+    for id in ["registry-0", "origin-0", "core-0", "edge-0"] {
+        let path = overlay.path(&format!("cluster/nodes/{id}/node.toml"));
+        let mut settings: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        // No host has this address.
+        settings["node"].as_table_mut().unwrap().insert("admin_bind".into(), "192.0.2.77".into());
+        std::fs::write(path, settings.to_string()).unwrap();
+        let next = node(&overlay, id, &["--take-over", "--until-stdin-closes"]).output().unwrap();
+        let said = String::from_utf8_lossy(&next.stderr);
+        assert!(!next.status.success() && said.contains("192.0.2.77"), "{said}");
+        assert_eq!(logged(&overlay, id, "has started"), 1);
+        assert!(said.contains("the running process stays as it is"), "{said}");
+    }
+    overlay.publish("/studio/a", b"a");
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+    assert!(overlay.reap().is_empty());
+}
+
+#[test]
 fn take_overs_that_begin_at_once_are_made_in_turn() {
     let (overlay, _supervisor, _) = lone_edge(b"large");
     let start = |_| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use ridgeline_overlay::Operator;
-use ridgeline_proof::{Role, Seats};
+use ridgeline_proof::{Role, Seating, Seats};
 use ridgeline_registry_client::RegistryClient;
 use serde_json::json;
 
@@ -12,6 +12,7 @@ use super::roster::Turn;
 use crate::context::Context;
 use crate::output::Report;
 use crate::registry::{as_operator, failed};
+use crate::submit::switch::check_witnesses;
 use crate::submit::{self, Change};
 
 /// How long the registry has to name its seats, where a command can do without: a far call.
@@ -66,6 +67,10 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
     // This is refused until every replica is upgraded, and nothing is signed then.
     if is_online && let Some(in_force) = ask()?.in_force {
         operator.note_in_force(&in_force)?;
+    } else if is_online {
+        let members = operator.members()?;
+        let first = Seating::of(None, 0, &members).with_witnesses(&members, None);
+        context.block_on(check_witnesses(&as_operator(operator.config())?, &first))?;
     }
     let seating = if args.signed_changes {
         operator.require_signed_changes()?

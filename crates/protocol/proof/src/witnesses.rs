@@ -94,6 +94,11 @@ impl Panel {
         Some(places.count().checked_sub(self.lease_size())?.min(to_lose_both.checked_sub(1)?))
     }
 
+    /// How many may be down when the others start under an overlay's first seating.
+    pub fn absent_at_first_max(self) -> usize {
+        usize::from(self.size() > 4 && self.origins > 0)
+    }
+
     /// All but these.
     pub fn others(self, places: Places) -> Places {
         Places(!places.0 & ((1 << self.size()) - 1))

@@ -177,7 +177,7 @@ impl Witness {
             state = self.take_head(head, rows).await?;
         }
         if self.memory.lock().acknowledged() < acknowledged {
-            self.update(|memory| memory.acknowledge(acknowledged));
+            self.update(|memory| memory.acknowledge(from, acknowledged));
         }
         Ok(state)
     }

@@ -231,10 +231,12 @@ impl Memory {
         self.revocations_digest = digest(&self.kept.revocations);
     }
 
-    /// Another witness's word for it is taken only for a state that is known.
-    pub fn acknowledge(&mut self, acknowledged: Acknowledged) {
+    /// Takes the word of `from` for it, if that has a seat and the state is known. Only replicas have
+    /// states acknowledged, and a stolen origin's word would pass off a change that too few hold as done.
+    pub fn acknowledge(&mut self, from: PublicKey, acknowledged: Acknowledged) {
         let latest = self.latest().map(|state| state.head).or(self.kept.head.clone());
         if let Some(latest) = latest
+            && latest.seating().seats.iter().any(|seat| seat.key == from)
             && acknowledged.seating == Settled::of(latest.seating())
             && acknowledged.era == latest.bulletin.era
             && acknowledged.catalogue_size <= latest.bulletin.catalogue.size
@@ -374,4 +376,26 @@ fn rows_for(theirs: &Holdings, head: &Head, tables: &Tables, length: Length) -> 
 
 pub(crate) fn digest(revocations: &Revocations) -> Hash {
     Hash::of(&codec::encode(&Vec::from_iter(revocations.keys())))
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::{bulletin, certificate, replica, seating, secret};
+
+    use super::*;
+
+    #[test]
+    fn only_a_seat_is_believed_that_a_state_is_acknowledged() {
+        let seating = seating(0, 1, &[0, 1, 2]);
+        let bulletin = bulletin(Hash::ZERO, 1, &Tables::default());
+        let endorsements = certificate(&bulletin, &seating, []).endorsements;
+        let mut memory = Memory::new(replica(0).key, Life::default(), Kept::default(), None);
+        memory.take(Arc::new(Head { bulletin, endorsements }), Some(Tables::default()));
+        let claim = Acknowledged { seating: Settled::of(&seating), ..Acknowledged::default() };
+
+        memory.acknowledge(secret("origin-0").public(), claim);
+        assert_eq!(memory.acknowledged(), Acknowledged::default());
+        memory.acknowledge(replica(1).key, claim);
+        assert_eq!(memory.acknowledged(), claim);
+    }
 }

@@ -135,7 +135,7 @@ impl Witness {
         if spread == Spread::Acknowledged {
             let seating = Settled::of(head.seating());
             let acknowledged = Acknowledged { seating, era, catalogue_size: catalogue.size };
-            self.update(|memory| memory.acknowledge(acknowledged));
+            self.update(|memory| memory.acknowledge(self.me.key, acknowledged));
         }
         spread
     }

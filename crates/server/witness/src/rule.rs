@@ -12,6 +12,8 @@
 
 #[cfg(test)]
 mod model;
+#[cfg(test)]
+mod sums;
 
 use ridgeline_proof::{Panel, Places, Seating, lab};
 use serde::{Deserialize, Serialize};

@@ -22,6 +22,12 @@ pub(super) enum Duty {
 impl Duty {
     pub(super) fn of(change: &Change) -> Self {
         match change {
+            // An edge that missed this would serve a paid folder to all.
+            Change::SetPublisher(signed)
+                if signed.peek_unverified().is_ok_and(|account| account.paywall.is_some()) =>
+            {
+                Self::State
+            }
             Change::SetMember(_)
             | Change::OfferSeating(_)
             | Change::SetPublisher(_)
