@@ -436,3 +436,44 @@ fn idle_sessions_make_room_for_a_newcomer_and_all_are_told_of_a_stop() {
     drop(edge);
     player.until(|answer| answer.notices.contains(&Notice::Closed));
 }
+
+#[test]
+fn any_ask_gets_just_those_of_its_frames_that_exist() {
+    let edge = edge_with_framed_patch();
+    edge.shelf.state().cold = true;
+    let mut paths = vec![PATCH.to_owned()];
+    for length in [0, 1, SEGMENT_BYTES + 1, RUN_BYTES / 2 + 1, 2 * RUN_BYTES + 1] {
+        paths.push(format!("/studio/{length}"));
+        edge.publish(paths.last().unwrap(), length);
+    }
+    let random = &mut fastrand::Rng::with_seed(1);
+    for _ in 0..10 {
+        let mut player = Player::of(&edge);
+        for _ in 0..40 {
+            let path = random.choice(&paths).unwrap();
+            let run = random.u32(..6).saturating_sub(3);
+            let first = random.u16(..RUN_FRAMES_MAX) >> random.u8(..10);
+            let end = RUN_FRAMES_MAX.min(first + random.u16(1..STEP as u16));
+            let mut ask = player.ask(path, run, first..end);
+            ask.pacing = Pacing { burst: random.u8(..) >> 4, micros_per_frame: random.u16(..200) };
+            ask.is_repair = random.bool();
+            if random.bool() {
+                ask.label = Label::new(random.u64(2..100));
+            }
+            player.number += 1;
+            let segment = random.u32(..200);
+            let span = Span::starting(segment..segment + random.u32(1..64));
+            let intent = Request::Intent(Intent { number: player.number, name: ask.name, span });
+            let length = edge.shelf.state().signed(path).file.length;
+            let existing = RunLayout::new(length, run).map_or(0..0, RunLayout::frames);
+            let due = Vec::from_iter((first..end).filter(|index| existing.contains(index)));
+            let cancel = Request::Cancel(ask.number - 1);
+            player.send(&[Request::Frames(ask), intent, cancel]);
+            let answer = player.until(|answer| {
+                answer.refusal().is_some() || answer.frames.len() == due.len().max(1)
+            });
+            assert_eq!(answer.refusal(), due.is_empty().then_some(Refusal::PastEnd));
+            assert_eq!(Vec::from_iter(answer.frames.iter().map(|(index, _)| *index)), due);
+        }
+    }
+}
