@@ -48,6 +48,8 @@ the same record. One follower that is behind therefore disturbs nobody. One that
 An end that comes before the origin's own hold is over is noted as a dispute, and the collector treats the name as held. A dispute has the name's leaves, so it needs no
 entry that a compaction may drop. This holds however the entry was certified. Nothing yet binds such a name again from the bytes that were kept.
 
+A command of 0.3.1 signs no order, so its purge succeeded and left the bytes for a whole hold. Once there are seats, the leader refuses it.
+
 ## What is left
 
 - A command believes the replica that answers it. A thief can say "done" and drop the change, or log it later.

@@ -149,3 +149,38 @@ fn an_origin_that_was_down_deletes_on_the_operators_order() {
     overlay.revive("origin-0");
     eventually("it is deleted", || overlay.metric("origin-0", "origin_trees_collected") == 1);
 }
+
+/// Origins would keep the bytes, so the command must not be told that it is done.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn once_there_are_seats_a_command_that_signs_no_order_cannot_purge() {
+    use ridgeline_control::{Identity, Purpose, dial};
+    use ridgeline_registry_client::{Change, ChangeId, Refusal, Reply, Request};
+
+    use crate::common::Overlay;
+
+    let mut overlay = Overlay::start_with(|plan| {
+        plan.registries = 1;
+        plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "previous-level"));
+    });
+    let purge_unsigned = |overlay: &Overlay, name: &str| {
+        overlay.publish(name, name.as_bytes());
+        let root = Identity::operator(overlay.config().root_key().unwrap());
+        let purge = Change::Purge(vec![name.parse().unwrap()]);
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let mut link =
+                dial(&root, overlay.config().registries[0], Purpose::Registry).await.unwrap();
+            link.send(&Request::Change(ChangeId(ridgeline_proof::random_bytes()), purge))
+                .await
+                .unwrap();
+            Reply::receive(&mut link).await.unwrap()
+        })
+    };
+    let reply = purge_unsigned(&overlay, "/studio/a");
+    assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
+    overlay.tweak(&Tweak::env("edge-0", "RIDGELINE_LAB", "")).unwrap();
+    overlay.revive("edge-0");
+    overlay.line("overlay seat").succeeds();
+    let reply = purge_unsigned(&overlay, "/studio/b");
+    assert!(matches!(reply, Reply::Refused(Refusal::Unsigned)), "{reply:?}");
+}
