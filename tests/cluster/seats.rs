@@ -81,6 +81,14 @@ fn the_switch_is_refused_while_it_would_stop_delivery() {
     let submit = "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
     assert!(overlay.line(submit).fails_with(1).contains("origin-1"));
     assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 200);
+
+    // Its host would not have been given this yet.
+    fs::remove_file(overlay.path("cluster/nodes/origin-1/seats.toml")).unwrap();
+    overlay.revive("origin-1");
+    overlay.line(submit).succeeds();
+    eventually("it delivers under seats", || overlay.get("/studio/a", &[]).is_ok());
+    overlay.kill("origin-1").unwrap();
+    overlay.line(submit).succeeds();
 }
 
 #[test]
