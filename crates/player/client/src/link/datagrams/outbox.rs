@@ -73,9 +73,7 @@ impl Outbox {
 
     /// Asks for a new token, in case the player's address has changed.
     pub fn greet_again(&mut self) {
-        let mut hello = Vec::new();
-        Header::hello(self.header.session).encode(&mut hello);
-        self.full.push(hello);
+        self.full.push(hello(self.header.session));
         self.is_insistent = true;
     }
 
@@ -98,7 +96,7 @@ impl Outbox {
         }
         let is_urgent = std::mem::take(&mut self.is_urgent);
         let copies = if std::mem::take(&mut self.is_insistent) {
-            COPIES_MAX
+            COPIES_MAX.min(2 * self.copies.count() + 1)
         } else if is_urgent {
             self.copies.count_if_urgent()
         } else {

@@ -183,7 +183,11 @@ impl Session {
         body: &[u8],
     ) -> Result<(), Ending> {
         match header.kind {
-            Kind::Welcome => self.outbox.take_token(header.token),
+            Kind::Welcome => {
+                // The path works, so the edge is only slow, and a new session would add to its load.
+                self.silent_from = self.silent_from.max(at.now);
+                self.outbox.take_token(header.token);
+            }
             Kind::Notices => {
                 self.outbox.header = Header { kind: Kind::Requests, ..header };
                 self.silent_from = self.silent_from.max(at.now);

@@ -60,6 +60,9 @@ impl Edge {
         };
         let mut replies = Vec::new();
         let mut asks = Vec::new();
+        if header.kind == Kind::Hello {
+            replies.push([&[Kind::Welcome as u8], &datagram[1..]].concat());
+        }
         for request in Request::decode_all(if header.kind == Kind::Requests { body } else { &[] }) {
             match request.unwrap() {
                 Request::Intent(intent) => drop(self.fetch(now, intent.span.run())),
