@@ -5,7 +5,7 @@ mod certificates;
 mod middlebox;
 #[cfg(feature = "program-tests")]
 mod namespaces;
-pub mod paths;
+mod paths;
 mod tickets;
 
 use std::fs;

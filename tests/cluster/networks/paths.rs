@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, UdpSocket};
 use std::num::NonZeroU64;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Name};
@@ -9,7 +10,7 @@ use tokio::runtime::Runtime;
 
 use super::middlebox::{Middlebox, Treatment};
 use super::smallest;
-use crate::common::{Overlay, eventually, noise};
+use crate::common::{BINARY, Overlay, eventually, noise};
 
 const NAME: &str = "/studio/patch";
 
@@ -32,7 +33,7 @@ async fn a_second() {
 }
 
 /// Downloads the patch at 40 Mbit/s, with `midway` after a quarter. No byte may take a second.
-pub async fn download(mut config: Config, midway: impl FnOnce(&Client)) -> Client {
+async fn download(mut config: Config, midway: impl FnOnce(&Client)) -> Client {
     config.line_rate = NonZeroU64::new(5_000_000);
     config.proxy.get_or_insert_default();
     let client = Client::new(config).unwrap();
@@ -161,6 +162,28 @@ fn an_edge_that_dies_or_freezes_is_left_for_another() {
         let transports = client.report().edges.into_iter().map(|edge| edge.transport);
         assert_eq!(Vec::from_iter(transports), ["udp", "udp"]);
     }
+}
+
+#[test]
+fn downloads_go_on_while_their_edge_hands_over() {
+    let mut overlay = lone_edge();
+    let config = Config::of(overlay.config()).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let mut command = Command::new(BINARY);
+    command.arg("node").arg(overlay.operator().node_file(&"edge-0".parse().unwrap()));
+    command
+        .args(["--take-over", "--until-stdin-closes"])
+        .stdin(Stdio::piped())
+        .stderr(Stdio::null());
+    let mut successor = None;
+    eventually("the first process has left", || {
+        let hand_over = |_: &Client| _ = successor.get_or_insert_with(|| command.spawn().unwrap());
+        runtime.block_on(download(config.clone(), hand_over));
+        !overlay.reap().is_empty()
+    });
+    let client = runtime.block_on(download(config, |_| {}));
+    assert_eq!(client.report().edges[0].transport, "udp");
+    successor.unwrap().wait().unwrap();
 }
 
 #[test]
