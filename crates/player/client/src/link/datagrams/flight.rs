@@ -171,8 +171,6 @@ pub(super) struct Arrival {
     pub ask: u32,
     /// Whether it is the first frame of its request.
     pub is_first: bool,
-    /// Whether its request lacks no other.
-    pub is_last: bool,
     /// Whether it shows that its request was lost, since only the repeat was answered.
     pub needed_repeat: bool,
     /// The time since the frame before it in its request, if that came last.
@@ -274,8 +272,7 @@ impl Flight {
         if !self.requests[place].is_record {
             self.flowed = now + self.requests[place].pauses_left();
         }
-        arrival.is_last = self.requests[place].missing == 0;
-        if arrival.is_last {
+        if self.requests[place].missing == 0 {
             self.requests.remove(place);
         }
         Some(arrival)

@@ -150,10 +150,6 @@ impl Session {
         }
         let Some(wanted) = self.wanted.get_mut(&arrival.ask) else { return Ok(()) };
         wanted.put(frame.index, frame.payload);
-        if wanted.is_held && (arrival.is_first || arrival.is_last) {
-            let mut own = self.flight.requests.iter().filter(|sent| sent.ask == arrival.ask);
-            wanted.is_held = own.any(|sent| matches!(sent.state, State::Fetching(_)));
-        }
         if wanted.awaits_length() && (arrival.is_first || frame.index < PROOF_FRAMES) {
             at.exchange.await_length(arrival.ask, wanted.preview());
         }
@@ -218,7 +214,6 @@ impl Session {
             Notice::Fetching(number) => {
                 let Some(sent) = self.flight.find(number) else { return Ok(()) };
                 sent.hold(State::Fetching(at.now + FETCHING_FOR));
-                self.wanted.entry(sent.ask).and_modify(|wanted| wanted.is_held = true);
             }
             Notice::InLine { first, last } => {
                 self.silent_from = at.now + IN_LINE_FOR;
@@ -449,9 +444,16 @@ impl Session {
     }
 
     fn next_wanted(&self) -> Option<u32> {
-        let is_next =
-            |wanted: &Wanted| wanted.has_request() && (wanted.is_begun || !self.is_leaving);
-        let (&id, _) = self.wanted.iter().find(|(_, wanted)| is_next(wanted))?;
+        // While the edge is fetching for an ask, further requests would only pile up there.
+        let is_fetched = |id: u32| {
+            let mut requests = self.flight.requests.iter();
+            requests.any(|sent| sent.ask == id && matches!(sent.state, State::Fetching(_)))
+        };
+        let (&id, _) = self.wanted.iter().find(|&(&id, wanted)| {
+            wanted.has_request()
+                && (wanted.is_begun || !self.is_leaving)
+                && (wanted.needs_repair() || !is_fetched(id))
+        })?;
         Some(id).filter(|_| self.flight.requests.len() < REQUESTS_OPEN_MAX)
     }
 

@@ -19,8 +19,6 @@ use super::limits::BLIND_FRAMES_EXTRA;
 pub(super) struct Wanted {
     pub ask: Ask,
     pub label: Label,
-    /// Whether the edge is fetching it, so that more requests would only pile up there.
-    pub is_held: bool,
     /// Whether any of its frames have been requested.
     pub is_begun: bool,
     /// The number under which the edge was told of all its segments.
@@ -120,7 +118,6 @@ impl Wanted {
         Self {
             ask,
             label,
-            is_held: false,
             is_begun: false,
             intent: None,
             unrequested: VecDeque::new(),
@@ -172,11 +169,15 @@ impl Wanted {
         self.unrequested.iter().map(|stretch| stretch.frames.len()).sum()
     }
 
+    pub fn needs_repair(&self) -> bool {
+        self.unrequested.front().is_some_and(|next| next.is_repair)
+    }
+
     pub fn has_request(&self) -> bool {
         match (self.unrequested.front(), self.extent) {
             (None, _) => false,
             (Some(next), Extent::Guessed(end)) if next.frames.start >= end => false,
-            (Some(next), _) => next.is_repair || !self.is_held,
+            (Some(_), _) => true,
         }
     }
 
@@ -206,7 +207,6 @@ impl Wanted {
 
     /// Takes back the frames that one request did not bring, which are in order.
     pub fn note_lost(&mut self, lost: impl DoubleEndedIterator<Item = Range<u16>>) {
-        self.is_held = false;
         if let Extent::Record = self.extent {
             if !self.is_constant() {
                 self.head = Some(Part::default());

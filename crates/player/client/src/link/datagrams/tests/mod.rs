@@ -2,6 +2,7 @@
 
 mod edge;
 mod held;
+mod holding;
 mod hostile;
 mod line;
 mod rival;
