@@ -71,7 +71,11 @@ fn play(random: &mut Rng) -> Result<usize, Ending> {
         }
         session.poll(at)?;
         session.outbox.flush(at.now, |datagram| {
-            let Ok(Datagram::Message(_, body)) = Datagram::decode(datagram) else { return };
+            let Ok(Datagram::Message(Header { kind: Kind::Requests, .. }, body)) =
+                Datagram::decode(datagram)
+            else {
+                return;
+            };
             for request in Request::decode_all(body) {
                 let delay = random.u64(..3) * 20;
                 let jitter = random.u64(..2) * 10;
