@@ -193,7 +193,8 @@ fn the_lead_does_not_go_back_to_a_central_replica_whose_publish_port_is_shut() {
     let shut = overlay.node(FIVE[0]).unwrap().publish.unwrap();
     let (host, port) = (shut.ip().to_string(), shut.port().to_string());
     run("ip", &["rule", "add", "pref", "0", "to", &host, "dport", &port, "prohibit"]);
-    overlay.revoke_key();
+    // Unlike a revocation, this needs a leader that can be called.
+    overlay.line("key add studio").succeeds();
     // Longer than a move for nearness takes.
     for _ in 0..50 {
         assert_ne!(overlay.leader(&FIVE), FIVE[0]);
