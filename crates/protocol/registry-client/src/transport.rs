@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_control::limits::{HANDSHAKE_TIME_MAX, TRANSFER_BYTES_PER_SECOND_MIN};
+use ridgeline_control::limits::{
+    HANDSHAKE_TIME_MAX, SHORT_FRAME_BYTES_MAX, TRANSFER_BYTES_PER_SECOND_MIN,
+};
 use ridgeline_control::{Identity, Link, LinkError, Purpose, dial};
+use ridgeline_proof::codec;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -18,7 +21,7 @@ use crate::limits::{
     DIAL_HEAD_START, DIAL_TIMEOUT, IDLE_LINKS_MAX, PROGRESS_PAUSE, REPLY_TIMEOUT, RETRY_PAUSE,
     back_off,
 };
-use crate::{Answer, Error, Refusal, Reply, Request};
+use crate::{Answer, Error, Query, Refusal, Reply, Request};
 
 const UNWITNESSED: &str = "too few witnesses hold its latest changes, which may be in force at some \
                            edges only. `ridgeline status` shows which replicas and origins are down";
@@ -201,8 +204,26 @@ impl Transport {
                 *reply_timeout *= 2;
                 Err(format!("{address}: no reply"))
             }
-            Err(error) => Err(format!("{address}: {error}")),
+            Err(error) => {
+                self.revoked(request, way, dials).await.ok_or_else(|| format!("{address}: {error}"))
+            }
         }
+    }
+
+    /// A replica ends the link of a revoked key sooner than read a long request. A short one is told why.
+    async fn revoked(
+        &self,
+        request: &Request,
+        way: Option<Way>,
+        dials: &mut Dials,
+    ) -> Option<(Reply, Link)> {
+        if codec::encode(request).len() <= SHORT_FRAME_BYTES_MAX {
+            return None;
+        }
+        let mut link = self.open(way, dials).await.ok()?;
+        let question = Request::Query(Query::Challenge);
+        let reply = timeout(REPLY_TIMEOUT, link.call(&question)).await.ok()?.ok()?;
+        matches!(reply, Reply::Refused(Refusal::KeyRevoked(_))).then_some((reply, link))
     }
 
     async fn open(&self, way: Option<Way>, dials: &mut Dials) -> Result<Link, String> {

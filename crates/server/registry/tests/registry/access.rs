@@ -94,6 +94,8 @@ async fn a_revoked_key_cannot_make_a_replica_read_a_long_request() {
     assert!(ask().await.is_ok());
     group.revoke(&group.key).await;
     assert!(ask().await.is_err());
+    let retired = group.publisher(&group.key).retire(&vec![name("/studio/a"); 1000]).await;
+    assert_eq!(refusal(retired), Refusal::KeyRevoked(group.key.row.id));
 }
 
 #[tokio::test]
