@@ -188,9 +188,10 @@ impl Follower {
 
     /// See [`Lease::require`].
     pub fn require(&self, seating: &SignedSeating) {
+        let has_saved_parents = !self.0.folder.saved.lock().parents.is_empty();
         let mut rounds = self.0.rounds.lock();
         rounds.lease.require(seating);
-        if rounds.lease.mark().is_none() {
+        if rounds.lease.mark().is_none() || !has_saved_parents {
             // It has only its seeds so far, and the registry may be down.
             driver::choose_parents(&self.0, &mut rounds, &Tables::default());
         }
