@@ -54,7 +54,8 @@ pub struct Shipping {
 }
 
 impl Shipping {
-    /// Ships a first release, so that the channel always has one.
+    /// Ships a first release, so that the channel always has one. Half of the launchers install it, and
+    /// a second has a delta, so that the faults meet both first installs and patches on a slow machine.
     pub async fn prepare(load: &Load, is_secret: bool, random: Rng) -> Result<Arc<Self>> {
         let (game, count) = if is_secret { ("secret", 2) } else { ("game", LAUNCHERS.len()) };
         let secret = if is_secret { Some(load.studio.new_secret(game).await?) } else { None };
@@ -67,14 +68,28 @@ impl Shipping {
             game: Mutex::new(Game::new(random)),
             releases: Mutex::default(),
         };
-        let (first, source) = shipping.build(0)?;
+        let first = shipping.ship_surely(None).await?;
+        let launchers = shipping.launchers.iter();
+        join_all(
+            launchers
+                .map(|launcher| launcher.update(&shipping.channel, load.scene.patience))
+                .step_by(2),
+        )
+        .await;
+        shipping.ship_surely(Some(&first)).await?;
+        Ok(Arc::new(shipping))
+    }
+
+    /// Ships the next release, and moves the channel to it.
+    async fn ship_surely(&self, base: Option<&Name>) -> Result<Name> {
+        let (release, source) = self.build(0)?;
         let goal = (Promise::Progress, "a release can be shipped".to_owned());
         let ship = || async {
-            shipping.ship(&first, &source, None, sleep(load.scene.patience)).await
-                && load.studio.move_channel(&shipping.channel, &first).await
+            self.ship(&release, &source, base, sleep(self.load.scene.patience)).await
+                && self.load.studio.move_channel(&self.channel, &release).await
         };
-        load.scene.demand(goal, WRITE_PATIENCE, ship).await;
-        Ok(Arc::new(shipping))
+        self.load.scene.demand(goal, WRITE_PATIENCE, ship).await;
+        Ok(release)
     }
 
     /// Plays the story until the load stops.
