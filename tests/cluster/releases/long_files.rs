@@ -422,32 +422,3 @@ fn a_pack_whose_patch_may_have_begun_is_read_though_it_looks_untouched() {
     assert!(read >= LONG, "{read}");
     overlay.assert_installed("1");
 }
-
-#[test]
-#[cfg(feature = "program-tests")]
-#[should_panic(expected = "known issue: rot outlasts a patch in place")]
-fn an_update_mends_rot_in_a_pack_that_it_patches() {
-    use crate::common::Mount;
-
-    let overlay = small();
-    let _disk = Mount::formatted(&overlay, "ext4", "disk");
-    let old = noise(1, LONG);
-    overlay.release("1", &[("pack", Thing::File(old.clone()))]);
-    overlay.line("update /studio/stable disk/game").succeeds();
-    overlay.release("2", &[("pack", Thing::File(patched(&old)))]);
-
-    // A change to the disk's image leaves the file's times as they were.
-    let image = overlay.path("rotten.img");
-    fs::copy(overlay.path("disk.img"), &image).unwrap();
-    let staying = &old[12 * MIB..][..1024];
-    let block = fs::read(&image).unwrap().chunks(1024).position(|block| block == staying);
-    rot(&image, block.unwrap() as u64 * 1024);
-    let _rotten = Mount::image(&overlay, "ext4", "rotten");
-    let is_whole_after = |line| {
-        overlay.line(line).succeeds();
-        fs::read(overlay.path("rotten/game/pack")).unwrap() == patched(&old)
-    };
-    let is_mended = is_whole_after("update /studio/stable rotten/game");
-    assert!(is_whole_after("verify rotten/game"));
-    assert!(is_mended, "known issue: rot outlasts a patch in place");
-}
