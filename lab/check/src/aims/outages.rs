@@ -70,6 +70,10 @@ pub async fn split_the_witnesses(rig: &Rig, load: &Load, random: Rng) -> Result<
 
     let goal = (Promise::Progress, "a revocation is acknowledged after the split".to_owned());
     rig.scene.demand(goal, WRITE_PATIENCE, || victim.revoke()).await;
+    // Relays on the replicas' side have acted on the retire, so it must turn out to have been made.
+    let goal = (Promise::Progress, "a retire is acknowledged after the split".to_owned());
+    let is_retired = async || game.studio.retire(&game.doomed.name).await == Some(true);
+    rig.scene.demand(goal, WRITE_PATIENCE, &is_retired).await;
     Ok(game.studio)
 }
 

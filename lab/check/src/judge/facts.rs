@@ -176,11 +176,13 @@ impl Facts {
     }
 
     /// Whether a retire can have taken effect by `time`. No run undoes one that is on its record, so
-    /// none has if an honest edge served the name long after.
+    /// one that is never acknowledged has not if an honest edge served the name long after. Until one is
+    /// acknowledged, edges that get their leases from other witnesses may still serve the name.
     pub fn may_be_retired(&self, name: &Name, time: Micros) -> bool {
         let long_after = time.saturating_add(micros(REVOCATION_WINDOW));
-        self.retire(name).tried < time
-            && self.served.get(name).is_none_or(|&last| last < long_after)
+        let retire = self.retire(name);
+        let is_served_later = self.served.get(name).is_some_and(|&last| last >= long_after);
+        retire.tried < time && (!is_served_later || (time..NEVER).contains(&retire.acked))
     }
 
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.

@@ -280,6 +280,9 @@ fn a_retired_file_is_gone_after_ten_seconds() {
     assert_eq!(after_publish([retire(false), at(21, got(OURS))]), []);
     let denied = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS))];
     assert_eq!(after_publish(denied), [Promise::P6]);
+    let finished = at(30, What::Retire { release: name(FILE), acked: true });
+    let split = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS)), finished];
+    assert_eq!(after_publish(split), []);
     assert_eq!(after_publish([retire(true), slow(100)]), []);
     assert_eq!(after_publish([retire(true), slow(99)]), [Promise::Retire]);
 }
