@@ -37,6 +37,23 @@ The four changes of the third row were not measured apart, nor was dropping copi
 most of it in the kernel, and in a flat profile. That alone is 0.55 s/GB. So 25 Gbit/s to such players fills 1.7 of two workers on a Zen 3, and only longer bursts or a
 cheaper send can change that.
 
+## Beside 0.3.1
+
+The first two rows ran in turn on one Zen 3, with today's players. They reached 0.3.1's relays by TCP. The host often held the cores back in the first of 0.3.1's runs of each row.
+In the other rows, 0.3.1's figure is from an earlier run on another Zen 3. Pairs are peace and flood, and [the rows](../docs/performance/rows.md#figures) have each run by datagrams.
+
+| Row | 0.3.1 | Datagrams |
+|---|---|---|
+| `half/5000`, Gbit/s; two runs and three | 3.0-3.9; 0.8-1.2. Failed: 1,370-2,008; 7,400-8,124 | 10.1-10.8; 10.6-11.1. None failed |
+| `target/800`, Gbit/s; one run and three | 20.2; 13.6. Failed: 0; 16 | 20.7-24.4; 19.6-22.2, under a flood that fell 9-16% short. One failed in peace |
+| `target/10000`, Gbit/s; both invalid | 5.5; 1.7. Failed: 6,469; 14,805 | 18.7; 17.4. Failed: 7; 5 |
+| `flood/core`, Gbit/s in peace | 58 | **12.7** |
+| `cost/240` and `cost/2500`, times nginx | 1.23 and 0.76 | 3.31 and 3.53 |
+| `cost/three-edges`, times one edge | 1.62 | 1.51 |
+
+Not all of the gain comes from datagrams. By TCP, today's relays gave `target/800` 23.2 and 20.0 Gbit/s under the whole flood.
+The loss in `flood/core` does come with them, since TCP gave 61.7 on the same machine. Neither the worker nor the players were short of time, and the cause is not known.
+
 ## What went wrong
 
 - **Framing on the worker.** The first touch of fresh huge pages took 17% of a core in a virtual machine. A thread of its own now frames.
