@@ -38,7 +38,8 @@ fn own_disk_with(overlay: &mut Overlay, id: &str, options: &[&str]) -> Mount {
     let image = overlay.path(&format!("{id}.img"));
     File::create(&image).and_then(|image| image.set_len(200 << 20)).unwrap();
     run("mkfs.ext4", &[options, &["-q", text(&image)]].concat());
-    overlay.wipe(id);
+    // The folder must stay, or any node that starts meanwhile would sweep its seal away.
+    overlay.kill(id).unwrap();
     let folder = overlay.node(id).unwrap().data_dir.clone();
     let disk = Mount::new(folder, &["-o", "loop", text(&image)]);
     overlay.revive(id);
