@@ -15,7 +15,7 @@ the names, of which there may be 50 million.
 | What | 0.3.1 | 0.4 | How it is agreed |
 |---|--:|--:|---|
 | Control links | 2 | 3 | For each link, by ALPN |
-| The data port | 1 | 2 | By a note after the hello. An edge of level 2 also answers [datagrams](../docs/protocol.md#datagrams), and an older one is silent |
+| The data port | 1 | 2 | By a note after the hello. An edge of level 2 also answers [datagrams](../docs/reference/protocol.md#datagrams), and an older one is silent |
 | The registry's rules | 1 | 2 | The leader logs `Raise(2)` once every replica has linked at level 3 |
 | The file `ledger`, and images | 4 | 5 | Written from that entry on. Until then a replica can go back to 0.3.1 |
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With TCP an edge takes in 290,000 acknowledgements for each GB, and 10,000 slow players got 6 to 8.5 Gbit/s of their 25. A player
-who asks for [datagrams](../docs/protocol.md#datagrams) sends none, but must then do TCP's work itself. [The first release tried
+who asks for [datagrams](../docs/reference/protocol.md#datagrams) sends none, but must then do TCP's work itself. [The first release tried
 that](congestion-control.md), and got 11% beside BBR and 20% beside CUBIC. The edge's cost is by the burst, so bursts have to be long,
 and long bursts are what a full queue drops first.
 

@@ -7,7 +7,7 @@ lost data, breaches of P1-P4 and P6, panics on input, and memory that a peer can
 
 | Code | Read against |
 |---|---|
-| `core`, `catalogue`, `follower`, `wire`, `relay`, `client`, `release`, `install`, and the receiving half of `pull` | The promises and `docs/protocol.md`; quick_cache 1.0's source |
+| `core`, `catalogue`, `follower`, `wire`, `relay`, `client`, `release`, `install`, and the receiving half of `pull` | The promises and `docs/reference/protocol.md`; quick_cache 1.0's source |
 | `udp-face`, `http-face`, `control` | The promises; rustls 0.23's raw-key check, client authentication and ALPN; tokio-rustls 0.26's write path |
 | `registry`, `registry-client` | openraft 0.10.2's docs and source on relaxed reads, log reversion and purging; redb 5.0's docs on integrity checks |
 | `origin`, `upload`, and the commit path of `publisher` | P2, and the same redb docs |

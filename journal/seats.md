@@ -12,7 +12,7 @@ what of whom, and the notes in `bugs/` that begin with "Overtaken by seats" show
 ## What was built
 
 The root key signs a numbered seating. A bulletin counts with a majority of its seats, and whoever has seen a seating refuses earlier ones.
-[The protocol](../docs/protocol.md#rounds-bulletins-and-leases) has the formats.
+[The protocol](../docs/reference/protocol.md#rounds-bulletins-and-leases) has the formats.
 
 **A change of seats does not begin an era.** That was the first plan. But a new era makes every relay fetch the catalogue again and every origin
 spare its trees, and all that was needed is an order. So the number orders seatings, and an era stays what it was: a break in the history.

@@ -6,7 +6,7 @@ Every lease needed the registry's leader and a majority. Two dead replicas, one 
 cached or not: by channel at once, and by name after 8 s. An election held requests for 1.6 s. P4 allows better. A relay needs only to have heard, within 10 s, from
 someone who would know of any acknowledged revocation.
 
-[The manual](../docs/witnesses.md) has what was built, and `witness/src/rule.rs` the rules.
+[The manual](../docs/internals/witnesses.md) has what was built, and `witness/src/rule.rs` the rules.
 
 ## Choices
 

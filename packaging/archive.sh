@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Builds the release archives, for this Linux machine and for Windows, and prints their paths.
-# It needs zip, and the Windows toolchain of docs/sdk.md.
+# It needs zip, and the Windows toolchain of docs/guides/launcher.md.
 # Usage: packaging/archive.sh [FOLDER]   (default: target/dist)
 set -euo pipefail
 
