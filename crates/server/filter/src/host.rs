@@ -21,7 +21,7 @@ pub(crate) fn report_xdp(obstacle: Option<&str>) {
 
 pub(crate) fn report_cookies(are_lost: bool) {
     let remedy = "replies that XDP sends do not arrive, so the kernel would have to answer a flood \
-                  of SYNs. See \"New connections\" in docs/flood.md";
+                  of SYNs. See \"New connections\" in docs/guides/floods.md";
     report("a path for XDP's SYN cookies", are_lost.then_some(remedy));
 }
 

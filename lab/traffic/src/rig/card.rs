@@ -28,7 +28,7 @@ impl Rig {
         for interface in ["all", name] {
             self.server.configure(&format!("ipv4/conf/{interface}/rp_filter"), 0)?;
         }
-        // As docs/flood.md has it for the parents of a relay that marks its links.
+        // As docs/guides/floods.md has it for the parents of a relay that marks its links.
         self.world.configure("ipv4/tcp_reflect_tos", 1)?;
         end.receive_in_threads(&self.server, interrupt_interval)
     }

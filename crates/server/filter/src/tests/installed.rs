@@ -1,4 +1,4 @@
-//! An edge that is installed as docs/operating.md says. `.ci/debian` runs this in a virtual machine.
+//! An edge that is installed as docs/guides/deploy.md says. `.ci/debian` runs this in a virtual machine.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -64,7 +64,7 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
 fn install(link: &Veth) {
     fs::write("layout.toml", LAYOUT).unwrap();
     run("./ridgeline overlay create layout.toml net; cp -r net/nodes/edge-0 .");
-    let guide = fs::read_to_string("docs/operating.md").unwrap();
+    let guide = fs::read_to_string("docs/guides/deploy.md").unwrap();
     let mut blocks = guide.split("```sh\n").filter_map(|rest| rest.split("```").next());
     run(blocks.find(|block| block.contains("systemctl enable")).unwrap());
     link.outside(|| {
