@@ -136,7 +136,7 @@ async fn play(scene: &Scene, cluster: &mut Cluster, new: &Path, mut random: Rng)
     require_revocation(scene, cluster, &config).await
 }
 
-/// Upgrades as docs/guides/deploy.md says, switches to seats, and then has each replica copy the upgraded registry.
+/// Upgrades as docs/guides/upgrade.md says, switches to seats, and then has each replica copy the upgraded registry.
 fn upgrade(scene: &Scene, cluster: &mut Cluster, new: &Path, random: &mut Rng) -> Result<()> {
     let mut nodes = cluster.nodes().to_vec();
     random.shuffle(&mut nodes);

@@ -1,4 +1,4 @@
-//! The procedure of docs/guides/keys.md, "After a stolen key".
+//! The procedure of docs/runbooks/stolen-key.md.
 
 use std::time::{Duration, SystemTime};
 

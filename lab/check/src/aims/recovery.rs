@@ -1,4 +1,4 @@
-//! A thief ships a release and wrecks the studio's names. The studio follows docs/guides/keys.md, and then
+//! A thief ships a release and wrecks the studio's names. The studio follows docs/runbooks/stolen-key.md, and then
 //! publishes its own content under the names that the thief had.
 //!
 //! What the thief does is off the record, so to the judge any later trace of it is a wrong answer.
