@@ -10,6 +10,7 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $labels.node }} does not answer"
 
       - alert: RidgelineNoEdgeServes
@@ -17,12 +18,14 @@ groups:
         for: 5s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: Every edge is down, unhealthy or drained. `ridgeline status` says why
 
       - alert: RidgelineNodeUnhealthy
         expr: ridgeline_unhealthy_seconds > 300 or ridgeline_degraded_seconds > 300
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $labels.node }} has not been healthy for {{ $value | humanizeDuration }}. Its /healthz says why"
 
       - alert: RidgelineOnlyCachedFiles
@@ -30,6 +33,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $value }} {{ $labels.role }} nodes in {{ $labels.region }} reach no parent for some files, and can serve only cached copies of those"
 
       - alert: RidgelineGroupWithoutOrigins
@@ -37,6 +41,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
+          runbook: docs/guides/change-nodes.md
           summary: "{{ $value }} publishers have live names in a group that has no origin left"
 
       # The ports count in different units, so each is a share of its own requests.
@@ -49,6 +54,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "Over a twentieth of players' requests in {{ $labels.region }} fail"
 
       - alert: RidgelinePastCapacity
@@ -56,6 +62,7 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $labels.node }} turns away {{ $value | humanize }} new downloads a second"
 
       - alert: RidgelineNoLeader
@@ -63,6 +70,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/registry-down.md
           summary: The registry has no leader, so nothing can be published, moved or retired
 
       - alert: RidgelineFewWitnesses
@@ -70,6 +78,7 @@ groups:
         for: 10s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/registry-down.md
           summary: Too few witnesses run to acknowledge a change or a revocation. Delivery may stop with the next failure
 
       - alert: RidgelineRegistryDegraded
@@ -77,6 +86,7 @@ groups:
         for: 5m
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/registry-down.md
           summary: "Registry replicas down: {{ $value }}. Losing the majority stops publishing"
 
       - alert: RidgelineRegistryInDoubt
@@ -84,12 +94,14 @@ groups:
         for: 5s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/registry-down.md
           summary: "{{ $labels.node }} signs nothing: its index is damaged or its state differs from another replica's"
 
       - alert: RidgelineRegistryRebuilt
         expr: increase(ridgeline_registry_rebuilds_total[1h]) > 0
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/failing-disk.md
           summary: "{{ $labels.node }} had to mend its state ({{ $labels.reason }}); check its disk and memory"
 
       # Rounds come twice a second, and a lease lasts 8 s.
@@ -98,6 +110,7 @@ groups:
         for: 15s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $labels.node }} gets its bulletins late"
 
       - alert: RidgelineLeasesLapsed
@@ -105,6 +118,7 @@ groups:
         for: 15s
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "Over a tenth of the {{ $labels.role }} nodes in {{ $labels.region }} have no lease"
 
       - alert: RidgelineCatalogueBehind
@@ -112,6 +126,7 @@ groups:
         for: 3m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/failing-disk.md
           summary: "{{ $labels.node }} cannot serve the newest names"
 
       - alert: RidgelineUnderReplicatedTrees
@@ -122,6 +137,7 @@ groups:
         for: 15m
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/failing-disk.md
           summary: "{{ $labels.node }} still lacks {{ $value }} trees"
 
       - alert: RidgelineOriginFilling
@@ -129,6 +145,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/failing-disk.md
           summary: "{{ $labels.node }} has room for under a tenth more than it holds"
 
       # Only a member's credential can get a forgery as far as a signature or hash check.
@@ -136,6 +153,7 @@ groups:
         expr: max_over_time(ridgeline_relay_shunned_parents[5m]) > 0
         labels: { severity: page }
         annotations:
+          runbook: docs/runbooks/stolen-node.md
           summary: "A parent sent {{ $labels.node }} forgeries. Its log names the parent"
 
       # A parent of 0.3.1 cannot say that it is behind, so it may be honest.
@@ -143,6 +161,7 @@ groups:
         expr: max_over_time(ridgeline_relay_doubted_parents[5m]) > 0
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/stolen-node.md
           summary: >-
             A parent sent {{ $labels.node }} proofs of other trees. It forges, unless names have just
             been signed or published again. The node's log names the parent
@@ -152,6 +171,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/flood.md
           summary: "The filter drops {{ $value | humanize }} packets a second for {{ $labels.node }}"
 
       - alert: RidgelineFloodWithoutXdp
@@ -161,6 +181,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/flood.md
           summary: "The host of {{ $labels.node }} is flooded with TCP. The node's log says why it has no XDP filter"
 
       - alert: RidgelineConnectionFlood
@@ -168,6 +189,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/flood.md
           summary: "{{ $labels.node }} accepts {{ $value | humanize }} new connections a second"
 
       - alert: RidgelineFalseNameFlood
@@ -177,6 +199,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/flood.md
           summary: "{{ $labels.node }} is asked for {{ $value | humanize }} names a second that do not exist"
 
       - alert: RidgelineBots
@@ -184,6 +207,7 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/flood.md
           summary: "{{ $labels.node }} holds back bots that ask for what they do not use"
 
       - alert: RidgelineFetchesFailing
@@ -191,6 +215,7 @@ groups:
         for: 2m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/runbooks/no-delivery.md
           summary: "{{ $labels.node }} cannot get segments from its parents: {{ $labels.reason }}"
 
       - alert: RidgelineCertificateExpiring
@@ -198,6 +223,7 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
+          runbook: docs/guides/http.md
           summary: "The HTTPS certificate of {{ $labels.node }} has less than a week left"
 
       - alert: RidgelineQuotaNearlyFull
@@ -206,4 +232,5 @@ groups:
           or max by (publisher, quota) (ridgeline_origin_quota_used_percent) >= 80
         labels: { severity: ticket }
         annotations:
+          runbook: docs/guides/quotas.md
           summary: "{{ $labels.publisher }} has used {{ $value }}% of what one of its keys may of the quota of {{ $labels.quota }}. See `ridgeline publisher list`"
