@@ -59,6 +59,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 |---|---|
 | [Seats](seats.md) | Stands, but for how a bulletin is shown to be fresh |
 | [Witnesses](witnesses.md) | Stands |
+| [Former and stolen witnesses](former-witnesses.md) | Stands |
 | [A stolen leader](stolen-leader.md) | Stands |
 | [Key validation: one tree of nonces, not a second signature](key-validation.md) | Stands in part |
 | [Replicas that are far apart, and bulletins that stay near](distance.md) | Stands |

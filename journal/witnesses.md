@@ -21,8 +21,7 @@ bindings. Origins copy the catalogue anyway. Relays can still hear of an unackno
 
 **A lease also needs half of the seats or half of the origins.** With "any three" alone, five replicas and three origins would need six for a change. Two replicas and an origin down would then block publishing, which it did not before.
 
-**A change of witnesses needs no entry in the log.** A joint quorum would, and a revocation must be acknowledged without the log. Instead the seating counts those that have left, and each
-counts as lacking until something is acknowledged under the new seating.
+**A change of witnesses needs no entry in the log,** since a revocation must be acknowledged without the log. The seating itself [lists the earlier panels](former-witnesses.md).
 
 **Stamps in place of crash vectors.** A second round of asking would also show that holders held at one time, but costs a round trip on every change. Stamps cost one only after a restart.
 
@@ -52,7 +51,7 @@ These are blocked now, and were not before:
 - Reading names, while a change is logged and cannot be acknowledged.
 - Delivery, with all three origins and one replica down.
 - A retire or a rollback waits until enough witnesses have copied any large commit before it. A revocation does not.
-- Changes, after two witnesses have been expelled at once while a third is down.
+- Changes, after two dead witnesses have been expelled while a third is down, until `overlay stopped` names them.
 
 ## The model
 

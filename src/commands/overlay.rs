@@ -62,6 +62,15 @@ enum Action {
     Expel(Leaving),
     /// Give a node a new key, and end the old one
     Rotate(Leaving),
+    /// State that expelled replicas or origins, or their old keys, will never run again
+    ///
+    /// Witnesses that are cut off do not hear that they were expelled, and enough of them could go on
+    /// giving leases. So no change is acknowledged until they have heard, or you run this. Make sure
+    /// first: if they still run, relays that reach only them can serve revoked or retired content.
+    Stopped {
+        #[arg(required = true, value_name = "ID")]
+        ids: Vec<Label>,
+    },
     /// Change the further addresses that a node may call other nodes from
     Readdress {
         id: Label,
@@ -168,6 +177,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Expel(node) => expel(&node, context),
         Action::Rotate(node) => rotate(&node, context),
         Action::Readdress { id, outgoing } => readdress(&id, outgoing, context),
+        Action::Stopped { ids } => seats::declare_stopped(&ids, context),
         Action::Sync => sync(context),
         Action::Seat(args) => seats::run(&args, context),
         #[cfg(unix)]
@@ -380,7 +390,9 @@ fn announce<'a>(
         changes.extend(seats::offer(operator)?);
     }
     changes.extend(members.into_iter().map(|member| Change::SetMember(operator.sign(member))));
-    submit::send(context, changes)
+    let delivery = submit::send(context, changes)?;
+    seats::warn_of_awaited(operator, context);
+    Ok(delivery)
 }
 
 /// Like [`announce`], for records that were signed earlier, and that the registry may have lost.

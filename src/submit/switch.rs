@@ -22,7 +22,7 @@ pub async fn check_witnesses(client: &RegistryClient, seating: &Seating) -> Resu
     let absent = seating.witnesses().filter(|witness| !running.contains(&witness.key));
     let absent = Vec::from_iter(absent.map(|witness| witness.id.as_str()));
     ensure!(
-        absent.len() <= seating.panel().absent_at_first_max(),
+        absent.len() <= seating.panel().unheard_max(),
         "the switch would stop delivery, since these witnesses do not answer or are not upgraded: {}. \
          Start, upgrade or expel them first",
         absent.join(", ")

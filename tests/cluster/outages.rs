@@ -121,6 +121,45 @@ fn relays_that_have_seen_a_change_which_no_origin_holds_go_on_without_the_replic
     studio.play(1, REVOCATION_WINDOW);
 }
 
+fn expel_the_origins(studio: &Studio) {
+    for id in ORIGINS {
+        studio.line(&format!("overlay expel {id} --force")).succeeds();
+    }
+}
+
+#[test]
+fn no_revocation_is_acknowledged_until_expelled_origins_that_are_cut_off_have_heard() {
+    let mut network = None;
+    let studio =
+        Studio::on(Overlay::start_with(|plan| network = ridgeline_check::Network::lay(plan).ok()));
+    let network = network.unwrap();
+    let others = [&REPLICAS[..], &["core-0", "core-1"]].concat();
+    let apart = ORIGINS.map(|id| network.part(id, &others, Cut::Control));
+    expel_the_origins(&studio);
+    let revoke = format!("key revoke {}", studio.key);
+    studio.line(&revoke).fails_with(5);
+    assert_eq!(metric(&studio, "origin-0", "witness_spare"), 0.0, "they still give leases");
+
+    drop(apart);
+    eventually("they have heard", || studio.line(&revoke).code == 0);
+    assert!(ORIGINS.iter().any(|id| metric(&studio, id, "witness_counts") == 0.0));
+}
+
+#[test]
+fn changes_go_on_once_dead_witnesses_are_declared_stopped() {
+    let mut studio = start();
+    ORIGINS.iter().for_each(|id| studio.kill(id).unwrap());
+    assert!(studio.line("overlay stopped origin-0").fails_with(1).contains("not expelled"));
+    expel_the_origins(&studio);
+    let refusal = studio.line("channel delete /studio/first").fails_with(5);
+    assert!(refusal.contains("overlay stopped"), "{refusal}");
+
+    for _ in 0..2 {
+        studio.line("overlay stopped origin-0 origin-1 origin-2").succeeds();
+    }
+    studio.revoke_key();
+}
+
 #[test]
 fn no_rerun_calls_a_change_done_that_too_few_witnesses_hold() {
     let changes = [

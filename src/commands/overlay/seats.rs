@@ -1,10 +1,10 @@
-//! `ridgeline overlay seat`, and keeping the folder's note of the seats that are in force.
+//! `ridgeline overlay seat` and `stopped`, and keeping the folder's note of the seats that are in force.
 
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use ridgeline_overlay::Operator;
-use ridgeline_proof::{Role, Seating, Seats};
+use ridgeline_proof::{Label, Rank, Role, Seating, Seats};
 use ridgeline_registry_client::RegistryClient;
 use serde_json::json;
 
@@ -104,6 +104,38 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
     Ok(Report::new(text, json!({"seats": seats, "quorum": quorum, "parcel": delivery.parcel})))
 }
 
+/// Signs that former witnesses are stopped for good, so that no change waits for them.
+pub fn declare_stopped(ids: &[Label], context: &Context) -> Result<Report> {
+    let (operator, roster) = super::open_with_roster(Turn::Wait, context)?;
+    for id in ids {
+        roster.latest(id)?;
+    }
+    let seating = operator.declare_stopped(ids)?;
+    let delivery = submit::send(context, vec![Change::OfferSeating(seating)])?;
+    let text = format!("No change waits for {} any more.\n{delivery}", list(ids, ", "));
+    Ok(Report::new(text, json!({"stopped": ids, "parcel": delivery.parcel})))
+}
+
+/// Says so if witnesses that have left may be holding up changes.
+pub fn warn_of_awaited(operator: &Operator, context: &Context) {
+    let awaited = || operator.awaited_witnesses().unwrap_or_default();
+    if awaited().is_empty() {
+        return;
+    }
+    note_in_force(operator, context);
+    let ids = list(&awaited(), " ");
+    if !ids.is_empty() {
+        tracing::warn!(
+            "former witnesses that have not heard of this could still give leases, so changes may \
+             wait for them. If they are stopped for good, run `ridgeline overlay stopped {ids}`"
+        );
+    }
+}
+
+fn list(ids: &[Label], separator: &str) -> String {
+    Vec::from_iter(ids.iter().map(Label::as_str)).join(separator)
+}
+
 /// Asks the registry which seating is in force, and keeps that. If it cannot, an earlier one serves.
 pub fn note_in_force(operator: &Operator, context: &Context) {
     if operator.config().outbox.is_none()
@@ -116,9 +148,12 @@ pub fn note_in_force(operator: &Operator, context: &Context) {
 /// The same, with a client that may have a link already.
 pub fn note_in_force_by(client: RegistryClient, operator: &Operator, context: &Context) {
     let client = client.with_patience(SEATS_TIME_MAX);
-    let seats = context.block_on(async { Ok(client.seats().await?) });
-    let note =
-        |seats: Seats| seats.in_force.map_or(Ok(()), |seating| operator.note_in_force(&seating));
+    let seats = context.block_on(async { Ok(client.seats_and_settled().await?) });
+    let note = |(seats, settled): (Seats, Rank)| match seats.in_force {
+        Some(seating) if seating.rank() == settled => operator.note_settled(&seating),
+        Some(seating) => operator.note_in_force(&seating),
+        None => Ok(()),
+    };
     if let Err(error) = seats.and_then(note) {
         tracing::debug!("the seats in force are not known: {error:#}");
     }

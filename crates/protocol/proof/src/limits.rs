@@ -64,10 +64,16 @@ pub const MEMBERS_MAX: usize = 32_768;
 /// The active replicas in a seating, and as many drained ones.
 pub const SEATS_MAX: usize = 32;
 
-/// The origins that are witnesses beside the seats: enough to give a lease with one of them down.
+/// The witnesses that a seating lists as having left. Past it, the operator must declare some stopped.
+pub const DEPARTED_MAX: usize = 32;
+
+/// The earlier panels that a seating lists. A replacement can add two.
+pub const FORMER_PANELS_MAX: usize = 4 * DEPARTED_MAX;
+
+/// The origins that are witnesses beside the seats: enough to give a lease that one of them cannot falsify.
 pub const WITNESS_ORIGINS_MAX: usize = LEASE_WITNESSES_MAX + 1;
 
-/// The witnesses whose words give a lease, unless there are few. So a change can be acknowledged with
+/// The honest words that a lease needs, unless witnesses are few. So a change can be acknowledged with
 /// any two down.
 pub const LEASE_WITNESSES_MAX: usize = 3;
 

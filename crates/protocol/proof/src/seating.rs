@@ -10,11 +10,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::catalogue::Head;
-use crate::limits::{SEATS_MAX, WITNESS_ORIGINS_MAX};
+use crate::limits::{DEPARTED_MAX, FORMER_PANELS_MAX, SEATS_MAX, WITNESS_ORIGINS_MAX};
 use crate::{
-    Invalid, Label, Member, PublicKey, Record, Role, SecretKey, Signed, Standing, WitnessOrigin,
-    codec, era, lab,
+    FormerPanel, Invalid, Label, Member, PublicKey, Record, Role, SecretKey, Signed, Standing,
+    WitnessOrigin, codec, era, lab,
 };
+
+/// Orders seatings: the number of the era, and then their own.
+pub type Rank = (u64, u64);
 
 /// One replica, with the key that it signs with.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,9 +97,12 @@ pub struct Seating {
     /// The origins that are witnesses, beside the seats.
     #[serde(deserialize_with = "codec::at_most::<WITNESS_ORIGINS_MAX, _, _>")]
     pub origins: Vec<WitnessOrigin>,
-    /// Over all seatings up to this: the witnesses that have left, plus the growth of the number that a
-    /// lease needs. The difference bounds how much easier a lease is under an earlier seating.
-    pub turnover: u64,
+    /// The witnesses of the `former` panels that have left, and may still run.
+    #[serde(deserialize_with = "codec::at_most::<DEPARTED_MAX, _, _>")]
+    pub departed: Vec<Seat>,
+    /// The earlier panels that might still have given leases when this was signed, oldest first.
+    #[serde(deserialize_with = "codec::at_most::<FORMER_PANELS_MAX, _, _>")]
+    pub former: Vec<FormerPanel>,
 }
 
 impl Record for Seating {
@@ -117,7 +123,8 @@ impl Seating {
             drained: Vec::new(),
             signed_changes: true,
             origins: Vec::new(),
-            turnover: 0,
+            departed: Vec::new(),
+            former: Vec::new(),
         };
         for replica in members.into_iter().filter(|member| member.role == Role::Registry) {
             match replica.standing {
@@ -140,7 +147,7 @@ impl Seating {
     }
 
     /// A later seating has a greater rank.
-    pub fn rank(&self) -> (u64, u64) {
+    pub fn rank(&self) -> Rank {
         (self.era_number(), self.number)
     }
 

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
-    LEASE_WITNESSES_MAX, SEATS_MAX, UNLOGGED_REVOCATIONS_MAX, WITNESS_ORIGINS_MAX,
+    DEPARTED_MAX, LEASE_WITNESSES_MAX, SEATS_MAX, UNLOGGED_REVOCATIONS_MAX, WITNESS_ORIGINS_MAX,
 };
 use crate::{
     Bulletin, Hash, KeyId, Member, PublicKey, Record, Role, Seat, Seating, SecretKey, Signature,
@@ -34,15 +34,31 @@ impl WitnessOrigin {
 }
 
 /// Some of a seating's witnesses, by their places in [`Seating::witnesses`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Places(u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Places(u128);
 
-const _: () = assert!(SEATS_MAX + WITNESS_ORIGINS_MAX < u64::BITS as usize);
+// A seating is made before its limits are checked, and all witnesses of the last may have left.
+const _: () = assert!(2 * (SEATS_MAX + WITNESS_ORIGINS_MAX) + DEPARTED_MAX < u128::BITS as usize);
 
 impl Places {
     /// Adds one.
     pub fn insert(&mut self, place: usize) {
         self.0 |= 1 << place;
+    }
+
+    /// Whether this is one of them.
+    pub fn contains(self, place: usize) -> bool {
+        self.0 >> place & 1 == 1
+    }
+
+    /// Those that are also among `other`.
+    pub fn intersection(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// Every other place.
+    pub fn complement(self) -> Self {
+        Self(!self.0)
     }
 
     /// How many they are.
@@ -58,7 +74,7 @@ impl FromIterator<usize> for Places {
 }
 
 /// How many witnesses of each kind there are, and so which of them are enough.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Panel {
     /// The replicas, which have the first places.
     pub seats: usize,
@@ -72,8 +88,8 @@ impl Panel {
         self.seats + self.origins
     }
 
-    /// The fewest that give a lease: three, or half of a small panel. One gives it only if it is alone,
-    /// since otherwise it could go on doing so after it has left.
+    /// The fewest honest words in a lease: three, or half of a small panel. One is enough only if it is
+    /// alone, since otherwise no witness could be expelled without hearing of it.
     pub fn lease_size(self) -> usize {
         if self.size() <= 1 { 1 } else { self.size().div_ceil(2).clamp(2, LEASE_WITNESSES_MAX) }
     }
@@ -86,6 +102,33 @@ impl Panel {
 
     /// How many of these may fail, whichever they are, so that the rest still give a lease.
     pub fn spare(self, places: Places) -> Option<usize> {
+        self.spare_if_honest(places)?.checked_sub(self.liars_max())
+    }
+
+    /// How many false words a lease can bear. It takes one word more for each, which only four origins
+    /// can give while every replica is down. See journal/witnesses.md.
+    pub fn liars_max(self) -> usize {
+        usize::from(self.seats >= LEASE_WITNESSES_MAX && self.origins > LEASE_WITNESSES_MAX)
+    }
+
+    /// Whether these could give a lease with no honest word of another witness.
+    pub fn can_be_misled_by(self, places: Places) -> bool {
+        self.spare_if_honest(places).is_some()
+    }
+
+    /// Whether a change is safe with these: they are most, and every lease has an honest word of theirs.
+    pub fn acknowledges(self, holders: Places) -> bool {
+        let lacking = self.others(holders);
+        2 * lacking.count() < self.size() && !self.can_be_misled_by(lacking)
+    }
+
+    /// The places of up to so many witnesses of each kind.
+    pub(crate) fn first(self, some: Self) -> Places {
+        let origins = (self.seats..self.size()).take(some.origins);
+        (0..self.seats).take(some.seats).chain(origins).collect()
+    }
+
+    fn spare_if_honest(self, places: Places) -> Option<usize> {
         let origins = Places(places.0 >> self.seats).count();
         let seats = places.count() - origins;
         let to_lose_half =
@@ -94,9 +137,9 @@ impl Panel {
         Some(places.count().checked_sub(self.lease_size())?.min(to_lose_both.checked_sub(1)?))
     }
 
-    /// How many may be down when the others start under an overlay's first seating.
-    pub fn absent_at_first_max(self) -> usize {
-        usize::from(self.size() > 4 && self.origins > 0)
+    /// How many may be down when none counts yet, as after a power cut or under an overlay's first seating.
+    pub fn unheard_max(self) -> usize {
+        usize::from(self.size() >= 4 && self.origins > 0)
     }
 
     /// All but these.
@@ -123,6 +166,7 @@ impl Seating {
 
     /// Names the origins among `members` that witness. Those of the `last` seating stay until they are
     /// expelled. Others fill the free places, from the regions that have the fewest witnesses.
+    /// Follow it with [`Seating::succeeding`].
     pub fn with_witnesses(mut self, members: &[Member], last: Option<&Self>) -> Self {
         let record = |seat: &Seat| members.iter().find(|member| member.id == seat.id);
         let renew = |origin: &WitnessOrigin| match record(&origin.seat) {
@@ -149,11 +193,6 @@ impl Seating {
             };
             let Some(origin) = members.iter().filter(is_free).min_by_key(crowding) else { break };
             self.origins.push(WitnessOrigin::of(origin));
-        }
-        if let Some(last) = last {
-            let gone = last.witnesses().filter(|old| self.witness_place(&old.key).is_none());
-            let easing = gone.count() + self.panel().lease_size();
-            self.turnover = last.turnover + easing.saturating_sub(last.panel().lease_size()) as u64;
         }
         self
     }

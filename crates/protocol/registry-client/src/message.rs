@@ -6,7 +6,7 @@ use std::ops::Range;
 use ridgeline_control::{Link, LinkError};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
-    Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Receipt,
+    Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Rank, Receipt,
     Revocation, Seats, Signed, SignedSeating, TablesChanges, UploadId, codec,
 };
 use serde::{Deserialize, Deserializer, Serialize};
@@ -482,8 +482,8 @@ pub enum Answer {
     Runs(Vec<Run>),
     /// One page of live and held names, each with the releases above it.
     Placements(Placements),
-    /// The seating that is in force, and any that waits.
-    Seats(Seats),
+    /// The seating that is in force, and any that waits. Then the latest under which a change was acknowledged.
+    Seats(Seats, Rank),
     /// What to sign an order from.
     Moment(Moment),
     /// The operator's order, if one made the entry, and the position before which the answer is the same.

@@ -24,7 +24,8 @@ use crate::limits::{
 use crate::{Answer, Error, Query, Refusal, Reply, Request};
 
 const UNWITNESSED: &str = "too few witnesses hold its latest changes, which may be in force at some \
-                           edges only. `ridgeline status` shows which replicas and origins are down";
+                           edges only. `ridgeline status` shows which replicas and origins are down. \
+                           If several were expelled while down, see `ridgeline overlay stopped --help`";
 
 pub(crate) struct Transport {
     pub(crate) identity: Identity,

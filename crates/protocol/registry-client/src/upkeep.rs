@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::{Label, Name, Seats, SignedSeating, UploadId};
+use ridgeline_proof::{Label, Name, Rank, Seats, SignedSeating, UploadId};
 
 use crate::limits::{NAMES_MAX, PURGED_NAMES_MAX, name_batches};
 use crate::{
@@ -115,8 +115,13 @@ impl RegistryClient {
 
     /// The seating that is in force, and any that waits. Their signatures are not checked.
     pub async fn seats(&self) -> Result<Seats, Error> {
+        Ok(self.seats_and_settled().await?.0)
+    }
+
+    /// The same, and the latest seating under which a change is known to have been acknowledged.
+    pub async fn seats_and_settled(&self) -> Result<(Seats, Rank), Error> {
         match self.query(Query::Seats).await? {
-            Answer::Seats(seats) => Ok(seats),
+            Answer::Seats(seats, settled) => Ok((seats, settled)),
             _ => Err(Error::Unexpected),
         }
     }

@@ -68,22 +68,22 @@ impl Witness {
         }
     }
 
-    /// The other witnesses of each seating that names this one.
+    /// The other witnesses of each seating that names this one, and those that have left and still matter.
     fn peers(&self) -> Vec<Seat> {
         let memory = self.memory.lock();
         let held = memory.kept().head.as_ref().map(|head| head.seating());
-        let known = Vec::from_iter(held.into_iter().chain(memory.seating()).cloned());
-        drop(memory);
-        let is_named = |key: &PublicKey| known.iter().any(|one| one.witness_place(key).is_some());
-        let is_drained = |key: &PublicKey| {
-            known.iter().flat_map(|one| &one.drained).any(|seat| seat.key == *key)
-        };
-        self.contacts.lock().retain(|key, _| is_named(key) || is_drained(key));
-        if !is_named(&self.me.key) {
-            return Vec::new();
+        let mut is_named = false;
+        let mut peers = Vec::new();
+        for seating in held.into_iter().chain(memory.seating()) {
+            is_named |= seating.witness_place(&self.me.key).is_some();
+            let rule = memory.rule(seating);
+            let all = seating.witnesses_and_departed().enumerate();
+            peers.extend(all.filter(|(place, _)| rule.concerns(*place)).map(|(_, it)| it.clone()));
         }
-        let all = known.iter().flat_map(|seating| seating.witnesses());
-        all.filter(|witness| witness.id != self.me.id).cloned().collect()
+        drop(memory);
+        self.contacts.lock().retain(|key, _| peers.iter().any(|peer| peer.key == *key));
+        peers.retain(|peer| is_named && peer.id != self.me.id);
+        peers
     }
 
     async fn copy_from(&self, peer: Seat) -> PublicKey {
@@ -114,24 +114,25 @@ impl Witness {
         self.metrics.unlogged_revocations.set(memory.unlogged().count() as i64);
         drop(memory);
         let contacts = self.contacts.lock();
-        let mut heard = Places::default();
-        for (place, witness) in seating.witnesses().enumerate() {
+        let mut helpers = Places::default();
+        for (place, witness) in seating.witnesses_and_departed().enumerate() {
             let is_heard = contacts.get(&witness.key).is_some_and(|contact| {
                 let has_tables = contact.holdings.is_some_and(|theirs| theirs.tables.is_some());
                 let report = contact.report.filter(|(_, came)| came.elapsed() < REPORT_AGE_MAX);
-                let counted_under = report.and_then(|(report, _)| report.counted_under);
-                has_tables && !contact.is_silent && counted_under == Some(seating.rank())
+                let can_help = report.is_some_and(|(report, _)| report.can_help(&rule, place));
+                has_tables && !contact.is_silent && can_help
             });
             if if witness.key == self.me.key { counts } else { is_heard } {
-                heard.insert(place);
+                helpers.insert(place);
             }
         }
+        let heard = helpers.intersection((0..rule.panel.size()).collect());
         let is_named = seating.witness_place(&self.me.key).is_some();
         self.metrics.panel.set(if is_named { rule.panel.size() as i64 } else { 0 });
         self.metrics.heard.set(heard.count() as i64);
         self.metrics.spare.set(rule.panel.spare(heard).map_or(-1, |spare| spare as i64));
         self.metrics.counts.set(counts.into());
-        self.metrics.can_acknowledge.set(rule.acknowledges(heard, 0).into());
+        self.metrics.can_acknowledge.set(rule.acknowledges(helpers).into());
     }
 
     fn is_named_in(&self, kept: &Kept) -> bool {

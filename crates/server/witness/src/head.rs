@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use ridgeline_proof::{Bulletin, Endorsements, Member, SignedSeating, Tables};
+use ridgeline_proof::{Bulletin, Endorsements, Member, Rank, SignedSeating, Tables};
 use serde::{Deserialize, Serialize};
-
-use crate::rule::Rank;
 
 /// A bulletin that a quorum of seats has endorsed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

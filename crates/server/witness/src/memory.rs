@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use ridgeline_proof::limits::{KEYS_MAX, UNLOGGED_REVOCATIONS_MAX};
 use ridgeline_proof::{
-    Bulletin, Hash, KeyId, KeyRow, Places, PublicKey, Seating, SecretKey, SignedSeating, Tables,
-    Word, codec,
+    Bulletin, Hash, KeyId, KeyRow, Places, PublicKey, Rank, Seating, SecretKey, SignedSeating,
+    Tables, Word, codec,
 };
 
 use crate::head::{Head, Position, State};
 use crate::limits::WAITING_STATES_MAX;
 use crate::message::{Acknowledged, Holdings, Life, News, Report, Rows, Stamp, Want};
-use crate::rule::{Heard, Rule, Settled};
+use crate::rule::{Heard, Rule};
 
 /// Each with its grant, so that it proves itself.
 pub(crate) type Revocations = Arc<BTreeMap<KeyId, KeyRow>>;
@@ -25,7 +25,8 @@ pub(crate) struct Kept {
     pub revocations: Revocations,
     /// The latest seating under which it has counted, if it has forgotten nothing since.
     pub counted_under: Option<SignedSeating>,
-    pub settled: Settled,
+    /// The latest seating under which something is known to have been acknowledged.
+    pub settled: Rank,
 }
 
 impl Kept {
@@ -205,6 +206,11 @@ impl Memory {
         let keys = |tables: &Option<Tables>| tables.as_ref().map(|tables| tables.keys.head());
         let have_keys_changed = keys(&self.tables) != keys(&tables);
         self.waiting.retain(|position, _| *position > head.position());
+        let is_named = |head: &Head| head.seating().witness_place(&self.me).is_some();
+        // While it was away, changes were acknowledged as if it would never count again.
+        if is_named(&head) && !self.kept.head.as_deref().is_some_and(is_named) {
+            self.kept.counted_under = None;
+        }
         self.kept.head = Some(head);
         self.tables = tables;
         if have_keys_changed {
@@ -235,14 +241,18 @@ impl Memory {
     /// states acknowledged, and a stolen origin's word would pass off a change that too few hold as done.
     pub fn acknowledge(&mut self, from: PublicKey, acknowledged: Acknowledged) {
         let latest = self.latest().map(|state| state.head).or(self.kept.head.clone());
-        if let Some(latest) = latest
-            && latest.seating().seats.iter().any(|seat| seat.key == from)
-            && acknowledged.seating == Settled::of(latest.seating())
+        let Some(latest) = latest else { return };
+        let rank = latest.seating().rank();
+        if acknowledged.seating > rank || latest.seating().seats.iter().all(|seat| seat.key != from)
+        {
+            return;
+        }
+        self.kept.settled = self.kept.settled.max(acknowledged.seating);
+        if acknowledged.seating == rank
             && acknowledged.era == latest.bulletin.era
             && acknowledged.catalogue_size <= latest.bulletin.catalogue.size
         {
             self.acknowledged = self.acknowledged.max(acknowledged);
-            self.kept.settled = self.acknowledged.seating;
         }
     }
 
@@ -276,15 +286,26 @@ impl Memory {
             let hands_over = |report: &Report| {
                 report.stored_under == rank && report.counted_under == Some(former.rank())
             };
-            (former.panel(), among(former, &hands_over))
+            // A seating in between may have acknowledged changes because the others had left.
+            let stay = seating.witnesses().filter_map(|witness| former.witness_place(&witness.key));
+            (former.panel(), among(former, &hands_over).intersection(stay.collect()))
         });
+        let rule = self.rule(seating);
+        let mut all =
+            among(seating, &|report| rank == report.stored_under.max(report.counted_under));
+        for (place, witness) in seating.witnesses_and_departed().enumerate() {
+            let report = self.reports.get(&witness.key);
+            if rule.has_left(place, report.and_then(|report| report.stored_under)) {
+                all.insert(place);
+            }
+        }
         let heard = Heard {
-            all: among(seating, &|report| rank == report.stored_under.max(report.counted_under)),
+            all,
             counting: among(seating, &|report| report.counted_under == rank),
             former,
             has_registry: self.entries.is_some_and(|(era, _)| era == head.bulletin.era),
         };
-        if self.rule(seating).lets_count(&heard) {
+        if rule.lets_count(&heard) {
             self.kept.counted_under = Some(seating.clone());
         }
     }
@@ -391,7 +412,7 @@ mod tests {
         let endorsements = certificate(&bulletin, &seating, []).endorsements;
         let mut memory = Memory::new(replica(0).key, Life::default(), Kept::default(), None);
         memory.take(Arc::new(Head { bulletin, endorsements }), Some(Tables::default()));
-        let claim = Acknowledged { seating: Settled::of(&seating), ..Acknowledged::default() };
+        let claim = Acknowledged { seating: seating.rank(), ..Acknowledged::default() };
 
         memory.acknowledge(secret("origin-0").public(), claim);
         assert_eq!(memory.acknowledged(), Acknowledged::default());

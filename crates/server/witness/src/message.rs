@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use ridgeline_proof::limits::KEYS_MAX;
-use ridgeline_proof::{Hash, KeyId, KeyRow, TablesChanges, TablesHead, Word, codec};
+use ridgeline_proof::{Hash, KeyId, KeyRow, Rank, TablesChanges, TablesHead, Word, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::head::{Head, Position};
-use crate::rule::{Rank, Settled};
+use crate::rule::Rule;
 
 /// Drawn at each start.
 pub(crate) type Life = [u8; 8];
@@ -75,7 +75,7 @@ pub(crate) struct Holdings {
 /// The latest state that is known to be acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Acknowledged {
-    pub seating: Settled,
+    pub seating: Rank,
     pub era: u64,
     pub catalogue_size: u64,
 }
@@ -87,4 +87,14 @@ pub(crate) struct Report {
     pub counted_under: Option<Rank>,
     /// The seating of the state on its disk.
     pub stored_under: Option<Rank>,
+}
+
+impl Report {
+    /// Whether its witness can help to acknowledge: it counts, or it has left and forgotten nothing.
+    pub fn can_help(&self, rule: &Rule, place: usize) -> bool {
+        match place < rule.panel.size() {
+            true => self.counted_under == Some(rule.rank),
+            false => self.counted_under.is_some() && rule.has_left(place, self.stored_under),
+        }
+    }
 }

@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Link, LinkError, within};
 use ridgeline_proof::limits::UNLOGGED_REVOCATIONS_MAX;
 use ridgeline_proof::{
-    Bulletin, Certificate, Hash, KeyRow, Places, Revocation, Seat, Seating, Signed, Tables, Word,
+    Bulletin, Certificate, Hash, KeyRow, Places, Revocation, Seating, Signed, Tables, Word,
 };
 use ridgeline_registry_client::Witnessed;
 use tokio::time::timeout;
@@ -16,8 +16,7 @@ use crate::Witness;
 use crate::calls::Answer;
 use crate::head::{Position, State};
 use crate::limits::{UNLOGGED_BY_KEY_MAX, UNLOGGED_BY_OPERATOR_MAX, WORDS_WAIT_MAX};
-use crate::message::{Acknowledged, Report, Want};
-use crate::rule::Settled;
+use crate::message::{Acknowledged, Want};
 
 /// A state that has all that was acknowledged before some nonces were drawn.
 #[derive(Clone, Debug)]
@@ -64,8 +63,8 @@ impl Witness {
     }
 
     async fn gather_words(&self, seating: &Seating, nonces: Hash) -> Option<Attested> {
-        let mut answers =
-            self.ask_all(seating.witnesses().map(|witness| (witness, Want::Word(nonces))), None);
+        let want_of = |place| Some(Want::Word(nonces)).filter(|_| place < seating.panel().size());
+        let mut answers = self.ask_all(seating, want_of, None);
         let mut states = BTreeMap::<Position, State>::new();
         let mut words = Vec::<(Position, Word)>::new();
         while let Some((_, answer)) = answers.next().await {
@@ -133,7 +132,7 @@ impl Witness {
         let want = Want::State(head.position(), catalogue.size);
         let spread = self.ask_to_hold(head.seating(), want, Some(state)).await;
         if spread == Spread::Acknowledged {
-            let seating = Settled::of(head.seating());
+            let seating = head.seating().rank();
             let acknowledged = Acknowledged { seating, era, catalogue_size: catalogue.size };
             self.update(|memory| memory.acknowledge(self.me.key, acknowledged));
         }
@@ -164,55 +163,52 @@ impl Witness {
 
     async fn ask_to_hold(&self, seating: &Seating, want: Want, state: Option<&State>) -> Spread {
         let rule = self.memory.lock().rule(seating);
-        // Drained replicas could give a lease under an earlier seating, until they hear of this one.
-        let drained = seating.drained.iter().filter(|_| rule.settled != rule.seating);
-        let asked = seating.witnesses().map(|witness| (witness, want));
-        let asked =
-            Vec::from_iter(asked.chain(drained.map(|replica| (replica, Want::Word(Hash::ZERO)))));
         let stamps = {
             let contacts = self.contacts.lock();
             let stamp = |key| Some(contacts.get(key)?.report?.0.stamp);
-            Vec::from_iter(asked.iter().map(|(witness, _)| stamp(&witness.key)))
+            Vec::from_iter(seating.witnesses_and_departed().map(|witness| stamp(&witness.key)))
         };
-        let mut answers = self.ask_all(asked, state);
+        // One that has left only has to hear of that, as it does from any call.
+        let want_of = |place| match place < rule.panel.size() {
+            true => Some(want),
+            false if rule.concerns(place) => Some(Want::Word(Hash::ZERO)),
+            false => None,
+        };
+        let mut answers = self.ask_all(seating, want_of, state);
         let [mut counting, mut holding, mut steady] = [Places::default(); 3];
-        let mut told = 0;
         while let Some((place, answer)) = answers.next().await {
             let Some(Answer { reply, .. }) = answer else { continue };
-            let Report { stamp, counted_under, stored_under } = reply.report;
-            let is_steady = stamps[place] == Some(stamp);
-            if place >= rule.panel.size() {
-                let has_left_since = counted_under >= Some(rule.settled.rank);
-                told += usize::from(
-                    is_steady && has_left_since && stored_under == Some(seating.rank()),
-                );
-            } else if counted_under == Some(seating.rank()) {
-                counting.insert(place);
-                if reply.holds {
-                    holding.insert(place);
-                }
-                if reply.holds && is_steady {
+            if !reply.report.can_help(&rule, place) {
+                continue;
+            }
+            counting.insert(place);
+            if reply.holds || place >= rule.panel.size() {
+                holding.insert(place);
+                if stamps[place] == Some(reply.report.stamp) {
                     steady.insert(place);
                 }
             }
-            if rule.acknowledges(steady, told) {
+            if rule.acknowledges(steady) {
                 return Spread::Acknowledged;
             }
-            if rule.acknowledges(holding, told) {
+            if rule.acknowledges(holding) {
                 // Their stamps are known now, and the rest may be slow to answer.
                 return Spread::UnderWay;
             }
         }
-        if rule.acknowledges(counting, told) { Spread::UnderWay } else { Spread::TooFew }
+        if rule.acknowledges(counting) { Spread::UnderWay } else { Spread::TooFew }
     }
 
+    /// Asks each witness for what is wanted of its place, if anything is.
     fn ask_all<'a>(
         &'a self,
-        asked: impl IntoIterator<Item = (&'a Seat, Want)>,
-        state: Option<&'a State>,
+        seating: &Seating,
+        want_of: impl Fn(usize) -> Option<Want>,
+        state: Option<&State>,
     ) -> FuturesUnordered<impl Future<Output = (usize, Option<Answer>)> + 'a> {
         let answers = FuturesUnordered::new();
-        for (place, (witness, want)) in asked.into_iter().enumerate() {
+        for (place, witness) in seating.witnesses_and_departed().enumerate() {
+            let Some(want) = want_of(place) else { continue };
             let answer = self.ask(witness, want, state);
             answers.push(async move { (place, answer.await) });
         }

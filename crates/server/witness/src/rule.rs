@@ -3,7 +3,8 @@
 //! The rules keep one fact true: *the witnesses that count and lack an acknowledged change are too few
 //! to give a lease*, under the present seating and under every earlier one.
 //!
-//! 1. A change is acknowledged once most witnesses have stored it, and the others give no lease.
+//! 1. A change is acknowledged once most witnesses have stored it, and the others give no lease. Nor
+//!    may they give one under an earlier seating, together with those that have left and do not know it.
 //! 2. One that may have forgotten counts again once it has copied from enough for a lease. One of those
 //!    has each acknowledged change.
 //! 3. A change that is on its way may not have reached any of them, while its sender has counted the
@@ -15,36 +16,18 @@ mod model;
 #[cfg(test)]
 mod sums;
 
-use ridgeline_proof::{Panel, Places, Seating, lab};
-use serde::{Deserialize, Serialize};
+use ridgeline_proof::{FormerPanel, Panel, Places, Rank, Seating, lab};
 
-/// Orders seatings.
-pub(crate) type Rank = (u64, u64);
-
-/// A seating under which something has been acknowledged. No earlier one gives a lease any more.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Settled {
-    pub rank: Rank,
-    pub turnover: u64,
-}
-
-impl Settled {
-    pub fn of(seating: &Seating) -> Self {
-        Self { rank: seating.rank(), turnover: seating.turnover }
-    }
-}
-
-/// The rules under one seating.
-#[derive(Clone, Copy, Debug)]
+/// The rules under one seating. Places are those of [`Seating::witnesses_and_departed`].
+#[derive(Clone, Debug)]
 pub(crate) struct Rule {
     pub panel: Panel,
-    pub seating: Settled,
-    /// The latest that is known. An earlier one only makes the rules stricter. A poll must go by
-    /// what was known when it began.
-    pub settled: Settled,
+    pub rank: Rank,
+    /// The earlier panels that may still give leases. A poll must go by what was known when it began.
+    pub former: Vec<FormerPanel>,
 }
 
-/// Whom a witness has copied from since it started. Each of them had stored the present seating.
+/// Whom a witness has copied from since it started. Each had stored the present seating, or that it has left.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Heard {
     /// All of them, and itself.
@@ -59,28 +42,37 @@ pub(crate) struct Heard {
 }
 
 impl Rule {
-    pub fn new(seating: &Seating, settled: Settled) -> Self {
-        Self { panel: seating.panel(), seating: Settled::of(seating), settled }
+    /// Something has been acknowledged under the `settled` seating, so no earlier one gives a lease any
+    /// more. An earlier rank only makes the rules stricter.
+    pub fn new(seating: &Seating, settled: Rank) -> Self {
+        let former = seating.former.iter().filter(|former| former.rank >= settled);
+        Self { panel: seating.panel(), rank: seating.rank(), former: former.copied().collect() }
     }
 
-    /// Whether a change is safe with these witnesses, which count and have stored it. `told` have left
-    /// since the settled seating, and have stored that.
-    pub fn acknowledges(&self, holders: Places, told: usize) -> bool {
-        let lacking = self.panel.others(holders);
+    /// Whether the answer of the witness at this place can matter.
+    pub fn concerns(&self, place: usize) -> bool {
+        place < self.panel.size() || self.former.iter().any(|former| former.contains(place))
+    }
+
+    /// Whether a witness has left, and knows that from the seating that it has stored.
+    pub fn has_left(&self, place: usize, stored_under: Option<Rank>) -> bool {
+        let Some(stored) = stored_under else { return false };
+        let mut its_panels = self.former.iter().filter(|former| former.contains(place));
+        // A seating after the present one might name it again.
+        place >= self.panel.size()
+            && stored <= self.rank
+            && its_panels.all(|former| former.rank < stored)
+    }
+
+    /// Whether a change is safe with these witnesses. Each has forgotten nothing, and either counts and
+    /// has stored the change, or [has left](Self::has_left).
+    pub fn acknowledges(&self, informed: Places) -> bool {
         if lab::planted("ack-few-witnesses") {
-            return holders.count() + self.panel.lease_size() >= self.panel.size();
+            return self.panel.others(informed).count() <= self.panel.lease_size();
         }
-        if 2 * holders.count() <= self.panel.size() {
-            return false;
-        }
-        if self.settled == self.seating {
-            return !self.panel.gives_lease(lacking);
-        }
-        // Under an earlier seating, those that have left since could give a lease with the lacking.
-        // One of the told may have added no turnover, if a lease came to need one fewer as it left.
-        let departed = self.turnover().saturating_sub(told.saturating_sub(1) as u64);
-        let unaware = departed.saturating_add(lacking.count() as u64);
-        lacking.count() == 0 || unaware < self.panel.lease_size() as u64
+        let unaware = informed.complement();
+        self.panel.acknowledges(informed)
+            && !self.former.iter().any(|former| former.can_be_misled_by(unaware))
     }
 
     /// Whether a witness that has copied from these has every acknowledged change that it may not lack.
@@ -92,22 +84,13 @@ impl Rule {
         self.panel.gives_lease(heard.counting)
             || heard.former.is_some_and(is_handed_over)
             // Without origins, the whole panel may have gone back to an earlier seating.
-            || (self.panel.origins > 0 || heard.has_registry)
-                && self.panel.others(heard.all).count() <= self.unheard_max()
+            || (self.panel.origins > 0 || heard.has_registry) && self.includes_a_holder(heard.all)
     }
 
-    /// After a power cut, none counts. Few can have lost their disks, so two that have a change are left.
-    fn unheard_max(&self) -> usize {
-        let has_lost_no_holder = match self.panel.size() {
-            ..4 => return 0,
-            // A fifth may have left without any turnover, since a lease then needs one fewer.
-            4 => self.settled == self.seating,
-            _ => self.turnover() == 0,
-        };
-        usize::from(has_lost_no_holder && self.panel.origins > 0)
-    }
-
-    fn turnover(&self) -> u64 {
-        self.seating.turnover.saturating_sub(self.settled.turnover)
+    /// After a power cut, none counts. Few can have lost their disks, so nearly all include a holder of
+    /// each acknowledged change.
+    fn includes_a_holder(&self, heard: Places) -> bool {
+        self.panel.others(heard).count() <= self.panel.unheard_max()
+            && !self.former.iter().any(|former| former.may_depend_on(heard.complement()))
     }
 }

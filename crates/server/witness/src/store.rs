@@ -14,13 +14,12 @@ use std::sync::Arc;
 
 use ridgeline_durable::seal::{Seal, Stamp};
 use ridgeline_durable::{folder_of, state_file, sync_folder};
-use ridgeline_proof::{Hash, SignedSeating, Tables, random_bytes};
+use ridgeline_proof::{Hash, Rank, SignedSeating, Tables, random_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
 use crate::memory::{Kept, Revocations, digest};
-use crate::rule::Settled;
 
 pub(crate) const FORMAT: u8 = 1;
 
@@ -30,7 +29,7 @@ pub(crate) struct HeadFile {
     stamps: [Stamp; 2],
     head: Option<Arc<Head>>,
     counted_under: Option<SignedSeating>,
-    settled: Settled,
+    settled: Rank,
     revocations: Hash,
 }
 

@@ -8,7 +8,7 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{KeyId, KeyRow, Member, PublicKey, SignedSeating, random_bytes};
+use ridgeline_proof::{KeyId, KeyRow, Member, PublicKey, Rank, SignedSeating, random_bytes};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -111,6 +111,11 @@ impl Witness {
     pub fn has_acknowledged(&self, era: u64, size: u64) -> bool {
         let acknowledged = self.memory.lock().acknowledged();
         size == 0 || acknowledged.era == era && acknowledged.catalogue_size >= size
+    }
+
+    /// The latest seating under which something is known to have been acknowledged.
+    pub fn settled(&self) -> Rank {
+        self.memory.lock().kept().settled
     }
 
     /// The revocations that it holds, of keys that are valid in its state.

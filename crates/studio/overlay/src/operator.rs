@@ -6,6 +6,7 @@
 //! edges.toml           the signed list of edges, for launchers
 //! seats.toml           the latest seating that is known to have been in force
 //! seats-latest.toml    the latest seating that was signed
+//! seats-settled.toml   the latest under which a change is known to have been acknowledged
 //! members/ID.toml      the latest signed record of each node
 //! members.lock         held by the command that is changing a node
 //! records.lock         held while records, and the files that follow from them, are written

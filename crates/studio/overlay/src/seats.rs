@@ -1,20 +1,22 @@
 //! The registry's seats, which follow from the records of its replicas.
 //!
 //! The folder keeps two seatings. Replicas get the latest that was signed. Relays, origins and players
-//! get the latest that is known to have been in force, since they would refuse any earlier one.
+//! get the latest that is known to have been in force, since they would refuse any earlier one. It also
+//! notes the latest under which a change was acknowledged, so that the next need not list older witnesses.
 
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ridgeline_config::{NodeSection, read_seating, write_seating};
-use ridgeline_proof::limits::SEATS_MAX;
+use ridgeline_proof::limits::{DEPARTED_MAX, FORMER_PANELS_MAX, SEATS_MAX};
 use ridgeline_proof::{
-    Era, EraPermit, EraRequest, Label, Member, Role, Seat, Seating, SignedSeating, era,
+    Era, EraPermit, EraRequest, Label, Member, Rank, Role, Seat, Seating, SignedSeating, era,
 };
 
 use crate::Operator;
 
 const LATEST: &str = "seats-latest.toml";
+const SETTLED: &str = "seats-settled.toml";
 
 /// Leaves room for later eras, also in a JSON number.
 pub const ERA_MAX: u64 = (1 << 53) - (1 << 48);
@@ -37,7 +39,7 @@ impl Operator {
     pub fn require_signed_changes(&self) -> Result<SignedSeating> {
         let _writing = self.lock_records();
         let last = self.last_seating()?;
-        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, true)
+        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, true, &[])
     }
 
     /// Answers a replica's request for an era, which is also above `above_era`.
@@ -80,6 +82,49 @@ impl Operator {
             }
         }
         Ok(())
+    }
+
+    /// Keeps a seating under which the registry has had a change acknowledged. It has been in force.
+    pub fn note_settled(&self, seating: &SignedSeating) -> Result<()> {
+        self.note_in_force(seating)?;
+        let _writing = self.lock_records();
+        if !seating.former.is_empty() && seating.rank() > self.settled()? {
+            write_seating(&self.settled_file(), seating)?;
+        }
+        Ok(())
+    }
+
+    /// The former witnesses that may be holding up changes, as far as this folder knows.
+    pub fn awaited_witnesses(&self) -> Result<Vec<Label>> {
+        let settled = self.settled()?;
+        let last = self.last_seating()?.filter(|last| last.rank() > settled);
+        Ok(last.iter().flat_map(|last| last.awaited()).map(|seat| seat.id.clone()).collect())
+    }
+
+    /// Signs that these former witnesses will never run again, with any key that has been ended.
+    pub fn declare_stopped(&self, ids: &[Label]) -> Result<SignedSeating> {
+        let _writing = self.lock_records();
+        let last = self.last_seating()?.context("the overlay has no witnesses yet")?;
+        if let Some(id) = self.missed_replica()? {
+            bail!("this folder has missed a change of {id}: use the latest folder, or expel {id}");
+        }
+        let members = self.members()?;
+        let mut stopped = Vec::new();
+        for id in ids {
+            let member = members.iter().find(|member| member.id == *id);
+            let member = member.with_context(|| format!("the overlay has no node {id}"))?;
+            let has_ended =
+                |seat: &&Seat| seat.id == *id && (member.is_expelled() || seat.key != member.key);
+            let before = stopped.len();
+            stopped.extend(last.witnesses_and_departed().filter(has_ended).cloned());
+            ensure!(
+                stopped.len() > before || member.is_expelled(),
+                "{id} is not expelled, and no old key of its is awaited. To send an earlier statement \
+                 again, run `overlay sync`"
+            );
+        }
+        let signed_changes = last.signed_changes;
+        self.sign_seating_with(last.era, Some(last), signed_changes, &stopped)
     }
 
     /// Puts the seating that a node starts from beside its seeds.
@@ -137,7 +182,7 @@ impl Operator {
 
     fn sign_seating(&self, era: Option<Era>, last: Option<SignedSeating>) -> Result<SignedSeating> {
         let signed_changes = last.as_ref().is_some_and(|last| last.signed_changes);
-        self.sign_seating_with(era, last, signed_changes)
+        self.sign_seating_with(era, last, signed_changes, &[])
     }
 
     fn sign_seating_with(
@@ -145,21 +190,36 @@ impl Operator {
         era: Option<Era>,
         last: Option<SignedSeating>,
         signed_changes: bool,
+        stopped: &[Seat],
     ) -> Result<SignedSeating> {
         let members = self.members()?;
         let seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
         let mut seating = seating.with_witnesses(&members, last.as_deref());
         seating.signed_changes = signed_changes;
-        if let Some(last) = last.filter(|last| **last == seating) {
-            if last.is_later_than(self.last_signed()?.as_ref()) {
-                write_seating(&self.latest_file(), &last)?;
+        if let Some(last) = &last {
+            seating.departed = last.departed.clone();
+            seating.former = last.former.clone();
+            if **last == seating && stopped.is_empty() {
+                if last.is_later_than(self.last_signed()?.as_ref()) {
+                    write_seating(&self.latest_file(), last)?;
+                }
+                return Ok(last.clone());
             }
-            return Ok(last);
         }
         ensure!(!seating.seats.is_empty(), "the overlay has no active registry replica");
         ensure!(
             seating.seats.len().max(seating.drained.len()) <= SEATS_MAX,
             "a registry has at most {SEATS_MAX} active replicas, and as many drained ones"
+        );
+        if let Some(last) = &last {
+            seating = seating.succeeding(last, self.settled()?, stopped);
+        }
+        let departed = Vec::from_iter(seating.departed.iter().map(|seat| seat.id.as_str()));
+        ensure!(
+            departed.len() <= DEPARTED_MAX && seating.former.len() <= FORMER_PANELS_MAX,
+            "too many former witnesses may still run: {}. Name those that are stopped for good with \
+             `ridgeline overlay stopped`",
+            departed.join(", ")
         );
         // So a folder that has missed changes of replicas signs a number that the registry refuses.
         let replicas = members.iter().filter(|member| member.role == Role::Registry);
@@ -167,6 +227,15 @@ impl Operator {
         let seating = SignedSeating::sign(&self.root, seating);
         write_seating(&self.latest_file(), &seating)?;
         Ok(seating)
+    }
+
+    fn settled(&self) -> Result<Rank> {
+        let settled = read_seating(&self.settled_file(), &self.config().anchor)?;
+        Ok(settled.map(|seating| seating.rank()).unwrap_or_default())
+    }
+
+    fn settled_file(&self) -> PathBuf {
+        self.config().path().with_file_name(SETTLED)
     }
 
     fn latest_file(&self) -> PathBuf {

@@ -184,7 +184,9 @@ impl Clients {
             replicas.insert(replica.id.clone(), replica.clone());
             let number = replicas.values().map(|replica| replica.serial).sum();
             let mut last = self.seating.lock();
-            *last = Seating::of(None, number, replicas.values()).with_witnesses(&[], Some(&last));
+            let next =
+                Seating::of(None, number, replicas.values()).with_witnesses(&[], Some(&last));
+            *last = next.succeeding(&last, Default::default(), &[]);
             SignedSeating::sign(&operator(), last.clone())
         };
         while let Err(Error::Unavailable { .. }) =

@@ -275,7 +275,7 @@ impl Desk {
             Query::AwaitedOrigins => {
                 Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
             }
-            Query::Seats => Answer::Seats(ledger.seats().clone()),
+            Query::Seats => Answer::Seats(ledger.seats().clone(), self.node.witness.settled()),
             Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {
                 let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));

@@ -1,4 +1,4 @@
-//! Explores every order of one revocation's spread, reboots, lost disks and one change of witnesses,
+//! Explores every order of one revocation's spread, reboots, lost disks and up to two changes of witnesses,
 //! under the real [`Rule`]. A revocation is the hard case, since the registry's log may lack it.
 //!
 //! Any number of witnesses may be rebooted at once, which includes a power cut to all. One at a time
@@ -20,7 +20,13 @@ enum Variant {
     /// After a power cut, two may stay unheard.
     TwoUnheard,
     /// A new seating is treated as settled from the start.
-    IgnoreTurnover,
+    IgnoreFormerPanels,
+    /// All the present witnesses together can always acknowledge.
+    AllSuffice,
+    /// One that has heard all the present witnesses counts, whoever has left.
+    CountWithoutTheDeparted,
+    /// One that is named again counts as if it had never left.
+    ReturnUnchanged,
     /// A witness of a new seating counts without asking anyone.
     NoHandOver,
 }
@@ -28,9 +34,11 @@ enum Variant {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Witness {
     is_origin: bool,
-    /// Whether each of the two seatings names it.
-    is_named: [bool; 2],
-    /// The later seating that it holds.
+    /// Whether each seating names it.
+    is_named: [bool; 3],
+    /// It never runs, and the operator has signed that.
+    is_stopped: bool,
+    /// The latest seating that it holds.
     held: usize,
     counted_under: Option<usize>,
     has_revocation: bool,
@@ -45,8 +53,12 @@ struct Witness {
 }
 
 impl Witness {
-    fn knows_that_it_has_left(&self) -> bool {
-        !self.is_named[1] && self.held == 1 && self.counted_under.is_some()
+    fn hold(&mut self, seating: usize, variant: Variant) {
+        if seating > self.held {
+            let returns = self.is_named[seating] && !self.is_named[self.held];
+            self.counted_under.take_if(|_| returns && variant != Variant::ReturnUnchanged);
+            self.held = seating;
+        }
     }
 
     fn counts_under(&self, seating: usize) -> bool {
@@ -66,14 +78,32 @@ struct World {
     is_acknowledged: bool,
 }
 
+fn rank(seating: usize) -> Rank {
+    (0, seating as u64)
+}
+
+/// Whether a poll under `seating` can count this witness.
+fn is_informed(rule: &Rule, seating: usize, place: usize, witness: &Witness) -> bool {
+    witness.counts_under(seating)
+        || witness.counted_under.is_some() && rule.has_left(place, Some(rank(witness.held)))
+}
+
 impl World {
+    /// The witnesses of a seating and then all others, each with its index in the world.
+    fn in_order(&self, seating: usize) -> impl Iterator<Item = (usize, &Witness)> {
+        let all = self.witnesses.iter().enumerate();
+        let named = all.clone().filter(move |(_, witness)| witness.is_named[seating]);
+        named.chain(all.filter(move |(_, witness)| !witness.is_named[seating]))
+    }
+
+    fn all_places(&self, seating: usize, is_wanted: impl Fn(usize, &Witness) -> bool) -> Places {
+        let all = self.in_order(seating).enumerate();
+        all.filter(|(place, (_, one))| is_wanted(*place, one)).map(|(place, _)| place).collect()
+    }
+
+    /// Among those that the seating names.
     fn places(&self, seating: usize, is_wanted: impl Fn(&Witness) -> bool) -> Places {
-        let named = self.witnesses.iter().filter(|witness| witness.is_named[seating]);
-        named
-            .enumerate()
-            .filter(|(_, witness)| is_wanted(witness))
-            .map(|(place, _)| place)
-            .collect()
+        self.all_places(seating, |_, witness| witness.is_named[seating] && is_wanted(witness))
     }
 
     fn panel(&self, seating: usize) -> Panel {
@@ -82,19 +112,26 @@ impl World {
     }
 
     fn rule(&self, seating: usize, settled: usize) -> Rule {
-        let gone = self.places(0, |witness| !witness.is_named[1]).count();
-        let turnover = gone + self.panel(1).lease_size() - self.panel(0).lease_size();
-        let numbers = |seating: usize| Settled {
-            rank: (0, seating as u64),
-            turnover: (seating * turnover) as u64,
+        let former = |earlier: usize| {
+            let of_kind = |is_origin| {
+                self.all_places(seating, |_, one| {
+                    one.is_named[earlier] && one.is_origin == is_origin && !one.is_stopped
+                })
+            };
+            FormerPanel {
+                rank: rank(earlier),
+                panel: self.panel(earlier),
+                seats: of_kind(false),
+                origins: of_kind(true),
+            }
         };
-        let settled = numbers(settled.min(seating));
-        Rule { panel: self.panel(seating), seating: numbers(seating), settled }
+        let former = (settled..seating).map(former).collect();
+        Rule { panel: self.panel(seating), rank: rank(seating), former }
     }
 
     /// Fewer than half of the seats, and fewer than half of the origins, may be without their disks.
     fn is_within_fault_model(&self) -> bool {
-        (0..2).all(|seating| {
+        (0..3).all(|seating| {
             [false, true].into_iter().all(|is_origin| {
                 let all = self.places(seating, |one| one.is_origin == is_origin).count();
                 let lost =
@@ -115,8 +152,8 @@ impl World {
         self.poll = poll;
         self.settled_before = poll.map_or(0, |seating| seating.min(self.settled));
         for witness in &mut self.witnesses {
-            witness.is_steady =
-                poll.is_some_and(|seating| witness.is_named[seating] || seating == 1);
+            witness.is_steady = !witness.is_stopped
+                && poll.is_some_and(|seating| witness.is_named[..=seating].contains(&true));
             witness.has_answered = false;
         }
     }
@@ -128,9 +165,10 @@ enum Step {
     Answer(usize),
     Reboot(usize),
     LoseDisk(usize),
-    HearOfSeating(usize),
-    /// Something else is acknowledged under the new seating.
-    Settle,
+    /// A witness, and the seating.
+    HearOfSeating(usize, usize),
+    /// Something else is acknowledged under this seating.
+    Settle(usize),
     BeginCopying(usize),
     CopyFrom(usize),
     /// From each witness whose bit is set.
@@ -152,13 +190,21 @@ struct Witnesses {
 
 impl Witnesses {
     /// `panel` has `r` for each replica and `o` for each origin. One after `-` leaves, and one after `+` joins.
+    /// One after `!` leaves and is declared stopped. For three seatings, a prefix such as `101` says which name it.
     fn new(panel: &str, variant: Variant, copying: Copying) -> Self {
         let witness = |word: &str| {
-            let is_named = [!word.starts_with('+'), !word.starts_with('-')];
-            let counted_under = Some(0).filter(|_| is_named[0]);
+            let is_named = match word.as_bytes() {
+                [b'+', _] => [false, true, true],
+                [b'-' | b'!', _] => [true, false, false],
+                &[first, second, third, _] => [first, second, third].map(|digit| digit == b'1'),
+                _ => [true; 3],
+            };
+            let is_stopped = word.starts_with('!');
+            let counted_under = Some(0).filter(|_| is_named[0] && !is_stopped);
             Witness {
                 is_origin: word.ends_with('o'),
                 is_named,
+                is_stopped,
                 counted_under,
                 ..Witness::default()
             }
@@ -167,27 +213,32 @@ impl Witnesses {
         witnesses.sort();
         let first =
             World { witnesses, poll: None, settled: 0, settled_before: 0, is_acknowledged: false };
-        Self { variant, copying, first, seatings: 1 + usize::from(panel.contains(['+', '-'])) }
+        let changes = if panel.contains('1') { 2 } else { panel.contains(['+', '-', '!']).into() };
+        Self { variant, copying, first, seatings: 1 + changes }
     }
 
     fn answer(&self, world: &mut World, at: usize) -> Option<()> {
-        let seating =
-            world.poll.filter(|&seating| world.witnesses[at].is_named[seating] || seating == 1)?;
+        let seating = world.poll?;
+        let mut rule = world.rule(seating, world.settled_before);
+        let place = world.in_order(seating).position(|(index, _)| index == at)?;
+        if !rule.concerns(place) {
+            return None;
+        }
         let witness = &mut world.witnesses[at];
-        witness.has_revocation = true;
-        witness.held = witness.held.max(seating);
+        // One that has left need not store it.
+        witness.has_revocation |= witness.is_named[seating];
+        witness.hold(seating, self.variant);
         let is_steady = std::mem::take(&mut witness.is_steady) || self.variant == Variant::NoStamps;
-        witness.has_answered |= is_steady
-            && (witness.counts_under(seating) || seating == 1 && witness.knows_that_it_has_left());
-        let told = world.places(0, |one| one.has_answered && !one.is_named[seating]).count();
-        let holders = world.places(seating, |witness| witness.has_answered);
-        let rule = world.rule(seating, world.settled_before);
+        witness.has_answered |= is_steady && is_informed(&rule, seating, place, witness);
+        let informed = world.all_places(seating, |_, witness| witness.has_answered);
+        let lacking = rule.panel.others(informed).count();
+        if self.variant == Variant::IgnoreFormerPanels {
+            rule.former.clear();
+        }
         world.is_acknowledged = match self.variant {
-            Variant::FewerHolders => holders.count() + rule.panel.lease_size() >= rule.panel.size(),
-            Variant::IgnoreTurnover => {
-                Rule { settled: rule.seating, ..rule }.acknowledges(holders, told)
-            }
-            _ => rule.acknowledges(holders, told),
+            Variant::FewerHolders => lacking <= rule.panel.lease_size(),
+            Variant::AllSuffice if lacking == 0 => true,
+            _ => rule.acknowledges(informed),
         };
         if world.is_acknowledged {
             world.set_poll(None);
@@ -197,23 +248,30 @@ impl Witnesses {
 
     fn copy(&self, world: &mut World, from: usize) -> Option<()> {
         let at = world.witnesses.iter().position(|witness| witness.is_copying)?;
-        let source = world.witnesses[from];
+        let source = Some(world.witnesses[from]).filter(|source| !source.is_stopped)?;
         let copier = &mut world.witnesses[at];
         copier.has_revocation |= source.has_revocation;
-        copier.held = copier.held.max(source.held);
+        copier.hold(source.held, self.variant);
         copier.report = Some((copier.held, copier.counted_under));
         let Witness { held: seating, counted_under: former, is_named, .. } = *copier;
         world.witnesses[from].is_steady &= former.is_some();
         world.witnesses[from].report = Some((source.held, source.counted_under));
-        let said = |panel, report| world.places(panel, |witness| witness.report == Some(report));
+        let mut rule = world.rule(seating, world.settled);
+        if self.variant == Variant::CountWithoutTheDeparted {
+            rule.former.clear();
+        }
+        let is_heard = |place, one: &Witness| {
+            let held = one.report.map(|(held, _)| held);
+            held == Some(seating) || rule.has_left(place, held.map(rank))
+        };
+        let hands_over =
+            |one: &Witness| one.is_named[seating] && one.report == Some((seating, former));
         let heard = Heard {
             has_registry: true,
-            all: world.places(seating, |one| one.report.is_some_and(|(held, _)| held == seating)),
-            counting: said(seating, (seating, Some(seating))),
-            former: former
-                .map(|former| (world.panel(former), said(former, (seating, Some(former))))),
+            all: world.all_places(seating, is_heard),
+            counting: world.places(seating, |one| one.report == Some((seating, Some(seating)))),
+            former: former.map(|former| (world.panel(former), world.places(former, hands_over))),
         };
-        let rule = world.rule(seating, world.settled);
         let is_lax = match self.variant {
             Variant::TwoUnheard => rule.panel.others(heard.all).count() <= 2,
             Variant::NoHandOver => seating == 1 && (former.is_some() || !is_named[0]),
@@ -249,9 +307,10 @@ impl Model for Witnesses {
         if !world.is_acknowledged {
             steps.extend((0..self.seatings).map(Step::BeginPoll));
         }
+        steps.extend((world.settled + 1..self.seatings).map(Step::Settle));
         let is_anyone_copying = world.witnesses.iter().any(|witness| witness.is_copying);
         for (at, witness) in world.witnesses.iter().enumerate() {
-            if at > 0 && world.witnesses[at - 1] == *witness {
+            if witness.is_stopped || at > 0 && world.witnesses[at - 1] == *witness {
                 continue;
             }
             steps.extend([
@@ -272,9 +331,8 @@ impl Model for Witnesses {
                     }
                 }
             }
-            if self.seatings == 2 {
-                steps.extend([Step::HearOfSeating(at), Step::Settle]);
-            }
+            let later = witness.held + 1..self.seatings;
+            steps.extend(later.map(|seating| Step::HearOfSeating(at, seating)));
         }
     }
 
@@ -293,12 +351,13 @@ impl Model for Witnesses {
                     return None;
                 }
             }
-            Step::HearOfSeating(at) => world.witnesses[at].held = 1,
-            Step::Settle => {
-                let holders = world.places(1, |witness| witness.counts_under(1));
-                let told = world.places(0, Witness::knows_that_it_has_left).count();
-                world.settled |=
-                    usize::from(world.rule(1, world.settled).acknowledges(holders, told));
+            Step::HearOfSeating(at, seating) => world.witnesses[at].hold(seating, self.variant),
+            Step::Settle(seating) => {
+                let rule = world.rule(seating, world.settled);
+                let informed = |place, one: &Witness| is_informed(&rule, seating, place, one);
+                if rule.acknowledges(world.all_places(seating, informed)) {
+                    world.settled = seating;
+                }
             }
             Step::BeginCopying(at) => world.witnesses[at].is_copying = true,
             Step::CopyAtOnce(at, set) => {
@@ -315,13 +374,13 @@ impl Model for Witnesses {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let is_safe = |_: &Self, world: &World| {
+        let is_safe = |model: &Self, world: &World| {
             let hides_it = |seating| {
                 let lacking =
                     world.places(seating, |one| one.counts_under(seating) && !one.has_revocation);
-                world.panel(seating).gives_lease(lacking)
+                world.panel(seating).can_be_misled_by(lacking)
             };
-            !world.is_acknowledged || !(0..2).any(hides_it)
+            !world.is_acknowledged || !(0..model.seatings).any(hides_it)
         };
         let is_done = |model: &Self, world: &World| {
             let last = model.seatings - 1;
@@ -359,6 +418,25 @@ fn nor_while_the_witnesses_change() {
 }
 
 #[test]
+fn nor_if_those_that_leave_are_enough_for_a_lease() {
+    holds_for(Copying::CallByCall, &["-r +r", "r -r -r", "r !r !r"]);
+    holds_for(Copying::AtOnce, &["r r -r -o", "r r r !o !o !o"]);
+}
+
+#[test]
+fn nor_across_two_changes() {
+    holds_for(Copying::AtOnce, &["r 110r 100r", "r r 101r", "r 011r 001r", "110r 011r 001r"]);
+}
+
+/// Explores the panels in `RIDGELINE_PANELS`, which commas part.
+#[test]
+#[ignore = "takes as long as the panels need"]
+fn nor_in_given_panels() {
+    let panels = std::env::var("RIDGELINE_PANELS").unwrap_or("r r r 101r".to_owned());
+    holds_for(Copying::AtOnce, &Vec::from_iter(panels.split(',')));
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn nor_in_a_larger_panel() {
     holds_for(
@@ -375,7 +453,10 @@ fn each_weaker_rule_lets_one_be_hidden() {
         (Variant::TrustTheDisk, "r r r o o o"),
         (Variant::NoStamps, "r r r o o o"),
         (Variant::TwoUnheard, "r r r o o o"),
-        (Variant::IgnoreTurnover, "r r r -o"),
+        (Variant::IgnoreFormerPanels, "r r r -o"),
+        (Variant::AllSuffice, "r r -r -o"),
+        (Variant::CountWithoutTheDeparted, "r -r -r"),
+        (Variant::ReturnUnchanged, "r r r 101r"),
         (Variant::NoHandOver, "r r r +o"),
     ] {
         let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker();
@@ -393,8 +474,9 @@ fn any_two_may_be_down_and_so_may_a_minority_of_each_kind() {
         ((3, 3), (1, 3), true, Some(1)),
         ((3, 3), (0, 3), false, Some(0)),
         ((3, 3), (2, 0), false, None),
-        ((3, 4), (0, 4), false, Some(1)),
-        ((3, 4), (1, 2), false, Some(0)),
+        ((3, 4), (1, 4), true, Some(1)),
+        ((3, 4), (0, 4), false, Some(0)),
+        ((3, 4), (1, 2), false, None),
         ((5, 3), (3, 2), true, Some(1)),
         ((5, 3), (0, 3), false, Some(0)),
         ((5, 3), (2, 1), false, None),
@@ -404,9 +486,8 @@ fn any_two_may_be_down_and_so_may_a_minority_of_each_kind() {
     ] {
         let panel = Panel { seats: all.0, origins: all.1 };
         let places = Places::from_iter((0..up.0).chain(all.0..all.0 + up.1));
-        let rule = Rule { panel, seating: Settled::default(), settled: Settled::default() };
         assert_eq!(
-            (rule.acknowledges(places, 0), panel.spare(places)),
+            (panel.acknowledges(places), panel.spare(places)),
             (acknowledges, spare),
             "{up:?} of {all:?}"
         );

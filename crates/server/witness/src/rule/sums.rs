@@ -18,7 +18,11 @@ fn seat(replicas: &[usize], origins: &[usize], last: Option<&Seating>) -> Seatin
         members.push(origin);
     }
     let number = last.map_or(1, |last| last.number + 1);
-    Seating::of(None, number, &members).with_witnesses(&members, last)
+    let seating = Seating::of(None, number, &members).with_witnesses(&members, last);
+    match last {
+        Some(last) => seating.succeeding(last, Rank::default(), &[]),
+        None => seating,
+    }
 }
 
 fn first_seatings() -> impl Iterator<Item = Seating> {
@@ -49,76 +53,117 @@ fn subsets(panel: Panel) -> impl Iterator<Item = Vec<usize>> {
     (0..1 << panel.size()).map(places)
 }
 
-/// Whether something can be acknowledged under `next` while those that lack it give a lease under `last`.
-/// Of those that have left, `told` replicas know that.
-fn can_hide(last: &Seating, next: &Seating, told: usize) -> bool {
-    let rule = Rule::new(next, Settled::of(last));
-    subsets(next.panel()).any(|holders| {
-        rule.acknowledges(holders.iter().copied().collect(), told)
-            && last.panel().gives_lease(unaware(last, next, &holders, told))
-    })
+fn places(some: &[usize]) -> Places {
+    some.iter().copied().collect()
 }
 
-/// By their places in `last`, where the replicas that have left come first.
-fn unaware(last: &Seating, next: &Seating, holders: &[usize], told: usize) -> Places {
-    let holds = |key| next.witness_place(key).is_some_and(|place| holders.contains(&place));
-    let witnesses = last.witnesses().enumerate().skip(told);
-    witnesses.filter(|(_, witness)| !holds(&witness.key)).map(|(place, _)| place).collect()
+/// All but the `informed` of `next`, by their places in `last`.
+fn unaware(last: &Seating, next: &Seating, informed: &[usize]) -> Places {
+    let keys = Vec::from_iter(next.witnesses_and_departed().map(|witness| witness.key));
+    last.panel().others(informed.iter().filter_map(|&at| last.witness_place(&keys[at])).collect())
+}
+
+/// Checks that the last of these seatings acknowledges exactly when that is safe under each.
+fn assert_exact(history: &[&Seating]) {
+    let next = history[history.len() - 1];
+    let rule = Rule::new(next, history[0].rank());
+    for informed in subsets(Panel { seats: next.witnesses_and_departed().count(), origins: 0 }) {
+        let hides = |last: &&Seating| last.panel().can_be_misled_by(unaware(last, next, &informed));
+        let is_safe = next.panel().acknowledges(places(&informed)) && !history.iter().any(hides);
+        assert_eq!(rule.acknowledges(places(&informed)), is_safe, "{informed:?} of {history:?}");
+    }
 }
 
 #[test]
-fn those_that_leave_hide_nothing_unless_they_are_enough_for_a_lease() {
+fn those_that_leave_hide_nothing_and_hold_up_no_safe_change() {
     for last in first_seatings() {
         for next in successors(&last) {
-            let left = last.seats.iter().filter(|seat| !next.seats.contains(seat)).count();
-            let all = Vec::from_iter(0..next.panel().size());
-            for told in 0..=left {
-                let are_enough = last.panel().gives_lease(unaware(&last, &next, &all, told));
-                assert_eq!(can_hide(&last, &next, told), are_enough, "{last:?} {next:?} {told}");
-            }
+            assert_exact(&[&last, &next]);
         }
     }
 }
 
-/// Nothing tells them from three that are dead, and those must not block changes for good.
 #[test]
-#[should_panic(expected = "known issue")]
 fn three_origins_that_are_expelled_while_cut_off_hide_nothing() {
-    let last = seat(&[0, 1, 2], &[0, 1, 2], None);
-    assert!(!can_hide(&last, &seat(&[0, 1, 2], &[], Some(&last)), 0), "known issue");
+    let first = seat(&[0, 1, 2], &[0, 1, 2], None);
+    let second = seat(&[0, 1, 2], &[0, 1], Some(&first));
+    let third = seat(&[0, 1, 2], &[0], Some(&second));
+    let last = seat(&[0, 1, 2], &[], Some(&third));
+    assert_exact(&[&first, &second, &third, &last]);
+    let replicas = places(&[0, 1, 2]);
+    assert!(!Rule::new(&last, first.rank()).acknowledges(replicas));
+    assert_eq!(last.awaited().len(), 3);
+
+    let declared = last.clone().succeeding(&last, first.rank(), &last.departed);
+    assert!(Rule::new(&declared, first.rank()).acknowledges(replicas));
 }
 
-/// It says that it holds a change, and then gives its word without. One more holder would end that, and
-/// two witnesses that are down would then block revocations.
+#[test]
+fn a_dead_replicas_new_key_holds_up_nothing_among_four_witnesses() {
+    let last = seat(&[0, 1, 2], &[0], None);
+    let next = seat(&[0, 1, 3], &[0], Some(&last));
+    assert!(Rule::new(&next, last.rank()).acknowledges(places(&[0, 1, 3])));
+}
+
+#[test]
+fn a_seating_lists_only_the_panels_that_can_matter() {
+    let mut last = seat(&[0, 1, 2], &[0, 1, 2], None);
+    for _ in 0..10 {
+        let drained = seat(&[0, 1], &[0, 1, 2], Some(&last));
+        last = seat(&[0, 1, 2], &[0, 1, 2], Some(&drained));
+    }
+    assert_eq!((last.former.len(), last.departed.len()), (1, 0));
+
+    let replaced = seat(&[0, 1, 3], &[0, 1, 2], Some(&last));
+    assert_eq!((replaced.former.len(), replaced.departed.len()), (2, 1));
+    let next = replaced.clone().succeeding(&replaced, replaced.rank(), &[]);
+    assert_eq!((next.former.len(), next.departed.len()), (0, 0));
+}
+
+/// Whether a thief can say that it holds a change, and then complete a lease that lacks it.
+fn can_a_thief_hide(panel: Panel) -> bool {
+    subsets(panel).filter(|holders| panel.acknowledges(places(holders))).any(|holders| {
+        holders.iter().any(|&thief| {
+            let mut words = panel.others(places(&holders));
+            words.insert(thief);
+            panel.gives_lease(words)
+        })
+    })
+}
+
+#[test]
+fn a_stolen_witness_hides_nothing_among_four_origins() {
+    for seats in 3..=7 {
+        let panel = Panel { seats, origins: 4 };
+        assert!(!can_a_thief_hide(panel), "{panel:?}");
+        assert!(panel.gives_lease((seats..panel.size()).collect()), "every replica may be down");
+        for down in subsets(panel) {
+            let up = panel.others(places(&down));
+            assert!(down.len() > 2 || panel.acknowledges(up), "{down:?} of {panel:?}");
+            assert!(down.len() > 3 || panel.gives_lease(up), "{down:?} of {panel:?}");
+        }
+    }
+}
+
+/// No rule can mend this. Three origins must give a lease while every replica is down, and a revocation
+/// must be acknowledged while two of them are. Those quorums share only the third origin.
 #[test]
 #[should_panic(expected = "known issue")]
 fn a_stolen_witness_hides_nothing_beside_two_that_are_cut_off() {
-    let seating = seat(&[0, 1, 2], &[0, 1, 2], None);
-    let rule = Rule::new(&seating, Settled::of(&seating));
-    let is_hidden = rule.acknowledges(Places::from_iter([0, 1, 3, 4]), 0)
-        && rule.panel.gives_lease(Places::from_iter([2, 4, 5]));
-    assert!(!is_hidden, "known issue");
+    assert!(!can_a_thief_hide(Panel { seats: 3, origins: 3 }), "known issue");
 }
 
 #[test]
 fn after_a_power_cut_a_holder_is_heard_whichever_disks_are_lost() {
     for seating in first_seatings() {
-        let rule = Rule::new(&seating, Settled::of(&seating));
-        let Panel { seats, origins } = rule.panel;
-        for holders in subsets(rule.panel) {
-            let replicas = holders.iter().filter(|&&place| place < seats).count();
+        let panel = seating.panel();
+        for holders in subsets(panel) {
+            let replicas = holders.iter().filter(|&&place| place < panel.seats).count();
             let left = |held: usize, all: usize| held.saturating_sub(all.saturating_sub(1) / 2);
-            let copies = left(replicas, seats) + left(holders.len() - replicas, origins);
-            let is_acknowledged = rule.acknowledges(holders.iter().copied().collect(), 0);
-            assert!(!is_acknowledged || copies > rule.unheard_max(), "{holders:?} of {rule:?}");
+            let copies =
+                left(replicas, panel.seats) + left(holders.len() - replicas, panel.origins);
+            let is_acknowledged = panel.acknowledges(places(&holders));
+            assert!(!is_acknowledged || copies > panel.unheard_max(), "{holders:?} of {panel:?}");
         }
-    }
-}
-
-#[test]
-fn the_guard_of_the_switch_goes_by_the_rule() {
-    for seating in first_seatings() {
-        let rule = Rule::new(&seating, Settled::default());
-        assert_eq!(rule.panel.absent_at_first_max(), rule.unheard_max());
     }
 }
