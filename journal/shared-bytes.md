@@ -87,3 +87,10 @@ not applied. An offer now carries the account's serial.
   zero the odd ends too.
 - **That repair would keep the sharing by itself.** It fetches several trees at once, and two with the
   same content would each miss the other. A tree now waits while one with any of its hooks is on the way.
+
+## Borrowing is reading
+
+A tree is put together from hashes alone, so a key for one folder could give a paid file a free name if it knew them. The first guard hid the hashes of
+trees with no file of that folder. But any buyer knows the hashes, and one tree can hold files of two folders. Now every search for bytes names its
+`Borrower`, and takes only runs whose name that key may sign. The answer to an offer then confirms no guess either. The price is that a folder's copy of
+content from elsewhere is stored again.

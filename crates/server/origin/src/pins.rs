@@ -5,8 +5,8 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_proof::{GrantedKey, Hash};
-use ridgeline_upload::Refused;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
+use ridgeline_upload::{Layout, Refused};
 
 use crate::Replica;
 use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
@@ -43,15 +43,19 @@ pub async fn pin_those_here(
     Ok(rows.into_iter().map(|row| row.filter(|row| is_ours(row) && is_kept(row))).collect())
 }
 
-/// A key for a folder may keep, or learn the hashes of, only trees that have a file of that folder.
+/// A key for a folder may keep only trees that have a file of that folder.
 /// A header that does not read is left for the next check to find.
-pub async fn may_use(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<bool, Refused> {
+async fn may_use(replica: &Replica, key: &GrantedKey, root: Hash) -> Result<bool, Refused> {
     if key.folder().is_none() {
         return Ok(true);
     }
     let tree =
         replica.blocking(move |replica| replica.store.describe(&root)).await.map_err(disk)?;
-    Ok(tree.is_none_or(|it| it.header.layout.runs().iter().any(|run| key.may_sign(&run.name))))
+    Ok(tree.is_none_or(|tree| has_file_of(&tree.header.layout, key)))
+}
+
+pub fn has_file_of(layout: &Layout, key: &GrantedKey) -> bool {
+    layout.runs().iter().any(|run| key.may_sign(&run.name))
 }
 
 pub async fn read_rows(replica: &Replica, roots: &[Hash]) -> Result<Vec<Option<TreeRow>>, Refused> {

@@ -24,7 +24,7 @@ use crate::limits::{
     FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPES_MAX,
     TWIN_BYTES_MIN, TWIN_PAUSE,
 };
-use crate::store::{Arrival, Commit, Flaw, Incoming, TreeRow, hooks, span};
+use crate::store::{Arrival, Borrower, Commit, Flaw, Incoming, TreeRow, hooks, span};
 use crate::stripes::{self, Stripes};
 use crate::{Replica, piecing, transfer};
 
@@ -196,7 +196,8 @@ impl Pass<'_> {
                 let Some(incoming) = Incoming::new(put.clone()) else { break };
                 let mut incoming = incoming.with_gaps(gaps.clone());
                 put.sent.ranges.iter().for_each(|range| incoming.push(&payloads[span(range)]));
-                if let Ok(record) = replica.assemble(incoming)? {
+                let borrower = Borrower::Origin(&put.layout.publisher());
+                if let Ok(record) = replica.assemble(incoming, borrower)? {
                     return replica.store.put(record, Arrival::Repair).map(Some);
                 }
             }
@@ -355,8 +356,9 @@ impl Wave {
                 later.push(Wanted { put, may_borrow });
                 continue;
             }
+            let borrower = Borrower::Origin(&put.layout.publisher());
             put.sent = match may_borrow {
-                true => replica.store.need(&put.layout.publisher(), &put.sketch, &[])?,
+                true => replica.store.need(borrower, &put.sketch, &[])?,
                 false => Need::whole(put.sketch.bytes()),
             };
             if put.sent.ranges.bytes() >= TWIN_BYTES_MIN {
@@ -381,7 +383,8 @@ fn store(
     incoming: Incoming,
     put: Put,
 ) -> Result<Result<Commit, Box<Wanted>>, Failure> {
-    match replica.assemble(incoming).map_err(Failure::Disk)? {
+    let borrower = Borrower::Origin(&put.layout.publisher());
+    match replica.assemble(incoming, borrower).map_err(Failure::Disk)? {
         Ok(record) => replica.store.put(record, Arrival::Repair).map(Ok).map_err(Failure::Disk),
         Err(Flaw::Mismatch) => Err(LinkError::Malformed.into()),
         Err(Flaw::Gone | Flaw::Suspect(_)) => Ok(Err(Box::new(Wanted { put, may_borrow: false }))),

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Replica;
 use crate::limits::{REVIEW_BATCH, SCRUB_BYTES_MIN, SUSPECTS_MAX};
-use crate::store::{Checked, Coverage, Flaw, Incoming, Loaded, Located, Record};
+use crate::store::{Borrower, Checked, Coverage, Flaw, Incoming, Loaded, Located, Record};
 
 /// Trees that readers have reported.
 #[derive(Default)]
@@ -147,8 +147,12 @@ impl Replica {
     }
 
     /// Completes and checks a tree. If that fails, the trees that lent it bytes are checked too.
-    pub fn assemble(&self, incoming: Incoming) -> io::Result<Result<Record, Flaw>> {
-        let assembled = self.store.assemble(incoming)?;
+    pub fn assemble(
+        &self,
+        incoming: Incoming,
+        borrower: Borrower,
+    ) -> io::Result<Result<Record, Flaw>> {
+        let assembled = self.store.assemble(incoming, borrower)?;
         if let Err(Flaw::Suspect(sources)) = &assembled {
             sources.iter().for_each(|root| self.suspects.report(*root));
         }

@@ -8,7 +8,9 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
-use ridgeline_proof::{Binding, Challenge, GrantedKey, Hash, Publisher, Receipt, Time, UploadId};
+use ridgeline_proof::{
+    Binding, Challenge, GrantedKey, Hash, PayloadHash, Publisher, Receipt, Time, UploadId,
+};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{ERASING_LEVEL, Offered, Put, Ranges, Refused, Reply, Request, Success};
 use ridgeline_wire::Refusal;
@@ -16,9 +18,9 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
-use crate::pins::{may_use, pin_those_here, read_rows};
+use crate::pins::{has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
-use crate::store::{Arrival, Flaw, Pin, TreeRow};
+use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, span};
 use crate::{Replica, purge, questions, seal, spool, transfer};
 
 /// A reply that may still be waiting for the disk.
@@ -189,10 +191,12 @@ impl Session<'_> {
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
         let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
+        let key = self.key.clone();
         let offer = move |replica: &Replica| {
+            let borrower = Borrower::Key(&key);
             let need = |(tree, row): (&Offered, Option<TreeRow>)| match is_here(tree, row) {
                 true => Ok(None),
-                false => replica.store.need(&account.name, &tree.sketch, &tree.sources).map(Some),
+                false => replica.store.need(borrower, &tree.sketch, &tree.sources).map(Some),
             };
             trees.iter().zip(rows).map(need).collect::<io::Result<Vec<_>>>().map_err(disk)
         };
@@ -271,11 +275,12 @@ impl Session<'_> {
             Ok(charge) => charge,
             Err(refused) => return Ok(ready(Err(refused)).boxed()),
         };
-        let publisher = self.key.publisher().clone();
+        let key = self.key.clone();
         let written = self.replica.blocking(move |replica| {
             let _room = room;
-            replica.check_disk(&publisher, bytes as u64).map_err(disk)?;
-            let record = replica.assemble(incoming).map_err(disk)?.map_err(|flaw| match flaw {
+            replica.check_disk(key.publisher(), bytes as u64).map_err(disk)?;
+            let assembled = replica.assemble(incoming, Borrower::Key(&key)).map_err(disk)?;
+            let record = assembled.map_err(|flaw| match flaw {
                 Flaw::Mismatch => Refused::Mismatch(root),
                 Flaw::Gone | Flaw::Suspect(_) => Refused::Lacking(root),
             })?;
@@ -371,11 +376,9 @@ impl Session<'_> {
         self.authorize().await?;
         let rows = pin_those_here(self.replica, &self.key, &roots, None).await?;
         all_here(&roots, rows.iter().map(Option::is_some))?;
-        for &root in &roots {
-            all_here(&[root], [may_use(self.replica, &self.key, root).await?])?;
-        }
+        let key = self.key.clone();
         let hashes = move |replica: &Replica| {
-            roots.iter().map(|root| Ok(outline(replica, root)?.hashes.clone())).collect()
+            roots.iter().map(|root| hashes_for(replica, &key, root)).collect()
         };
         let hashes: Result<_, Refused> = self.replica.blocking(hashes).await;
         hashes.map(Success::Hashes)
@@ -459,6 +462,26 @@ fn outline(replica: &Replica, root: &Hash) -> Result<seal::SharedOutline, Refuse
     }
     replica.recheck(root).map_err(disk)?;
     Err(Refused::Lacking(*root))
+}
+
+/// A tree's payload hashes, with zeros for the files that the key may not read. It must have one that it may.
+fn hashes_for(
+    replica: &Replica,
+    key: &GrantedKey,
+    root: &Hash,
+) -> Result<Vec<PayloadHash>, Refused> {
+    let mut hashes = outline(replica, root)?.hashes.clone();
+    if key.folder().is_none() {
+        return Ok(hashes);
+    }
+    let tree = replica.store.describe(root).map_err(disk)?;
+    let layout = tree.map(|tree| tree.header.layout).filter(|layout| has_file_of(layout, key));
+    for (run, leaves) in layout.ok_or(Refused::Lacking(*root))?.placed_runs() {
+        if !key.may_sign(&run.name) {
+            hashes[span(leaves)].fill(PayloadHash([0; 32]));
+        }
+    }
+    Ok(hashes)
 }
 
 pub fn check_count(trees: usize) -> Result<(), Refused> {

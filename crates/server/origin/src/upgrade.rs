@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use crate::Replica;
 use crate::limits::{REVIEW_BATCH, UPGRADE_BATCH, UPGRADE_PAUSE};
-use crate::store::{Arrival, Commit, Edit, Fate, Incoming, Mark, Store};
+use crate::store::{Arrival, Borrower, Commit, Edit, Fate, Incoming, Mark, Store};
 
 pub async fn run(replica: &Replica) -> Infallible {
     let mut after = None;
@@ -36,14 +36,17 @@ fn upgrade_all(replica: &Replica, roots: Vec<Hash>) -> io::Result<()> {
 }
 
 fn upgrade(replica: &Replica, root: Hash) -> io::Result<Option<Commit>> {
-    let incoming = replica.store.describe(&root)?.and_then(|old| {
+    if let Some(old) = replica.store.describe(&root)? {
+        let borrower = Borrower::Origin(&old.header.layout.publisher());
         let sent = Need { ranges: Ranges::default(), sources: vec![root] };
-        Incoming::new(Put { root, layout: old.header.layout, sketch: old.header.sketch, sent })
-    });
-    match incoming.map(|incoming| replica.store.assemble(incoming)).transpose()? {
-        Some(Ok(record)) => replica.store.put(record, Arrival::Upgrade).map(Some),
-        _ => replica.recheck(&root).map(|()| None),
+        let put = Put { root, layout: old.header.layout, sketch: old.header.sketch, sent };
+        if let Some(incoming) = Incoming::new(put)
+            && let Ok(record) = replica.store.assemble(incoming, borrower)?
+        {
+            return replica.store.put(record, Arrival::Upgrade).map(Some);
+        }
     }
+    replica.recheck(&root).map(|()| None)
 }
 
 /// Notes in the rows of an earlier version which leaves their names use, from each name's binding.

@@ -1,8 +1,9 @@
 //! A key for one folder can do nothing to the uploads and trees outside it.
 
-use ridgeline_proof::segment_count;
-use ridgeline_upload::Offered;
+use ridgeline_proof::{PayloadHash, segment_count};
+use ridgeline_registry_client::NameState;
 use ridgeline_upload::limits::TREE_BYTES_MAX;
+use ridgeline_upload::{Chunk, Offered};
 
 use super::*;
 use crate::common::{eventually, noise};
@@ -229,4 +230,68 @@ fn servers_that_send_slowly_hold_up_no_other_with_the_same_key() {
     overlay.revive("origin-0");
     overlay.assert_serves_alone("/studio/replays/first", &first);
     assert!(overlay.get("/studio/replays/second", &[]).unwrap() == second);
+}
+
+#[test]
+fn a_key_for_a_folder_borrows_no_byte_from_outside_it() {
+    let overlay = start(&[]);
+    let key = overlay.add_folder_key("/studio/replays");
+    let [apart, beside, own] = [1, 2, 3].map(|seed| noise(seed, 200_000));
+    overlay.publish("/studio/paid/apart", &apart);
+    block_on(async {
+        let publisher = studio(&overlay).await;
+        let names = ["/studio/paid/apart", "/studio/paid/beside", "/studio/replays/own"].map(name);
+        let items = vec![
+            Item::bytes(names[1].clone(), beside.clone()),
+            Item::bytes(names[2].clone(), own.clone()),
+        ];
+        publisher.publish(items).await.unwrap();
+        overlay.settle(&ORIGINS, 2);
+        let mut roots = Vec::new();
+        for state in publisher.registry().look_up(&names).await.unwrap() {
+            let NameState::Bound(binding) = state else { panic!("{state:?}") };
+            roots.push(binding.trees[0].root);
+        }
+        assert_eq!(roots[1], roots[2], "the two folders share a tree");
+
+        let upload = UploadId(random_bytes());
+        let mut server = Raw::open_with(&overlay, key, "origin-0", upload).await;
+        for (bytes, may_borrow) in [(&apart, false), (&beside, false), (&own, true)] {
+            let (put, _) = copy_without_bytes(bytes, &roots);
+            let offered =
+                Offered { root: put.root, sketch: put.sketch.clone(), sources: Vec::new() };
+            let offer = Request::Offer { upload: Some(upload), serial: 0, trees: vec![offered] };
+            let Ok(Success::Lacking(needs)) = server.call(offer).await else { panic!() };
+            assert_eq!(needs[0] != Some(Need::whole(bytes.len() as u32)), may_borrow);
+            let expected = if may_borrow { Ok(()) } else { Err(Refused::Lacking(put.root)) };
+            assert_eq!(server.call(Request::Put(put)).await.map(drop), expected);
+        }
+        let told = server.call(Request::Hashes(vec![roots[2]])).await;
+        let Ok(Success::Hashes(told)) = told else { panic!("{told:?}") };
+        for (bytes, is_told) in [(&beside, false), (&own, true)] {
+            let (_, hashes) = copy_without_bytes(bytes, &[]);
+            assert!(hashes.iter().all(|hash| told[0].contains(hash) == is_told));
+        }
+    });
+}
+
+/// A tree in the replays' folder that takes all of `bytes` from `sources`, and its payloads' hashes.
+fn copy_without_bytes(bytes: &[u8], sources: &[Hash]) -> (Put, Vec<PayloadHash>) {
+    let length = bytes.len() as u64;
+    let run = Run {
+        name: name("/studio/replays/copy"),
+        kind: Kind::File,
+        length,
+        digest: Hash::of(bytes),
+        first: 0,
+        count: segment_count(length),
+    };
+    let layout = Layout::try_from(vec![run]).unwrap();
+    let hashes = layout.hash_payloads(bytes);
+    let mut chunks = Vec::new();
+    Chunk::cut(bytes, true, &mut chunks);
+    let mut sketch = Sketch::new(&layout, &hashes);
+    sketch.set_chunks(0, chunks);
+    let sent = Need { ranges: Default::default(), sources: sources.to_vec() };
+    (Put { root: layout.tree(&hashes).root(), layout, sketch, sent }, hashes)
 }

@@ -6,11 +6,11 @@ use std::io;
 use ridgeline_proof::{Hash, PayloadHash};
 use ridgeline_upload::{Chunk, Put, Ranges, Sketch};
 
-use super::Store;
 use super::blocks::Blocks;
 use super::coverage::Extent;
 use super::packs::{Retainer, unless_lost};
 use super::record::{Header, Map, Part, span};
+use super::{Borrower, Store};
 use crate::limits::EXTENTS_MAX;
 
 /// A tree that is still arriving.
@@ -83,9 +83,13 @@ pub enum Flaw {
 
 impl Store {
     /// Completes a tree that has arrived, and checks it.
-    pub fn assemble(&self, incoming: Incoming) -> io::Result<Result<Record, Flaw>> {
+    pub fn assemble(
+        &self,
+        incoming: Incoming,
+        borrower: Borrower,
+    ) -> io::Result<Result<Record, Flaw>> {
         let Incoming { put: Put { root, layout, sketch, sent }, own, gaps, .. } = incoming;
-        let found = self.find_in(&layout.publisher(), &sketch, &sent.sources)?;
+        let found = self.find_in(borrower, &sketch, &sent.sources)?;
         let left_out = sent.ranges.complement(sketch.bytes());
         let Some((parts, borrowed)) = arrange(&sent.ranges, &left_out, &found.map()) else {
             return Ok(Err(Flaw::Gone));

@@ -57,7 +57,7 @@ use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
 pub use self::record::{Located, Outline, bounds, span};
 pub use self::row::{Pin, Placement, Purpose, TreeRow};
-pub use self::sharing::hooks;
+pub use self::sharing::{Borrower, hooks};
 pub use self::summary::Summary;
 use crate::limits::{COMMIT_JOBS_MAX, OUTLINE_CACHE_BYTES, SIMULATED_COMMIT_TIME};
 

@@ -7,7 +7,7 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 
-use ridgeline_proof::{Hash, Label};
+use ridgeline_proof::{GrantedKey, Hash, Label, Name};
 use ridgeline_upload::limits::SOURCES_MAX;
 use ridgeline_upload::{Fingerprint, Need, Piece, Ranges, RunSketch, Sketch};
 
@@ -28,6 +28,32 @@ pub fn hooks(sketch: &Sketch) -> Vec<Fingerprint> {
     };
     let (ids, mut seen) = (pieces.iter().enumerate().filter(is_hook), HashSet::new());
     ids.map(|(_, piece)| piece.id).filter(|id| seen.insert(*id)).take(HOOKS_MAX).collect()
+}
+
+/// For whom bytes are looked for. Whoever borrows bytes can read them under the new name, and needs only
+/// their hashes to do so. So they come only from files that the borrower may read anyway.
+#[derive(Clone, Copy)]
+pub enum Borrower<'a> {
+    /// An upload with this key, which may use the names that the key may sign.
+    Key(&'a GrantedKey),
+    /// The origin itself, which may use all of this publisher's names to copy a tree that has a name.
+    Origin(&'a Label),
+}
+
+impl Borrower<'_> {
+    fn publisher(&self) -> &Label {
+        match self {
+            Self::Key(key) => key.publisher(),
+            Self::Origin(publisher) => publisher,
+        }
+    }
+
+    fn may_read(self, name: &Name) -> bool {
+        match self {
+            Self::Key(key) => key.may_sign(name),
+            Self::Origin(publisher) => name.publisher() == *publisher,
+        }
+    }
 }
 
 /// What two pieces must have in common for one to stand for the other. Publishers choose the
@@ -68,11 +94,13 @@ impl Found {
         self.extents[at].is_empty() && self.runs[self.pieces[at].run].is_none()
     }
 
-    fn take_from(&mut self, source: Located) {
+    fn take_from(&mut self, source: Located, borrower: Borrower) {
         let before = self.extent_count;
         let lacking = source.lacking_bytes();
+        let runs = source.header.layout.runs().iter();
+        let is_readable = Vec::from_iter(runs.map(|run| borrower.may_read(&run.name)));
         for theirs in source.header.sketch.pieces() {
-            if lacking.touch(theirs.range.clone()) {
+            if !is_readable[theirs.run] || lacking.touch(theirs.range.clone()) {
                 continue;
             }
             for at in self.open.remove(&likeness(&theirs)).unwrap_or_default() {
@@ -120,14 +148,14 @@ impl Found {
 }
 
 impl Store {
-    /// Says which bytes of a tree are not among this publisher's. It looks in `sources` first.
-    pub fn need(&self, publisher: &Label, sketch: &Sketch, sources: &[Hash]) -> io::Result<Need> {
-        let mut found = self.find_in(publisher, sketch, sources)?;
+    /// Says which bytes of a tree the borrower has to bring. It looks in `sources` first.
+    pub fn need(&self, borrower: Borrower, sketch: &Sketch, sources: &[Hash]) -> io::Result<Need> {
+        let mut found = self.find_in(borrower, sketch, sources)?;
         let hooks: HashSet<_> = hooks(sketch).into_iter().collect();
-        self.follow(publisher, &mut found, |id| hooks.contains(id))?;
+        self.follow(borrower, &mut found, |id| hooks.contains(id))?;
         // What lies beside known content is worth a closer look. A tree of all new content is not.
         if !found.sources.is_empty() {
-            self.follow(publisher, &mut found, |id| !hooks.contains(id))?;
+            self.follow(borrower, &mut found, |id| !hooks.contains(id))?;
         }
         Ok(found.need(sketch.bytes()))
     }
@@ -135,19 +163,19 @@ impl Store {
     /// Looks for a tree's bytes in these trees only.
     pub(super) fn find_in(
         &self,
-        publisher: &Label,
+        borrower: Borrower,
         sketch: &Sketch,
         sources: &[Hash],
     ) -> io::Result<Found> {
         let mut found = Found::new(sketch);
-        sources.iter().try_for_each(|root| self.try_source(publisher, &mut found, root))?;
+        sources.iter().try_for_each(|root| self.try_source(borrower, &mut found, root))?;
         Ok(found)
     }
 
     /// Looks up the chosen pieces that are still lacking, and tries the trees that they lead to.
     fn follow(
         &self,
-        publisher: &Label,
+        borrower: Borrower,
         found: &mut Found,
         is_chosen: impl Fn(&Fingerprint) -> bool,
     ) -> io::Result<()> {
@@ -155,21 +183,20 @@ impl Store {
             let id = found.pieces[at].id;
             if found.lacks(at)
                 && is_chosen(&id)
-                && let Some(root) = self.read(|index| index.hooked(publisher, id))?
+                && let Some(root) = self.read(|index| index.hooked(borrower.publisher(), id))?
             {
-                self.try_source(publisher, found, &root)?;
+                self.try_source(borrower, found, &root)?;
             }
         }
         Ok(())
     }
 
-    fn try_source(&self, publisher: &Label, found: &mut Found, root: &Hash) -> io::Result<()> {
+    fn try_source(&self, borrower: Borrower, found: &mut Found, root: &Hash) -> io::Result<()> {
         if found.tried.len() < SOURCES_MAX
             && found.tried.insert(*root)
             && let Some(source) = self.describe(root)?
-            && source.header.layout.publisher() == *publisher
         {
-            found.take_from(source);
+            found.take_from(source, borrower);
         }
         Ok(())
     }

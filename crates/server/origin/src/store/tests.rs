@@ -45,13 +45,13 @@ impl File {
     }
 
     fn need(&self, store: &Store) -> Need {
-        store.need(&self.put.layout.publisher(), &self.put.sketch, &[]).unwrap()
+        store.need(Borrower::Origin(&self.put.layout.publisher()), &self.put.sketch, &[]).unwrap()
     }
 
     fn assemble(&self, store: &Store, sent: Need) -> Result<Record, Flaw> {
         let mut incoming = Incoming::new(Put { sent: sent.clone(), ..self.put.clone() }).unwrap();
         sent.ranges.iter().for_each(|range| incoming.push(&self.bytes[span(range)]));
-        store.assemble(incoming).unwrap()
+        store.assemble(incoming, Borrower::Origin(&self.put.layout.publisher())).unwrap()
     }
 
     /// Sends what the store lacks, and returns how much that was.

@@ -84,7 +84,7 @@ fn a_copy_never_replaces_one_that_has_a_leaf_which_it_lacks() {
     let gaps = Gaps { leaves: tree.leaves_of(1).into(), hashes };
     let mut incoming = Incoming::new(tree.put.clone()).unwrap().with_gaps(gaps);
     incoming.push(&[&contents[0][..], &[0; 20_000], &contents[2]].concat());
-    let record = store.assemble(incoming).unwrap().unwrap();
+    let record = store.assemble(incoming, Borrower::Origin(&label("studio"))).unwrap().unwrap();
     store.put(record, Arrival::Repair).unwrap().wait().unwrap();
     assert_eq!(tree.read(&store, 1), Some(contents[1].clone()));
 }
