@@ -48,7 +48,15 @@ the same record. One follower that is behind therefore disturbs nobody. One that
 An end that comes before the origin's own hold is over is noted as a dispute, and the collector treats the name as held. A dispute has the name's leaves, so it needs no
 entry that a compaction may drop. This holds however the entry was certified. Nothing yet binds such a name again from the bytes that were kept.
 
-A command of 0.3.1 signs no order, so its purge succeeded and left the bytes for a whole hold. Once there are seats, the leader refuses it.
+A command of 0.3.1 signs no order, so its purge succeeded and left the bytes for a whole hold. Once there are seats, every replica refuses it.
+
+An origin that was down during such a purge, and came back after the switch, disputed it all the same. The ledger now has the catalogue's size at the switch. An origin
+asks each seat for it, and takes the most that a quorum allows, but never more than the first catalogue that seats certified to itself.
+
+| Option | Why not |
+|---|---|
+| The root key signs that size | An offline key does not know it, and a purge can come between the signature and the switch |
+| Believe all that came before this origin first saw seats | A thief's purge after the switch would then be believed by every origin that was down across it |
 
 ## What is left
 

@@ -150,37 +150,79 @@ fn an_origin_that_was_down_deletes_on_the_operators_order() {
     eventually("it is deleted", || overlay.metric("origin-0", "origin_trees_collected") == 1);
 }
 
-/// Origins would keep the bytes, so the command must not be told that it is done.
+/// An overlay that 0.3.1 made, and its operator's command.
 #[cfg(feature = "planted-bugs")]
-#[test]
-fn once_there_are_seats_a_command_that_signs_no_order_cannot_purge() {
+mod before_seats {
     use ridgeline_control::{Identity, Purpose, dial};
     use ridgeline_registry_client::{Change, ChangeId, Refusal, Reply, Request};
 
+    use super::*;
     use crate::common::Overlay;
 
-    let mut overlay = Overlay::start_with(|plan| {
-        plan.registries = 1;
-        plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "previous-level"));
-    });
-    let purge_unsigned = |overlay: &Overlay, name: &str| {
-        overlay.publish(name, name.as_bytes());
+    fn start_without_seats(registries: usize) -> Overlay {
+        Overlay::start_with(|plan| {
+            plan.registries = registries;
+            plan.tweaks.push(hold_for(WEEK));
+            plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "previous-level"));
+        })
+    }
+
+    fn seat(overlay: &mut Overlay) {
+        overlay.tweak(&Tweak::env("edge-0", "RIDGELINE_LAB", "")).unwrap();
+        overlay.revive("edge-0");
+        overlay.line("overlay seat").succeeds();
+    }
+
+    fn purge_unsigned(overlay: &Overlay, name: &str) -> Reply {
         let root = Identity::operator(overlay.config().root_key().unwrap());
         let purge = Change::Purge(vec![name.parse().unwrap()]);
+        let request = Request::Change(ChangeId(ridgeline_proof::random_bytes()), purge);
+        let mut replica = overlay.config().registries[0];
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let mut link =
-                dial(&root, overlay.config().registries[0], Purpose::Registry).await.unwrap();
-            link.send(&Request::Change(ChangeId(ridgeline_proof::random_bytes()), purge))
-                .await
-                .unwrap();
-            Reply::receive(&mut link).await.unwrap()
+            loop {
+                let mut link = dial(&root, replica, Purpose::Registry).await.unwrap();
+                link.send(&request).await.unwrap();
+                match Reply::receive(&mut link).await.unwrap() {
+                    Reply::Elsewhere(Some(leader)) => replica = leader,
+                    reply => return reply,
+                }
+            }
         })
-    };
-    let reply = purge_unsigned(&overlay, "/studio/a");
-    assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
-    overlay.tweak(&Tweak::env("edge-0", "RIDGELINE_LAB", "")).unwrap();
-    overlay.revive("edge-0");
-    overlay.line("overlay seat").succeeds();
-    let reply = purge_unsigned(&overlay, "/studio/b");
-    assert!(matches!(reply, Reply::Refused(Refusal::Unsigned)), "{reply:?}");
+    }
+
+    /// Origins would keep the bytes, so the command must not be told that it is done.
+    #[test]
+    fn once_there_are_seats_a_command_that_signs_no_order_cannot_purge() {
+        let mut overlay = start_without_seats(1);
+        overlay.publish("/studio/a", b"a");
+        let reply = purge_unsigned(&overlay, "/studio/a");
+        assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
+        seat(&mut overlay);
+        overlay.publish("/studio/b", b"b");
+        let reply = purge_unsigned(&overlay, "/studio/b");
+        assert!(matches!(reply, Reply::Refused(Refusal::Unsigned)), "{reply:?}");
+    }
+
+    #[test]
+    fn an_origin_that_reads_an_unsigned_purge_only_after_the_switch_deletes_the_bytes() {
+        for loses_its_index in [false, true] {
+            let mut overlay = start_without_seats(3);
+            overlay.publish("/studio/leak", b"leak");
+            overlay.publish("/studio/kept", b"kept");
+            overlay.settle(&ORIGINS, 2);
+            overlay.kill("origin-0").unwrap();
+            let reply = purge_unsigned(&overlay, "/studio/leak");
+            assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
+            seat(&mut overlay);
+            if loses_its_index {
+                let data = &overlay.node("origin-0").unwrap().data_dir;
+                fs::remove_file(data.join("store/index.redb")).unwrap();
+            }
+            overlay.revive("origin-0");
+            eventually("it is deleted", || {
+                overlay.metric("origin-0", "origin_trees_collected") == 1
+            });
+            overlay.settle(&ORIGINS, 1);
+        }
+    }
 }

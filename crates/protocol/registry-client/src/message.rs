@@ -347,6 +347,8 @@ pub enum Query {
     Outlook(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Asks for [`Answer::Channel`].
     Channel(Name),
+    /// Asks for [`Answer::EntriesBeforeSeats`]. Each replica answers for itself.
+    EntriesBeforeSeats,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -494,6 +496,13 @@ pub enum Answer {
     Outlook(Outlook<TablesChanges>),
     /// Where a channel is. `None` if its last move is too far back in its log.
     Channel(Option<Sighting>),
+    /// The part of the catalogue in which a purge may have no order.
+    EntriesBeforeSeats {
+        /// The era whose catalogue is meant.
+        era: u64,
+        /// How many of its entries were made before the overlay had seats.
+        entries: u64,
+    },
 }
 
 /// One page of the names that stand for some content, in byte order.

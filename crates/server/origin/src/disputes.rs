@@ -2,7 +2,8 @@
 //!
 //! If the catalogue ends a name before this origin's own clock has ended its hold, that is a *dispute*, and
 //! the collector treats the name as still held. The clock settles it, or the operator does: by a signed
-//! order that the registry hands on, or by calling the origin.
+//! order that the registry hands on, or by calling the origin. An end from before the overlay had seats
+//! needs no order: see [`crate::before_seats`].
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
@@ -15,6 +16,7 @@ use ridgeline_registry_client::{Change, SignedOrder};
 use ridgeline_upload::{Ranges, leaves_of};
 
 use crate::Replica;
+use crate::before_seats::BeforeSeats;
 use crate::limits::ORDER_RETRY_PAUSE;
 use crate::store::{Dispute, Edit, Fate, Indexed, NamePlace, TreeRow};
 
@@ -104,6 +106,7 @@ impl Ordered {
 pub struct Settler {
     /// By the start of a range of the catalogue, its end and when the registry was asked.
     without_order: BTreeMap<u64, (u64, Time)>,
+    before_seats: BeforeSeats,
 }
 
 impl Settler {
@@ -115,8 +118,12 @@ impl Settler {
         disputes: Vec<Dispute>,
     ) -> io::Result<()> {
         let now = replica.store.running_time();
-        let (over, mut open): (Vec<_>, Vec<_>) =
-            disputes.into_iter().partition(|dispute| dispute.until <= now);
+        let Some(earliest) = disputes.iter().map(|dispute| dispute.ended_at).min() else {
+            return Ok(());
+        };
+        let before_seats = self.before_seats.entries(replica, era, earliest).await?;
+        let is_over = |dispute: &Dispute| dispute.until <= now || dispute.ended_at < before_seats;
+        let (over, mut open): (Vec<_>, Vec<_>) = disputes.into_iter().partition(is_over);
         remove(replica, over).await?;
         self.without_order.retain(|_, (_, asked)| Time::now() < *asked + ORDER_RETRY_PAUSE);
         open.retain(|dispute| {

@@ -30,12 +30,15 @@ pub async fn run(replica: &Replica) -> Infallible {
         take_as_long_as_a_large_catalogue(replica).await;
     }
     let mut era = None;
+    // The generation of the index that has noted the seats.
+    let mut seated = None;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
         }
         let view = replica.follower.view();
         let known = view.as_ref().map(|view| (view.bulletin.catalogue, view.drawn));
+        let generation = replica.store.summary().generation;
         let stepped = match view {
             Some(view) if era != Some(view.bulletin.era) => {
                 let new = view.bulletin.era;
@@ -47,6 +50,11 @@ pub async fn run(replica: &Replica) -> Infallible {
                 };
                 let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
                 entered.inspect(|()| era = Some(new)).map(|()| true)
+            }
+            Some(view) if view.seating.is_some() && seated != Some(generation) => {
+                let note = move |edit: &mut Edit| edit.note_seats(view.bulletin.catalogue.size);
+                let noted = replica.blocking(move |replica| replica.store.change(note)).await;
+                noted.inspect(|()| seated = Some(generation)).map(|()| true)
             }
             Some(view)
                 if view.bulletin.catalogue != replica.indexed() || !replica.knows_leaves() =>

@@ -8,6 +8,7 @@
 //! It trusts the registry, as its follower has checked it. It trusts no publisher's or peer's bytes
 //! and not its own disk: bytes are hashed whenever they are taken in or handed on.
 
+mod before_seats;
 mod collector;
 mod disk;
 mod disputes;

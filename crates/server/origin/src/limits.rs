@@ -200,6 +200,9 @@ pub const HOLD_PAUSE_MIN: Duration = Duration::from_secs(1);
 /// How long until the registry is asked again for an order that it did not have.
 pub const ORDER_RETRY_PAUSE: Duration = Duration::from_mins(10);
 
+/// How long a seat has to say when the seats took over, and the pause if too few have.
+pub const SEAT_TIME_MAX: Duration = Duration::from_secs(5);
+
 /// Holds that one check ends. The rest are ended by the next, which follows at once.
 pub const HOLDS_ENDED_MAX: usize = 1 << 18;
 

@@ -11,7 +11,7 @@ use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
 use ridgeline_durable::{if_present, state_file};
 use ridgeline_proof::{
-    Branch, EraPermit, EraRequest, KeyId, Label, Member, Role, Seat, Seats, Signed, SignedSeating,
+    Branch, EraPermit, EraRequest, KeyId, Label, Member, Role, Seat, Signed, SignedSeating,
     Standing, era, random_bytes,
 };
 use serde::Serialize;
@@ -212,7 +212,7 @@ fn begin_era(
     ledger.era = seating.era_number();
     ledger.await_origins();
     ledger.raised.level = LEVEL;
-    ledger.sections.seats = Seats { in_force: Some(seating), offered: None };
+    ledger.put_in_force(seating);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);
     if_present(std::fs::remove_file(state.folder().join(DRAW_FILE)))?;

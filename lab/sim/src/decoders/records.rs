@@ -105,6 +105,7 @@ fn requests() -> Vec<Vec<u8>> {
         Query::Facts { topic: Topic::Starts, span: span.clone(), after: Some((name("/a/1"), 3)) },
         Query::Moment,
         Query::PurgeOrder(9),
+        Query::EntriesBeforeSeats,
         Query::AwaitedOrigins,
         Query::EarlierRuns(name("/a/2")),
         Query::CheckUnpurged(vec![name("/a/2")]),
@@ -140,6 +141,7 @@ fn replies() -> Vec<Vec<u8>> {
         }),
         Answer::Moment(MOMENT),
         Answer::PurgeOrder(Some(order()), 10),
+        Answer::EntriesBeforeSeats { era: 1, entries: 9 },
         Answer::Outlook(Outlook {
             tables: Default::default(),
             balance: Default::default(),

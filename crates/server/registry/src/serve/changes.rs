@@ -33,9 +33,8 @@ impl Desk {
         if ledger.has_done(id) {
             return Ok(());
         }
-        // Once there are seats, origins would keep the bytes of a purge that came with no order.
         let is_purge = matches!(change, Change::Purge(_) | Change::Free(_));
-        let must_sign = ledger.needs_orders() || is_purge && ledger.seats().latest().is_some();
+        let must_sign = ledger.needs_orders() || is_purge && ledger.purges_need_orders();
         if must_sign && change.needs_order() && asker.order.is_none() {
             return Err(Refusal::Unsigned.into());
         }

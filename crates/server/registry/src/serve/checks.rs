@@ -100,7 +100,9 @@ impl Checker<'_> {
                 allow(*self.peer == Peer::Operator)
             }
             Query::Moment => Ok(()),
-            Query::Incarnation | Query::PurgeOrder(_) => self.origin().map(drop),
+            Query::Incarnation | Query::PurgeOrder(_) | Query::EntriesBeforeSeats => {
+                self.origin().map(drop)
+            }
             Query::CheckNames(names) => self.may_change_all(names),
             Query::CheckSecrecy { declared, .. } => match &declared.channel {
                 Some(channel) => self.may_point(channel, &declared.name),

@@ -199,6 +199,8 @@ impl Desk {
         let ledger = match request {
             // Each replica has figures of its own.
             Request::Query(Query::Served { .. }) => self.node.read_current().await?,
+            // The asker compares the seats' answers, and an old one can only be too low.
+            Request::Query(Query::EntriesBeforeSeats) => self.node.trusted_ledger()?,
             // An order may be from any recent moment, so this need not wait for the other replicas.
             Request::Query(Query::Moment) if self.node.leads() => self.node.trusted_ledger()?,
             _ => self.node.confirm().await?,
@@ -272,6 +274,10 @@ impl Desk {
                 let (order, end) = self.read(move |_, _| Ok(state.purge_order(position)?)).await?;
                 Answer::PurgeOrder(order, end)
             }
+            Query::EntriesBeforeSeats => Answer::EntriesBeforeSeats {
+                era: ledger.era,
+                entries: ledger.entries_before_seats(),
+            },
             Query::AwaitedOrigins => {
                 Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
             }

@@ -46,7 +46,9 @@ pub(super) fn decide<'a>(
             anchor,
         );
     }
-    if ledger.needs_orders() && !ledger.speaks_for_itself(&proposal) {
+    let is_purge = matches!(proposal.action, Action::Dated(_, Step::Purge(_) | Step::Free(_)));
+    let must_sign = ledger.needs_orders() || is_purge && ledger.purges_need_orders();
+    if must_sign && !ledger.speaks_for_itself(&proposal) {
         return Err(Refusal::Unsigned.into());
     }
     Draft::decide(names, ledger, proposal)
@@ -95,6 +97,11 @@ fn refusal_of(order: ChangeId) -> ChangeId {
 impl Ledger {
     pub(crate) fn needs_orders(&self) -> bool {
         self.seats().latest().is_some_and(|seating| seating.signed_changes)
+    }
+
+    /// Once there are seats, origins would keep the bytes of a purge that came with no order.
+    pub(crate) fn purges_need_orders(&self) -> bool {
+        self.seats().latest().is_some()
     }
 
     pub(crate) fn moment(&self) -> Moment {

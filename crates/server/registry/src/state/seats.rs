@@ -13,6 +13,19 @@ impl Ledger {
         &self.sections.seats
     }
 
+    /// How many of the catalogue's entries were made while there were no seats.
+    pub(crate) fn entries_before_seats(&self) -> u64 {
+        match self.seats().in_force {
+            Some(_) => self.sections.entries_before_seats,
+            None => self.catalogue.size,
+        }
+    }
+
+    pub(crate) fn put_in_force(&mut self, seating: SignedSeating) {
+        self.sections.entries_before_seats = self.entries_before_seats();
+        self.sections.seats = Seats { in_force: Some(seating), offered: None };
+    }
+
     pub(crate) fn offer_seating(&mut self, seating: SignedSeating) -> Result<(), Refusal> {
         let latest = self.seats().latest();
         if latest == Some(&seating) {
@@ -52,7 +65,7 @@ impl Ledger {
             && !awaits_an_origin
             && takes_over(offered, in_force.as_deref(), votes, can_sign)
         {
-            self.sections.seats.in_force = self.sections.seats.offered.take();
+            self.put_in_force(offered.clone());
         }
     }
 }

@@ -27,6 +27,8 @@ pub(crate) struct Sections {
     pub(super) signatures: Arc<Signatures>,
     /// The origins that may know of retires and moves that a restore has lost.
     pub(super) awaited_origins: Arc<BTreeSet<Label>>,
+    /// The size of the catalogue when the first seats took over.
+    pub(super) entries_before_seats: u64,
 }
 
 /// New variants go at the end.
@@ -38,6 +40,7 @@ enum Section {
     Seats(Seats),
     Signatures(Arc<Signatures>),
     AwaitedOrigins(Arc<BTreeSet<Label>>),
+    EntriesBeforeSeats(u64),
 }
 
 impl Default for Sections {
@@ -49,6 +52,7 @@ impl Default for Sections {
             seats: Seats::default(),
             awaited_origins: Arc::default(),
             signatures: Arc::default(),
+            entries_before_seats: 0,
         }
     }
 }
@@ -64,6 +68,7 @@ impl From<Vec<Section>> for Sections {
                 Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
+                Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
             }
         }
         sections
@@ -89,6 +94,9 @@ impl From<Sections> for Vec<Section> {
         }
         if !sections.awaited_origins.is_empty() {
             stored.push(Section::AwaitedOrigins(sections.awaited_origins));
+        }
+        if sections.entries_before_seats > 0 {
+            stored.push(Section::EntriesBeforeSeats(sections.entries_before_seats));
         }
         stored
     }

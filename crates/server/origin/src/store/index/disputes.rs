@@ -13,6 +13,9 @@ use super::{Bytes32, Edit, Indexed, NamePlace, Snapshot, corrupt, get_row};
 pub(super) const DISPUTES: TableDefinition<(Bytes32, u64), &[u8]> =
     TableDefinition::new("disputes/1");
 
+/// The size of the shortest catalogue that seats have certified to this origin.
+pub(super) const SEATED_BY: TableDefinition<(), u64> = TableDefinition::new("seated-by/1");
+
 /// The catalogue has ended a name before this origin's clock ended its hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Dispute {
@@ -37,6 +40,11 @@ pub(super) fn keys_of(root: &Hash) -> RangeInclusive<(&[u8; 32], u64)> {
 }
 
 impl Snapshot {
+    /// The place in the catalogue from which on this origin knows by itself that there were seats.
+    pub fn seated_by(&self) -> Indexed<Option<u64>> {
+        Ok(self.0.open_table(SEATED_BY)?.get(())?.map(|size| size.value()))
+    }
+
     /// The disputes about one tree.
     pub fn disputes(&self, root: &Hash) -> Indexed<Vec<Dispute>> {
         let table = self.0.open_table(DISPUTES)?;
@@ -49,6 +57,14 @@ impl Snapshot {
 }
 
 impl Edit<'_> {
+    /// Notes that seats have certified a catalogue of this size.
+    pub fn note_seats(&mut self, size: u64) -> Indexed<()> {
+        if self.seated_by.get(())?.is_none_or(|known| size < known.value()) {
+            self.seated_by.insert((), size)?;
+        }
+        Ok(())
+    }
+
     /// The running time at which this very hold was seen, if an earlier commit has noted it.
     pub fn held_since(&self, place: NamePlace) -> Indexed<Option<Duration>> {
         let hold = self.holds.get(place.binding)?.map(|hold| hold.value());
