@@ -28,12 +28,21 @@ has not been timed. A file's times cannot show another's write, since our own go
 
 | Question | Options | Chosen |
 |---|---|---|
-| What proves a file that is not read? | Equal chunk hashes in two signed manifests have only 64 bits. Hashes in the manifest would break launchers of 0.3.1 | Section hashes kept by the install. They add up to the digest, so they need no trust and no sync |
+| What proves a file that is not read? | Equal chunk hashes in two signed manifests have only 64 bits. Hashes in the manifest would break launchers of 0.3.1 | Nothing does, so it is read. See below |
 | The size of a section | By calculation 256 KiB writes over 8 times the patch | 64 KiB, whose hashes are 0.05% of the game |
 | How are they staged? | A sparse file takes its whole length on NTFS and FAT | End to end |
 | After a kill | Going forward needs no old bytes, but may finish a revoked release | Back, with the code that a failure uses. It first requires every byte to be old or new, and the result to have the old digest, so a file that the player has changed since is left alone |
 | Is the file in use? | `/proc` misses other users and containers | A write lease on Linux, which also makes a later opener wait. No sharing on Windows, and a cut of one byte to find a mapping |
 | Shifted packs with little room | Shifting within the file needs a log as long as the file, or a sync for each window | One file at a time, keeping the chunks that it drops |
+
+**A wrong guess:** that section hashes which the install keeps can stand for the bytes that stay. They added up to the digest, but said only what the file had once held.
+Rot changes no time, so it outlasted the patch and the update exited 0, where 0.3.1 had mended it. No file system that players use tells of rot without a read.
+So the pack is read once, on all cores and beside the download, and the kept hashes are gone. The goal for bytes read is given up, and the first table's 41 MB are now 1,040.
+A file that has its stamp but other bytes is mended in place. The test changes the image under a mounted disk, and has the kernel drop its copy of the pack.
+
+**Another:** that the stage stays as it was checked. Its sync and the proof of the key come before the commit, and a write in that time was installed.
+A file's stamp is now taken before its hash, a tick after our last write, and is compared at the rename. Sections that go into a pack, or back, are hashed as they are written.
+Reading everything again at the commit would only have moved the gap.
 
 Files take turns only when room is short, because their copying cannot overlap the download, and the game cannot start meanwhile.
 A pack that is open frees no room, so one that a scanner had open at the moment of the plan once got the update refused. The plan now waits a little in that case.

@@ -101,14 +101,16 @@ const UPDATE: &str = "update /studio/stable game";
 const MOMENTS: [Option<Step>; 3] = [Some(Step::Scanning), Some(Step::Copying), None];
 
 #[test]
-fn a_pack_whose_assets_keep_their_offsets_costs_only_its_patch() {
+fn a_pack_whose_assets_keep_their_offsets_is_read_once_and_only_its_patch_is_written() {
     let (overlay, _) = before_a_patch(patched);
-    let traffic = overlay.traffic(UPDATE);
-    assert!(traffic.iter().all(|bytes| *bytes < 3 * MIB), "{traffic:?}");
+    let [read, written] = overlay.traffic(UPDATE);
+    assert!((LONG..LONG + 3 * MIB).contains(&read) && written < 3 * MIB, "{read} and {written}");
     overlay.assert_installed("2");
 
-    // An install of an earlier version has kept no hashes.
-    fs::remove_dir_all(overlay.path("game/.ridgeline/hashes")).unwrap();
+    // With a new time, it is read before the plan is made, and not again.
+    let pack = File::open(overlay.path("game/pack")).unwrap();
+    pack.set_modified(std::time::UNIX_EPOCH).unwrap();
+    drop(pack);
     overlay.switch_to("1");
     let [read, written] = overlay.traffic(UPDATE);
     assert!(read < LONG + 3 * MIB && written < 3 * MIB, "{read} and {written}");
@@ -421,4 +423,102 @@ fn a_pack_whose_patch_may_have_begun_is_read_though_it_looks_untouched() {
     let [read, _] = overlay.traffic(UPDATE);
     assert!(read >= LONG, "{read}");
     overlay.assert_installed("1");
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn an_update_mends_rot_in_a_pack_that_it_changes_though_the_times_show_nothing() {
+    let overlay = small();
+    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    let pack = overlay.path("game/pack");
+    let looks = || {
+        let found = pack.metadata().unwrap();
+        (found.ino(), found.ctime(), found.ctime_nsec(), found.modified().unwrap())
+    };
+    for (seed, change) in (1..).zip([patched, shifted]) {
+        let mut old = noise(seed, LONG);
+        overlay.release(&format!("old{seed}"), &[("pack", Thing::File(old.clone()))]);
+        overlay.update();
+        let version = format!("new{seed}");
+        overlay.release(&version, &[("pack", Thing::File(change(&old)))]);
+
+        // The bytes change under the file system, which then forgets its copy of them.
+        let before = looks();
+        let image = overlay.path("game.img");
+        let staying = &old[12 * MIB..][..4096];
+        let block = fs::read(&image).unwrap().chunks(4096).position(|block| block == staying);
+        rot(&image, block.unwrap() as u64 * 4096);
+        let forget = rustix::fs::Advice::DontNeed;
+        rustix::fs::fadvise(File::open(&pack).unwrap(), 0, None, forget).unwrap();
+        old[12 * MIB..][..3].copy_from_slice(b"rot");
+        assert!(fs::read(&pack).unwrap() == old && looks() == before);
+
+        let outcome = overlay.update_with(|install| install);
+        overlay.assert_installed(&version);
+        if seed == 1 {
+            assert!(outcome.displaced.is_empty() && looks().0 == before.0, "it is mended in place");
+            assert!(restored(&overlay, "pack") == old);
+        } else {
+            assert!(fs::read(&outcome.displaced[0]).unwrap() == old);
+        }
+    }
+}
+
+/// Writes into each file of the stage that is picked, and puts its time back. Gives their number.
+fn spoil_stage(game: &Path, is_picked: impl Fn(&Path) -> bool) -> usize {
+    let all = walkdir::WalkDir::new(game.join(".ridgeline/stage")).into_iter();
+    let all = all.map(|found| found.unwrap().into_path());
+    let picked = Vec::from_iter(all.filter(|path| path.is_file() && is_picked(path)));
+    for path in &picked {
+        rot(path, 0);
+    }
+    picked.len()
+}
+
+/// Updates from `old` to `new`, while another program writes into the stage after its check.
+fn assert_a_late_write_is_not_installed(old: &[(&str, Thing)], new: &[(&str, Thing)]) {
+    let overlay = small();
+    overlay.release("1", old);
+    overlay.update();
+    overlay.release("2", new);
+    let spoil = |pack: &Path| assert!(spoil_stage(pack.parent().unwrap(), |_| true) > 0);
+    overlay.update_while(None, spoil);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_late_write_into_a_short_staged_file_is_not_installed() {
+    assert_a_late_write_is_not_installed(&[("a", file("first"))], &[("a", file("second"))]);
+}
+
+#[test]
+fn a_late_write_into_a_staged_folder_is_not_installed() {
+    let paths = Vec::from_iter((0..100).map(|number| format!("maps/{number}")));
+    let maps = paths.iter().map(|path| (path.as_str(), file(path)));
+    let new = Vec::from_iter(maps.chain([("a", file("first"))]));
+    assert_a_late_write_is_not_installed(&[("a", file("first"))], &new);
+}
+
+#[test]
+fn a_late_write_into_a_staged_pack_is_not_installed() {
+    let old = noise(1, LONG);
+    let new = [("pack", Thing::File(shifted(&old)))];
+    assert_a_late_write_is_not_installed(&[("pack", Thing::File(old))], &new);
+}
+
+#[test]
+fn a_late_write_into_staged_sections_is_not_installed() {
+    let old = noise(1, LONG);
+    let new = [("pack", Thing::File(patched(&old)))];
+    assert_a_late_write_is_not_installed(&[("pack", Thing::File(old))], &new);
+}
+
+#[test]
+fn a_late_write_into_the_saved_sections_does_not_pass_for_the_old_release() {
+    let (overlay, error) = revoked_after_the_patch(|pack| {
+        let is_saved = |path: &Path| path.extension().is_some_and(|extension| extension == "old");
+        assert_eq!(spoil_stage(pack.parent().unwrap(), is_saved), 1);
+    });
+    assert!(error.contains("half done"), "{error}");
+    assert!(fs::read(overlay.path("game/pack")).unwrap() == patched(&noise(1, LONG)));
 }

@@ -515,9 +515,10 @@ impl Call {
             Arc::make_mut(&mut record).disown_files_changed_by(manifest);
         }
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
-        if self.mode == Mode::Repair {
-            changes.mend_in_place(&disk, manifest);
-        }
+        changes.mend_in_place(&disk, manifest, |path, found| {
+            self.mode == Mode::Repair
+                || record.rows.get(path).is_some_and(|row| found.has_rotted(row))
+        });
 
         let mut replaced = Store::read(&site.root)?;
         // Staged files are deleted or overwritten only after this, and only by a call that commits.

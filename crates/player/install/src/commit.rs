@@ -19,10 +19,9 @@ use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::limits::CLOCK_TICK;
-use crate::prepare::{Prepared, build_whole, finish, sync, sync_one};
+use crate::prepare::{Prepared, build_whole, sync, sync_one};
 use crate::progress::Meter;
 use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
-use crate::sections;
 use crate::site::Site;
 use crate::spelling::{self, ShortNames};
 use crate::stage::{Method, Sound};
@@ -97,7 +96,7 @@ pub(crate) fn apply(
         warnings.extend(record.write(&site.root).err());
     }
     site.tidy();
-    prepared.clear_away(work);
+    prepared.clear_away();
     Ok(Committed { displaced, warnings })
 }
 
@@ -158,11 +157,10 @@ impl Commit<'_> {
         let full = self.work.site.root.join(&entry.path);
         let staged = match self.prepared.file(number) {
             Some(part) if part.method != Method::Whole => return self.place_part(part, fate),
-            whole => whole.map(|whole| whole.path.as_path()),
+            whole => whole.map(|whole| (whole.path.as_path(), whole.stamp)),
         };
-        self.clear(&entry.path, fate, Some(&entry.node))
-            .and_then(|()| self.put(entry, staged))
-            .map_err(at(&full))
+        self.clear(&entry.path, fate, Some(&entry.node)).map_err(at(&full))?;
+        self.put(entry, staged)
     }
 
     /// Says whether the entry has come with its tree. If something has taken the tree's path meanwhile, or
@@ -183,7 +181,7 @@ impl Commit<'_> {
         if !self.placed_trees.contains(top) || matches!(node, Node::Link(_)) {
             return Ok(false);
         }
-        self.note_placed(entry, prepared.stamp(number));
+        self.note_placed(entry, prepared.file(number).map(|file| file.stamp));
         Ok(true)
     }
 
@@ -198,22 +196,24 @@ impl Commit<'_> {
         if let Some(log) = prepared.log(part.entry)
             && let Some(mut file) = open_unchanged(&full, fate)
         {
-            self.undo.patch(log, &mut file).map_err(at(&full))?;
+            self.undo.patch(log, &mut file).map_err(|cause| match cause.kind() {
+                io::ErrorKind::InvalidData => Error::Changed { path: full.clone(), cause },
+                _ => at(&full)(cause),
+            })?;
             let found = full.symlink_metadata().map_err(at(&full))?;
             self.note_placed(entry, Some(Stamp::of(&full, &found)));
             return Ok(());
         }
         let old = prepared.old_content(path);
-        let (built, hashes) = build_whole(work, part, old, &Meter::unheard())?;
+        let (built, stamp) = build_whole(work, part, old, &Meter::unheard())?;
         sync_one(&built).map_err(at(&built))?;
         let cleared = if open_unchanged(&full, fate).is_some() {
             self.undo.will_rebuild(&full, [old, new], work.site.volume(path))
         } else {
             self.clear(path, fate, Some(&entry.node))
         };
-        cleared.and_then(|()| self.put(entry, Some(&built))).map_err(at(&full))?;
-        sections::keep(&work.site, &hashes);
-        Ok(())
+        cleared.map_err(at(&full))?;
+        self.put(entry, Some((&built, stamp)))
     }
 
     /// Keeps each placed file that someone has changed since, which the way back would move into the stage.
@@ -236,13 +236,22 @@ impl Commit<'_> {
     }
 
     /// On a disk that takes two names for one, placing or removing a path can take another away.
+    /// This is also the first look at the files of a tree since their check.
     fn check_all_are_there(&self) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         spelling::check_apart(&site.root, manifest)?;
-        let entries = manifest.entries().par_iter().with_min_len(512);
-        entries.try_for_each_init(ShortNames::default, |short_names, Entry { path, .. }| {
-            let full = site.root.join(path);
-            full.symlink_metadata().and_then(|_| short_names.check(&full)).map_err(at(&full))
+        let entries = manifest.entries().par_iter().enumerate().with_min_len(512);
+        entries.try_for_each_init(ShortNames::default, |short_names, (number, entry)| {
+            let full = site.root.join(&entry.path);
+            let found = full.symlink_metadata().map_err(at(&full))?;
+            if let Some(file) = self.prepared.file(number)
+                && let Some(top) = self.prepared.trees.top_of(&entry.path)
+                && self.placed_trees.contains(top)
+                && !is_still(&Shipped::of(&entry.node, Some(file.stamp)), &full, &found)
+            {
+                return Err(Error::changed(&full));
+            }
+            short_names.check(&full).map_err(at(&full))
         })
     }
 
@@ -280,29 +289,50 @@ impl Commit<'_> {
         Ok(())
     }
 
-    /// A file comes from `staged`.
-    fn put(&mut self, entry: &Entry, staged: Option<&Path>) -> io::Result<()> {
+    /// A file comes from `staged`, which had that stamp when it was checked.
+    fn put(&mut self, entry: &Entry, staged: Option<(&Path, Stamp)>) -> Result<(), Error> {
         let Entry { path, node } = entry;
         let Work { site, manifest, .. } = self.work;
         let full = site.root.join(path);
-        let volume = site.volume(path);
         let mut stamp = None;
         match node {
             Node::Folder if full.is_dir() => {}
-            Node::Folder => self.undo.make_folder(&full)?,
+            Node::Folder => self.undo.make_folder(&full).map_err(at(&full))?,
             Node::Link(target) => {
-                let link = self.undo.spare_name(volume)?;
-                make_link(target, &link, leads_to_folder(manifest, path))?;
-                self.undo.rename(&link, &full)?;
+                let link = self.undo.spare_name(site.volume(path)).map_err(at(&full))?;
+                make_link(target, &link, leads_to_folder(manifest, path))
+                    .and_then(|()| self.undo.rename(&link, &full))
+                    .map_err(at(&full))?;
             }
             Node::File { .. } => {
-                let staged = staged.expect("each file that is placed is staged");
-                stamp = Some(finish(staged, node, volume)?);
-                self.undo.rename(staged, &full)?;
+                let (staged, checked) = staged.expect("each file that is placed is staged");
+                stamp = Some(self.put_file(node, staged, checked, &full)?);
             }
         }
-        self.note_placed(entry, stamp.map(|stamp| stamp.renewed(&full)));
+        self.note_placed(entry, stamp);
         Ok(())
+    }
+
+    /// Gives the file's stamp at `full`. Fails if it has been written to since it was `checked`.
+    fn put_file(
+        &mut self,
+        node: &Node,
+        staged: &Path,
+        checked: Stamp,
+        full: &Path,
+    ) -> Result<Stamp, Error> {
+        let gone = |cause| Error::Changed { path: staged.into(), cause };
+        let found = staged.symlink_metadata().map_err(gone)?;
+        let before = Stamp::of(staged, &found);
+        if !is_still(&Shipped::of(node, Some(checked)), staged, &found) {
+            return Err(Error::changed(staged));
+        }
+        self.undo.rename(staged, full).map_err(at(full))?;
+        let after = Stamp::of(full, &full.symlink_metadata().map_err(at(full))?);
+        if !before.shows_no_write_until(&after) {
+            return Err(Error::changed(full));
+        }
+        Ok(after)
     }
 
     fn note_placed(&mut self, Entry { path, node }: &Entry, stamp: Option<Stamp>) {

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ridgeline_release::{Content, Node};
 
 use crate::record::{Owner, Placed, Row, Shipped, Stamp};
+use crate::sections::SectionHash;
 
 /// What is at one path.
 #[derive(Clone, Debug, PartialEq)]
@@ -31,6 +32,8 @@ pub(crate) struct Disk<'a> {
     pub found: BTreeMap<String, Found<'a>>,
     /// Wanted paths that are other spellings of one that goes. Removing that removes both.
     pub aliases: BTreeSet<String>,
+    /// The hashes of each long file that has been read, and that is not the wanted one.
+    pub hashes: BTreeMap<String, Vec<SectionHash>>,
 }
 
 /// How what is at a path stands to its row.
@@ -61,6 +64,16 @@ impl Found<'_> {
         match self {
             Self::File { stamp, .. } => Some(*stamp),
             _ => None,
+        }
+    }
+
+    /// Whether it has its row's stamp but other bytes, which no program's write can cause.
+    pub fn has_rotted(&self, row: &Row) -> bool {
+        match (self, row.shipped()) {
+            (Self::File { stamp, .. }, Some(shipped @ Shipped::File(_, Some(recorded)))) => {
+                recorded.vouches_for(stamp) && !self.is(shipped)
+            }
+            _ => false,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use ridgeline_proof::{Hash, Name};
+use ridgeline_proof::Name;
 
 use crate::record::Record;
 use crate::site::Site;
@@ -35,9 +35,4 @@ pub fn read_notice(root: &Path) -> bool {
 /// Whether the install at `root` has the note of an undo log that can be read.
 pub fn read_undo(root: &Path) -> bool {
     crate::in_place::UndoLog::all(&Site::view(root)).is_ok_and(|logs| !logs.is_empty())
-}
-
-/// Whether the install at `root` has the hashes of the sections of a file with this digest.
-pub fn read_hashes(root: &Path, digest: Hash) -> bool {
-    crate::sections::recall(&Site::view(root), digest).is_some()
 }

@@ -40,6 +40,10 @@ pub(crate) struct UndoLog {
     note: Note,
     /// The file of new sections.
     staged: PathBuf,
+    /// Those of the saved sections. A log that an earlier call has left has none.
+    old_hashes: Vec<SectionHash>,
+    /// Likewise those of the new sections.
+    new_hashes: Vec<SectionHash>,
 }
 
 /// How far a patch came.
@@ -54,14 +58,16 @@ enum Reached {
 }
 
 /// Sections of a file, stored end to end in another.
-struct Stored {
+struct Stored<'a> {
     file: File,
     sections: Vec<u32>,
     /// The length of the file that they are from.
     length: u64,
+    /// What each must hash to before it is written anywhere, if that is known.
+    hashes: &'a [SectionHash],
 }
 
-impl Stored {
+impl Stored<'_> {
     /// Makes `bytes` a section, or empty if that is not stored. Gives where it belongs.
     fn read(&self, section: u32, bytes: &mut Vec<u8>) -> io::Result<Range<u64>> {
         let range = sections::range(section, self.length);
@@ -75,12 +81,20 @@ impl Stored {
         Ok(range)
     }
 
-    /// Gives `write` each section, with its offset.
+    /// Gives `write` each section, with its offset. One that has been changed is `InvalidData`.
     fn each(&self, mut write: impl FnMut(u64, &[u8]) -> io::Result<()>) -> io::Result<()> {
         let mut bytes = Vec::new();
-        self.sections
-            .iter()
-            .try_for_each(|section| write(self.read(*section, &mut bytes)?.start, &bytes))
+        for (slot, &section) in self.sections.iter().enumerate() {
+            let offset = self.read(section, &mut bytes)?.start;
+            if let Some(hash) = self.hashes.get(slot)
+                && sections::hash(section, self.length, &bytes) != *hash
+            {
+                let cause = "another program has changed its staged bytes";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+            }
+            write(offset, &bytes)?;
+        }
+        Ok(())
     }
 
     /// Gives `target` these sections and this length, for good.
@@ -96,7 +110,13 @@ impl Stored {
 
 impl UndoLog {
     /// For the file at `path`, whose `changed` sections are in `staged`. It writes nothing yet.
-    pub fn new(path: &str, [old, new]: [&Content; 2], changed: &[u32], staged: &Path) -> Self {
+    pub fn new(
+        path: &str,
+        [old, new]: [&Content; 2],
+        changed: &[u32],
+        staged: &Path,
+        [old_hashes, new_hashes]: [Vec<SectionHash>; 2],
+    ) -> Self {
         let note = Note {
             path: path.into(),
             old_digest: old.digest,
@@ -104,7 +124,7 @@ impl UndoLog {
             new_length: new.length(),
             changed: changed.into(),
         };
-        Self { note, staged: staged.into() }
+        Self { note, staged: staged.into(), old_hashes, new_hashes }
     }
 
     /// The logs that earlier calls have left.
@@ -115,7 +135,12 @@ impl UndoLog {
             let path = found.into_path();
             if path.extension().is_some_and(|extension| extension == NOTE) {
                 let note: Option<Note> = crate::record::read_or_default(&path, FORMAT)?;
-                logs.extend(note.map(|note| Self { note, staged: path.with_extension("") }));
+                logs.extend(note.map(|note| Self {
+                    note,
+                    staged: path.with_extension(""),
+                    old_hashes: Vec::new(),
+                    new_hashes: Vec::new(),
+                }));
             }
         }
         Ok(logs)
@@ -131,8 +156,8 @@ impl UndoLog {
         [NOTE, OLD].map(|extension| self.staged.with_added_extension(extension))
     }
 
-    /// Saves the sections that will be overwritten. Fails unless they have these hashes.
-    pub fn write(&self, site: &Site, hashes: &[SectionHash]) -> Result<(), Error> {
+    /// Saves the sections that will be overwritten. Fails unless they have their hashes.
+    pub fn write(&self, site: &Site) -> Result<(), Error> {
         let [note_path, old_path] = self.files();
         let target = site.root.join(self.path());
         let unreadable = |cause| Error::Changed { path: target.clone(), cause };
@@ -140,7 +165,7 @@ impl UndoLog {
         let mut saved = create_anew(&old_path).map_err(at(&old_path))?;
         let mut bytes = Vec::new();
         let length = self.note.old_length;
-        for (section, hash) in self.overwritten().zip(hashes) {
+        for (section, hash) in self.overwritten().zip(&self.old_hashes) {
             read_range(&source, sections::range(section, length), &mut bytes)
                 .map_err(unreadable)?;
             if sections::hash(section, length, &bytes) != *hash {
@@ -173,6 +198,8 @@ impl UndoLog {
     fn write_old_sections(&self, site: &Site) -> io::Result<()> {
         let path = site.root.join(self.path());
         let old = self.old_sections()?;
+        // It is better not to begin than to stop halfway.
+        old.each(|_, _| Ok(()))?;
         if let Some(mut target) = Exclusive::open(&path) {
             return old.write_into(&mut target);
         }
@@ -249,7 +276,7 @@ impl UndoLog {
         overwritten(&self.note.changed, self.note.old_length, self.note.new_length)
     }
 
-    fn old_sections(&self) -> io::Result<Stored> {
+    fn old_sections(&self) -> io::Result<Stored<'_>> {
         let file = File::open(self.staged.with_added_extension(OLD))?;
         // The note is only a file on the disk, so what it lists is bounded by what is there.
         let count = sections::count(file.metadata()?.len()) as usize;
@@ -257,12 +284,17 @@ impl UndoLog {
         if sections.len() > count {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        Ok(Stored { file, sections, length: self.note.old_length })
+        Ok(Stored { file, sections, length: self.note.old_length, hashes: &self.old_hashes })
     }
 
-    fn new_sections(&self) -> io::Result<Stored> {
+    fn new_sections(&self) -> io::Result<Stored<'_>> {
         let file = File::open(&self.staged)?;
-        Ok(Stored { file, sections: self.note.changed.clone(), length: self.note.new_length })
+        Ok(Stored {
+            file,
+            sections: self.note.changed.clone(),
+            length: self.note.new_length,
+            hashes: &self.new_hashes,
+        })
     }
 }
 
@@ -298,9 +330,11 @@ mod tests {
         .unwrap();
         fs::write(site.root.join("pack"), &old).unwrap();
         let contents = [&old, &new].map(|bytes| Content::of(&bytes[..]).unwrap());
-        let log = UndoLog::new("pack", contents.each_ref(), &changed, &staged);
         let hash = |number| sections::hash(number, old.len() as u64, &section(&old, number));
-        log.write(site, &Vec::from_iter(log.overwritten().map(hash))).unwrap();
+        let lost = overwritten(&changed, old.len() as u64, new.len() as u64);
+        let hashes = [lost.map(hash).collect(), Vec::new()];
+        let log = UndoLog::new("pack", contents.each_ref(), &changed, &staged, hashes);
+        log.write(site).unwrap();
         (log, old, new)
     }
 

@@ -1,5 +1,6 @@
 //! The chunks that the install's files hold, as the survey found them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use rayon::prelude::*;
 use ridgeline_release::{Chunk, ChunkId, Content, Manifest, Node, Places, placed};
 
 use crate::found::Disk;
+use crate::sections::SectionHash;
 
 /// It makes no index of them all, which for a large game would take twice its manifest's memory.
 pub(crate) struct Local {
@@ -17,6 +19,8 @@ pub(crate) struct Local {
     is_there: Vec<bool>,
     /// The files that it does not describe.
     others: HashMap<String, Content>,
+    /// As [`Disk::hashes`].
+    pub hashes: BTreeMap<String, Vec<SectionHash>>,
 }
 
 impl Local {
@@ -34,13 +38,19 @@ impl Local {
                 None => _ = others.insert(path.clone(), content.clone()),
             }
         }
-        Self { root, installed, is_there, others }
+        Self { root, installed, is_there, others, hashes: disk.hashes.clone() }
     }
 
     /// An intact install that is on no disk, to plan by.
     pub fn imagined(installed: Arc<Manifest>) -> Self {
         let is_there = vec![true; installed.entries().len()];
-        Self { root: PathBuf::new(), installed, is_there, others: HashMap::default() }
+        Self {
+            root: PathBuf::new(),
+            installed,
+            is_there,
+            others: HashMap::default(),
+            hashes: BTreeMap::new(),
+        }
     }
 
     /// What the file at `path` holds.

@@ -8,20 +8,19 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use ridgeline_durable::{folder_of, sync_folder};
-use ridgeline_release::{Content, Entry, Node, placed};
+use ridgeline_release::{Content, placed};
 use tempfile::TempPath;
 
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::in_place::UndoLog;
-use crate::limits::SECTION_BYTES;
+use crate::limits::{CLOCK_TICK, SECTION_BYTES};
 use crate::local::Local;
 use crate::progress::Meter;
 use crate::record::Stamp;
-use crate::sections::{self, SectionHash};
+use crate::sections;
 use crate::site::Site;
 use crate::stage::{Copies, Earlier, Method, Sound, Stage, StagedFile, Trees};
-use crate::volume::{Volume, set_executable};
 use crate::work::Work;
 
 /// Staged files that are sound and on the disk, with what undoes those that go in place. A commit needs one.
@@ -34,8 +33,6 @@ pub(crate) struct Prepared {
     spent: Vec<PathBuf>,
     local: Arc<Local>,
     pub trees: Trees,
-    /// For each of the files that is in a tree, its stamp. Renaming the tree does not change that.
-    stamps: Vec<Option<Stamp>>,
 }
 
 impl Prepared {
@@ -52,45 +49,31 @@ impl Prepared {
             work.watcher.check().map_err(at(&file.path))?;
             if Exclusive::open(&site.root.join(path)).is_none() {
                 // The game has been started meanwhile.
-                let (mut built, hashes) = build_whole(work, file, old, &work.watcher.unheard())?;
+                let (mut built, stamp) = build_whole(work, file, old, &work.watcher.unheard())?;
                 built.disable_cleanup(true);
                 file.path = built.to_path_buf();
-                file.hashes = hashes;
+                file.stamp = stamp;
                 file.method = Method::Whole;
             } else if let Method::InPlace(changed) = &file.method {
-                let log = UndoLog::new(path, [old, new], changed, &file.path);
-                log.write(site, &file.old_hashes)?;
+                let hashes = [&mut file.old_hashes, &mut file.hashes].map(std::mem::take);
+                let log = UndoLog::new(path, [old, new], changed, &file.path, hashes);
+                log.write(site)?;
                 spent.extend(log.files());
                 logs.insert(file.entry, log);
             }
         }
         let trees = stage.trees.clone();
-        let stamps = files.par_iter().map(|file| {
-            let Entry { path, node } = &work.manifest.entries()[file.entry];
-            let finished = trees.top_of(path).map(|_| finish(&file.path, node, site.volume(path)));
-            finished.transpose().map_err(at(&file.path))
-        });
-        let stamps = stamps.collect::<Result<_, _>>()?;
         let paths = files.iter().map(|file| &file.path).chain(&spent);
         sync(site, &Vec::from_iter(paths))?;
         for folder in BTreeSet::from_iter(spent.iter().map(|path| folder_of(path))) {
             sync_folder(folder).map_err(at(folder))?;
         }
-        Ok(Self { files, logs, spent, local, trees, stamps })
+        Ok(Self { files, logs, spent, local, trees })
     }
 
     /// What is staged for an entry, if that is a file.
     pub fn file(&self, entry: usize) -> Option<&Sound> {
-        Some(&self.files[self.position(entry)?])
-    }
-
-    /// The stamp of an entry that is a file in a tree.
-    pub fn stamp(&self, entry: usize) -> Option<Stamp> {
-        self.stamps[self.position(entry)?]
-    }
-
-    fn position(&self, entry: usize) -> Option<usize> {
-        self.files.binary_search_by_key(&entry, |file| file.entry).ok()
+        Some(&self.files[self.files.binary_search_by_key(&entry, |file| file.entry).ok()?])
     }
 
     /// The log of an entry that is to be patched in place.
@@ -108,34 +91,22 @@ impl Prepared {
         self.local.content(path).expect("only a file that is there is staged in part")
     }
 
-    /// Once the commit has ended, deletes what it has used up, and keeps the new files' hashes.
-    pub fn clear_away(&self, work: &Work) {
+    /// Once the commit has ended, deletes what it has used up.
+    pub fn clear_away(&self) {
         for path in &self.spent {
             let _ = fs::remove_file(path);
         }
-        sections::forget_others(&work.site, &work.manifest);
-        for file in self.files.iter().filter(|file| !file.hashes.is_empty()) {
-            sections::keep(&work.site, &file.hashes);
-        }
     }
-}
-
-/// Gives a staged file the mode of `node`, and takes its stamp.
-pub(crate) fn finish(staged: &Path, node: &Node, volume: &Volume) -> io::Result<Stamp> {
-    if volume.holds_modes() {
-        set_executable(staged, matches!(node, Node::File { executable: true, .. }))?;
-    }
-    Ok(Stamp::of(staged, &staged.symlink_metadata()?))
 }
 
 /// Builds a whole file in a scratch folder, from the staged `part` and the `old` file. Fails unless it
-/// has its digest. It is deleted when dropped, since the way back may need its room.
+/// has its digest, and gives its stamp from then. It is deleted when dropped, since the way back may need its room.
 pub(crate) fn build_whole(
     work: &Work,
     part: &Sound,
     old: &Content,
     meter: &Meter,
-) -> Result<(TempPath, Vec<SectionHash>), Error> {
+) -> Result<(TempPath, Stamp), Error> {
     let (path, new) = work.file(part.entry);
     let old_path = work.site.root.join(path);
     let mut earlier = Earlier::new(Some(old));
@@ -156,8 +127,10 @@ pub(crate) fn build_whole(
     let built = TempPath::try_from_path(built).map_err(at(&whole.path))?;
     copies.make(&whole, meter)?;
     copies.check_the_rest(&old_path, old, meter)?;
+    volume.give_mode(&built, &work.manifest.entries()[part.entry].node).map_err(at(&built))?;
+    std::thread::sleep(CLOCK_TICK);
     match whole.hashes(meter).map_err(at(&whole.path))? {
-        Some(hashes) if sections::digest(&hashes) == new.digest => Ok((built, hashes)),
+        Some((hashes, stamp)) if sections::digest(&hashes) == new.digest => Ok((built, stamp)),
         _ => Err(Error::changed(&old_path)),
     }
 }

@@ -1,27 +1,21 @@
 //! A file's digest, made from the hashes of its sections.
 //!
 //! A section is a subtree of BLAKE3's own tree. So sections can be hashed in any order and on any core,
-//! and a file that is patched in place gets its digest from the changed ones and the kept hashes of the rest.
+//! and a file that is patched in place gets its digest from the staged ones and the rest of the old file.
 
-use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use blake3::hazmat::HasherExt;
 use rayon::prelude::*;
-use ridgeline_durable::state_file;
 use ridgeline_proof::{Digester, Hash, PayloadHash};
-use ridgeline_release::{Content, Manifest};
+use ridgeline_release::Content;
 
 use crate::error::Error;
-use crate::limits::{BATCH_BYTES, LONG_FILE_BYTES, SECTION_BYTES};
-use crate::ownership::create_folders;
+use crate::limits::{BATCH_BYTES, SECTION_BYTES};
 use crate::progress::Meter;
-use crate::site::{Site, create_anew};
-
-const FORMAT: u8 = 1;
 
 pub(crate) type SectionHash = [u8; 32];
 
@@ -110,53 +104,17 @@ pub(crate) fn write_at(file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>
     Ok(())
 }
 
-/// The hashes of the install's file at `path`, which should have this content. It is read only if none are kept.
+/// Reads the file at `path`, and gives its hashes. Fails unless it has this content.
 pub(crate) fn of_installed(
-    site: &Site,
-    path: &str,
+    path: &Path,
     content: &Content,
     meter: &Meter,
 ) -> Result<Vec<SectionHash>, Error> {
-    if let Some(hashes) = recall(site, content.digest) {
-        return Ok(hashes);
-    }
-    let path = site.root.join(path);
-    meter.extend(content.length());
-    match hash_file(&path, content.length(), meter) {
+    match hash_file(path, content.length(), meter) {
         Ok(hashes) if digest(&hashes) == content.digest => Ok(hashes),
-        Ok(_) => Err(Error::changed(&path)),
-        Err(cause) => Err(Error::Changed { path, cause }),
+        Ok(_) => Err(Error::changed(path)),
+        Err(cause) => Err(Error::Changed { path: path.into(), cause }),
     }
-}
-
-/// The kept hashes of the content that has this digest. Any others are not believed.
-pub(crate) fn recall(site: &Site, wanted: Hash) -> Option<Vec<SectionHash>> {
-    let hashes: Vec<_> = state_file::read(&kept_path(site, wanted), FORMAT).ok()??;
-    Some(hashes).filter(|hashes| digest(hashes) == wanted)
-}
-
-/// Keeps the hashes of a file. They only save reading it, so a failure does no harm.
-pub(crate) fn keep(site: &Site, hashes: &[SectionHash]) {
-    let path = kept_path(site, digest(hashes));
-    let file = create_folders(&site.hashes_folder()).and_then(|()| create_anew(&path));
-    if file.and_then(|mut file| file.write_all(&state_file::encode(FORMAT, &hashes))).is_err() {
-        let _ = fs::remove_file(path);
-    }
-}
-
-/// Deletes the kept hashes of all but the files of `installed`.
-pub(crate) fn forget_others(site: &Site, installed: &Manifest) {
-    let long = installed.files().filter(|(_, content)| content.length() >= LONG_FILE_BYTES);
-    let wanted: HashSet<_> = long.map(|(_, content)| kept_path(site, content.digest)).collect();
-    for kept in fs::read_dir(site.hashes_folder()).into_iter().flatten().flatten() {
-        if !wanted.contains(&kept.path()) {
-            let _ = fs::remove_file(kept.path());
-        }
-    }
-}
-
-fn kept_path(site: &Site, digest: Hash) -> PathBuf {
-    site.hashes_folder().join(&digest.to_string()[..32])
 }
 
 #[cfg(test)]
@@ -170,7 +128,7 @@ mod tests {
             for extra in [0, 1, SECTION_BYTES - 1] {
                 let length = sections * SECTION_BYTES + extra;
                 let bytes = Vec::from_iter((0..length).map(|at| (at % 251) as u8));
-                fs::write(&file, &bytes).unwrap();
+                std::fs::write(&file, &bytes).unwrap();
                 let hashes = hash_file(file.path(), length, &Meter::unheard()).unwrap();
                 assert_eq!(digest(&hashes), Hash::of(&bytes), "{length}");
             }

@@ -83,7 +83,6 @@ impl Site {
             }
         }
         keep_only_files(&self.chain_folder())?;
-        keep_only_files(&self.hashes_folder())?;
         keep_only_files(&self.own.join(REPLACED))?;
         self.first.clear_strays()
     }
@@ -208,11 +207,6 @@ impl Site {
         self.own.join("chain")
     }
 
-    /// Where the hashes of long files' sections are kept.
-    pub fn hashes_folder(&self) -> PathBuf {
-        self.own.join("hashes")
-    }
-
     /// Where the next version of `path` is built.
     pub fn staged(&self, path: &str) -> PathBuf {
         self.volume(path).stage().join(&Hash::of(path.as_bytes()).to_string()[..32])
@@ -274,7 +268,6 @@ impl Site {
             if_present(fs::remove_file(self.own.join(name))).map_err(at(&self.own))?;
         }
         fs::remove_dir_all(self.first.stage()).map_err(at(&self.own))?;
-        if_present(fs::remove_dir_all(self.hashes_folder())).map_err(at(&self.own))?;
         // It stays if it holds anything else.
         let _ = fs::remove_dir(&self.own);
         Ok(())

@@ -72,7 +72,7 @@ impl<'a> Disk<'a> {
     }
 
     /// Finds what is in the listed files. With `trust_stamps`, one that looks untouched is not read if
-    /// it is to stay, or if it is long and gets a new version. Staging reads what it replaces of those.
+    /// it is to stay, or if it is long and gets a new version. Staging reads those.
     pub fn survey(
         &mut self,
         site: &Site,
@@ -217,27 +217,34 @@ impl<'a> Disk<'a> {
         });
         let unread: Vec<_> = unread.collect();
         let meter = watcher.begin(Step::Scanning, unread.iter().map(|(_, length, _)| length).sum());
-        unread.into_par_iter().for_each(|(path, length, content)| {
+        let hashes = unread.into_par_iter().filter_map(|(path, length, content)| {
             let open = || File::open(root.join(path)).map(|file| meter.reading(file));
-            let listed = manifests.into_iter().filter_map(|manifest| manifest.get(path)?.content());
+            let [wanted, old] = manifests.map(|manifest| manifest.get(path)?.content());
+            let listed = wanted.into_iter().chain(old);
             let listed = Vec::from_iter(listed.filter(|listed| listed.length() == length));
+            let mut hashes = None;
+            let mut hashed = None;
             if !listed.is_empty() {
-                let hashed = if length >= LONG_FILE_BYTES {
-                    let hashes = sections::hash_file(&root.join(path), length, &meter);
-                    hashes.map(|hashes| sections::digest(&hashes))
+                if length >= LONG_FILE_BYTES {
+                    hashes = sections::hash_file(&root.join(path), length, &meter).ok();
+                    hashed = hashes.as_deref().map(sections::digest);
                 } else {
-                    open().and_then(digest)
-                };
-                if let Ok(hashed) = hashed
-                    && let Some(known) = listed.into_iter().find(|listed| listed.digest == hashed)
-                {
-                    *content = Some(Cow::Borrowed(known));
-                    return;
+                    hashed = open().and_then(digest).ok();
                 }
-                meter.extend(length);
+                let known = listed.into_iter().find(|listed| Some(listed.digest) == hashed);
+                *content = known.map(Cow::Borrowed);
+                if known.is_none() {
+                    meter.extend(length);
+                }
             }
-            *content = open().and_then(Content::of).ok().map(Cow::Owned);
+            if content.is_none() {
+                *content = open().and_then(Content::of).ok().map(Cow::Owned);
+            }
+            let found = content.as_ref()?.digest;
+            let may_be_patched = hashed == Some(found) && wanted?.digest != found;
+            Some((path.clone(), hashes.filter(|_| may_be_patched)?))
         });
+        self.hashes = hashes.collect();
         if !watcher.cancelled.is_cancelled() {
             meter.finish();
         }

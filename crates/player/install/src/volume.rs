@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
 use ridgeline_durable::{folder_of, if_present};
-use ridgeline_release::LOCAL_FOLDER;
+use ridgeline_release::{LOCAL_FOLDER, Node};
 use tempfile::{Builder, TempDir};
 
 use crate::ownership::{create_folder, create_folders};
@@ -101,6 +101,14 @@ impl Volume {
                 }
             })
         })
+    }
+
+    /// Gives one of its files the mode of `node`, if it can hold that.
+    pub fn give_mode(&self, path: &Path, node: &Node) -> io::Result<()> {
+        if !self.holds_modes() {
+            return Ok(());
+        }
+        set_executable(path, matches!(node, Node::File { executable: true, .. }))
     }
 
     pub fn ignores_case(&self) -> bool {

@@ -21,7 +21,6 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
     Decoder { name: "install-notice", samples: notice, feed: install_notice },
     Decoder { name: "install-undo", samples: undo, feed: install_undo },
-    Decoder { name: "install-hashes", samples: hashes, feed: install_hashes },
     Decoder { name: "install-progress", samples: progress, feed: install_progress },
 ];
 
@@ -119,16 +118,6 @@ fn undo() -> Vec<Vec<u8>> {
 
 fn install_undo(bytes: &[u8]) -> bool {
     in_folder(&format!("{STATE_FOLDER}/stage/a.undo"), bytes, ridgeline_install::fuzzing::read_undo)
-}
-
-/// The format, and the hash of a file's only section, which is its digest.
-fn hashes() -> Vec<Vec<u8>> {
-    vec![codec::encode(&(1_u8, vec![[7_u8; 32]]))]
-}
-
-fn install_hashes(bytes: &[u8]) -> bool {
-    let read = |root: &Path| ridgeline_install::fuzzing::read_hashes(root, Hash([7; 32]));
-    in_folder(&format!("{STATE_FOLDER}/hashes/{}", "07".repeat(16)), bytes, read)
 }
 
 /// The format, which download it is, and how many of how many bytes were shown as done.

@@ -47,6 +47,11 @@ impl Stamp {
         self == now && self.changed.is_some()
     }
 
+    /// Whether `now` shows no write since this stamp. A rename leaves that much of it.
+    pub fn shows_no_write_until(&self, now: &Self) -> bool {
+        self.length == now.length && self.modified_nanos == now.modified_nanos
+    }
+
     /// Makes it vouch for no file.
     pub fn distrust(&mut self) {
         self.changed = None;

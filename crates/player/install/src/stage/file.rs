@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
@@ -19,6 +19,7 @@ use crate::limits::{
 };
 use crate::ownership::open_to_write;
 use crate::progress::Meter;
+use crate::record::Stamp;
 use crate::sections::{self, SectionHash, read_range, write_at};
 
 /// Bounds the memory of all [`Slot::Partial`].
@@ -36,6 +37,8 @@ pub(crate) struct StagedFile {
     pub length: u64,
     /// An earlier call left it.
     pub is_resumed: bool,
+    /// With [`Method::InPlace`], the hashes of the old file, once that has been read.
+    pub old_hashes: OnceLock<Vec<SectionHash>>,
     slots: Mutex<Vec<Slot>>,
     written: AtomicU64,
     access: Mutex<Access>,
@@ -75,10 +78,16 @@ impl StagedFile {
             full_length,
             length,
             is_resumed: false,
+            old_hashes: OnceLock::new(),
             slots,
             written: AtomicU64::new(0),
             access: Mutex::new(Access::Unopened),
         }
+    }
+
+    /// Whether it is for a long file, though it may hold little of that.
+    pub fn is_long(&self) -> bool {
+        self.full_length >= LONG_FILE_BYTES
     }
 
     /// Opens it for writing. Only the first call makes it, since a cleaner or a virus scanner may delete it.
@@ -87,7 +96,7 @@ impl StagedFile {
         if let Access::Unopened = *access {
             let file = open_to_write(&self.path).map_err(at(&self.path))?;
             *access = Access::Unguarded;
-            if self.full_length < LONG_FILE_BYTES {
+            if !self.is_long() {
                 return Ok(Arc::new(file));
             }
             drop(file);
@@ -126,16 +135,18 @@ impl StagedFile {
         Ok(())
     }
 
-    /// The hash of each staged section. It reads those that were not seen whole, or all unless a guard has
-    /// held. `None` if the file has the wrong length.
-    pub fn hashes(&self, meter: &Meter) -> io::Result<Option<Vec<SectionHash>>> {
+    /// The hash of each staged section, and the file's stamp from before they were known. It reads those
+    /// that were not seen whole, or all unless a guard has held. `None` if the file has the wrong length.
+    pub fn hashes(&self, meter: &Meter) -> io::Result<Option<(Vec<SectionHash>, Stamp)>> {
+        let found = self.path.symlink_metadata().ok().filter(|found| found.is_file());
+        let stamp = found.map(|found| Stamp::of(&self.path, &found));
         let has_only_our_bytes = match std::mem::replace(&mut *self.access(), Access::Unguarded) {
             Access::Guarded(guard) => guard.has_held(&self.path),
             Access::Unopened | Access::Unguarded => false,
         };
-        if !self.path.metadata().is_ok_and(|found| found.len() == self.length) {
+        let Some(stamp) = stamp.filter(|stamp| stamp.length == self.length) else {
             return Ok(None);
-        }
+        };
         let slots = std::mem::take(&mut *self.slots());
         let mut hashes = vec![SectionHash::default(); slots.len()];
         let mut unseen = Vec::new();
@@ -165,7 +176,7 @@ impl StagedFile {
         } else if let Some(batch) = batches.next() {
             read_back(&mut Vec::new(), batch)?;
         }
-        Ok(Some(hashes))
+        Ok(Some((hashes, stamp)))
     }
 
     /// Takes note of `bytes`, which begin at `start` within a staged section.
@@ -284,7 +295,7 @@ mod tests {
                     staged.write(&file, range.start, part).unwrap();
                 }
             }
-            let hashes = staged.hashes(&Meter::unheard()).unwrap().unwrap();
+            let (hashes, _) = staged.hashes(&Meter::unheard()).unwrap().unwrap();
             assert_eq!(sections::digest(&hashes), Hash::of(&bytes), "seed {seed}");
         }
     }

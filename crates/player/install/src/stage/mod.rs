@@ -16,7 +16,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use ridgeline_release::{Chunk, ChunkReader, Places, placed};
+use ridgeline_durable::if_present;
+use ridgeline_release::{Chunk, ChunkReader, Content, Places, placed};
 
 pub(crate) use self::copy::{Copies, Earlier};
 pub(crate) use self::file::{Sink, StagedFile};
@@ -27,9 +28,10 @@ pub(crate) use self::method::{Method, Room, dropped, overwritten};
 pub(crate) use self::system::begin_sync;
 pub(crate) use self::trees::Trees;
 use crate::error::{Error, at};
-use crate::limits::{LONG_FILE_BYTES, SECTION_BYTES};
+use crate::limits::{CLOCK_TICK, LONG_FILE_BYTES, SECTION_BYTES};
 use crate::local::Local;
 use crate::progress::{Meter, Step};
+use crate::record::Stamp;
 use crate::sections::{self, SectionHash};
 use crate::site::create_anew;
 use crate::wanted::Wanted;
@@ -62,8 +64,10 @@ pub(crate) struct Sound {
     pub entry: usize,
     pub path: PathBuf,
     pub method: Method,
-    /// Those of the whole new file, if it is long. With [`Method::InTurn`] they are not yet known, and
-    /// the digest is checked when the file is built.
+    /// While it has this stamp, it has the bytes that were checked. With [`Method::InTurn`] the digest is
+    /// checked only when the whole file is built.
+    pub stamp: Stamp,
+    /// With [`Method::InPlace`], the hashes of the staged sections.
     pub hashes: Vec<SectionHash>,
     /// With [`Method::InPlace`], those of the sections that are [`overwritten`].
     pub old_hashes: Vec<SectionHash>,
@@ -131,10 +135,22 @@ impl Stage {
 
     /// Reports that copying begins.
     pub fn begin_copying(&self, work: &Work) -> Meter {
-        work.watcher.begin(Step::Copying, self.files.iter().map(|(_, copies)| copies.bytes()).sum())
+        let bytes = |(file, copies): &(StagedFile, Copies)| {
+            copies.bytes() + self.unread_base(work, file).map_or(0, Content::length)
+        };
+        work.watcher.begin(Step::Copying, self.files.iter().map(bytes).sum())
     }
 
-    /// Writes all that the install can lend.
+    /// What the survey has taken the old file for by its stamp, if that is to be patched in place.
+    fn unread_base(&self, work: &Work, file: &StagedFile) -> Option<&Content> {
+        let (path, _) = work.file(file.entry);
+        match file.method {
+            Method::InPlace(_) if !self.local.hashes.contains_key(path) => self.local.content(path),
+            _ => None,
+        }
+    }
+
+    /// Writes all that the install can lend, and reads the files that are to be patched in place.
     pub fn copy(&self, work: &Work, meter: Meter) -> Result<(), Error> {
         let copy = |(file, copies): &(StagedFile, Copies)| {
             let is_too_long = || file.path.metadata().is_ok_and(|found| found.len() > file.length);
@@ -142,8 +158,12 @@ impl Stage {
                 file.open()?.set_len(file.length).map_err(at(&file.path))?;
             }
             copies.make(file, &meter)?;
-            // The survey may have taken a long file by its stamp.
+            // The survey may have taken a long file by its stamp, which rot does not change.
             let (path, _) = work.file(file.entry);
+            if let Some(old) = self.unread_base(work, file) {
+                let hashes = sections::of_installed(&work.site.root.join(path), old, &meter)?;
+                file.old_hashes.get_or_init(|| hashes);
+            }
             match self.local.content(path) {
                 Some(old) if file.method == Method::Whole && old.length() >= LONG_FILE_BYTES => {
                     copies.check_the_rest(&work.site.root.join(path), old, &meter)
@@ -153,7 +173,7 @@ impl Stage {
         };
         // Long files go one after another, so that a spinning disk need not seek between them.
         let (long, short): (Vec<_>, Vec<_>) =
-            self.files.iter().partition(|(file, _)| file.length >= LONG_FILE_BYTES);
+            self.files.iter().partition(|(file, _)| file.is_long());
         short.into_par_iter().try_for_each(copy)?;
         long.into_iter().try_for_each(copy)?;
         meter.finish();
@@ -175,6 +195,10 @@ impl Stage {
     pub fn check(&self, work: &Work) -> Result<(Vec<Sound>, Vec<usize>), Error> {
         let total = self.files.iter().map(|(file, _)| file.length).sum();
         let meter = work.watcher.begin(Step::Checking, total);
+        if !self.files.is_empty() {
+            // Another program's write in the same tick as our last would leave a stamp as it is.
+            std::thread::sleep(CLOCK_TICK);
+        }
         let checked = self.files.par_iter().map(|(file, _)| self.check_one(work, file, &meter));
         let checked: Vec<_> = checked.collect::<Result<_, _>>()?;
         let wrong = self.files.iter().zip(&checked).filter(|(_, sound)| sound.is_none());
@@ -192,31 +216,37 @@ impl Stage {
         meter: &Meter,
     ) -> Result<Option<Sound>, Error> {
         let (path, new) = work.file(file.entry);
-        let Some(mut hashes) = file.hashes(meter).map_err(at(&file.path))? else { return Ok(None) };
-        let mut old_hashes = Vec::new();
-        if let Method::InPlace(changed) = &file.method {
-            let old = self.local.content(path).expect("only a file that is there is patched");
-            let mut all = sections::of_installed(&work.site, path, old, meter)?;
-            let lost = overwritten(changed, old.length(), new.length());
-            old_hashes = lost.map(|section| all[section as usize]).collect();
-            all.resize(sections::count(new.length()) as usize, SectionHash::default());
-            for (section, hash) in changed.iter().zip(hashes) {
-                all[*section as usize] = hash;
-            }
-            hashes = all;
-        }
-        let is_built_later = matches!(file.method, Method::InTurn(_));
-        if !is_built_later && sections::digest(&hashes) != new.digest {
+        let node = &work.manifest.entries()[file.entry].node;
+        if_present(work.site.volume(path).give_mode(&file.path, node)).map_err(at(&file.path))?;
+        let Some((mut hashes, stamp)) = file.hashes(meter).map_err(at(&file.path))? else {
             return Ok(None);
-        }
-        if is_built_later || new.length() < LONG_FILE_BYTES {
-            hashes = Vec::new();
+        };
+        let mut old_hashes = Vec::new();
+        let is_sound = match &file.method {
+            Method::Whole => sections::digest(&std::mem::take(&mut hashes)) == new.digest,
+            Method::InTurn(_) => true,
+            Method::InPlace(changed) => {
+                let old = self.local.content(path).expect("only a file that is there is patched");
+                let all = file.old_hashes.get().or(self.local.hashes.get(path));
+                let mut all = all.expect("the survey or the copy has read it").clone();
+                let lost = overwritten(changed, old.length(), new.length());
+                old_hashes = lost.map(|section| all[section as usize]).collect();
+                all.resize(sections::count(new.length()) as usize, SectionHash::default());
+                for (section, hash) in changed.iter().zip(&hashes) {
+                    all[*section as usize] = *hash;
+                }
+                sections::digest(&all) == new.digest
+            }
+        };
+        if !is_sound {
+            return Ok(None);
         }
         let StagedFile { entry, path, method, .. } = file;
         Ok(Some(Sound {
             entry: *entry,
             path: path.clone(),
             method: method.clone(),
+            stamp,
             hashes,
             old_hashes,
             _checked: (),
