@@ -123,6 +123,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 |---|---|
 | [A rig that says when it is the limit](a-rig-that-says-when-it-is-the-limit.md) | Stands |
 | [Tests in tiers](test-tiers.md) | Stands |
+| [A manual that is run](manual.md) | Stands |
 | [The baseline](baseline.md) | A record |
 | [Measuring without flattering ourselves](benchmarks.md) | Stands |
 | [Checking the promises](promise-checker.md) | Stands in part |

@@ -28,7 +28,7 @@ begin() {
   name=ridgeline-$version-$1
   top=$work/$name
   mkdir -p "$top"/{completions,lib}
-  cp -r README.md CHANGELOG.md SECURITY.md LICENSE* docs crates/player/ffi/{examples,include} "$top"
+  cp -r README.md CHANGELOG.md SECURITY.md LICENSE* docs journal crates/player/ffi/{examples,include} "$top"
 }
 
 finish() {
