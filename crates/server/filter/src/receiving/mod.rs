@@ -16,45 +16,59 @@ use rustix::thread::CpuSet;
 
 pub(crate) use self::balance::Balance;
 use self::reading::Reading;
+use self::threads::Refuges;
 pub(crate) use self::threads::own_cores;
 use crate::limits::BALANCE_EVERY;
 use crate::{Shared, give_up_privileges};
 
 /// Runs until the filter is dropped.
 pub(crate) fn keep_balance(shared: &Weak<Shared>) {
-    if let Err(error) = give_up_privileges().and_then(|()| follow_load(shared)) {
-        tracing::warn!(%error, "cannot tell how busy the cores are, so receiving is not shared out");
-    }
-}
-
-fn follow_load(shared: &Weak<Shared>) -> io::Result<()> {
-    let given = threads::given();
-    let mut used = given;
-    let mut balance = Balance::default();
-    let mut last = None;
+    let _ = give_up_privileges();
+    let mut follower = LoadFollower::default();
+    let mut has_warned = false;
     loop {
         thread::sleep(BALANCE_EVERY);
-        let Some(shared) = shared.upgrade() else { return threads::move_all(&used, &given) };
+        let Some(shared) = shared.upgrade() else { break };
+        // A flood of connections can leave the process with no descriptor for a moment.
+        if let Err(error) = follower.follow(&shared)
+            && !std::mem::replace(&mut has_warned, true)
+        {
+            tracing::warn!(%error, "cannot tell how busy the cores are, and will keep trying");
+        }
+    }
+    let _ = follower.move_threads(None);
+}
+
+#[derive(Default)]
+struct LoadFollower {
+    balance: Balance,
+    last: Option<Reading>,
+    refuges: Refuges,
+}
+
+impl LoadFollower {
+    fn follow(&mut self, shared: &Shared) -> io::Result<()> {
         let tenants = shared.tenants.read().clone();
         let reading = Reading::take(
             |core| tenants.iter().map(|tenant| tenant.judged_by(core)).sum(),
             |name| tenants.iter().any(|tenant| tenant.interface() == name),
         )?;
-        if let Some(earlier) = &last {
-            balance.update(&reading.since(earlier, &given));
+        if let Some(earlier) = &self.last {
+            self.balance.update(&reading.since(earlier, &threads::given()));
         }
-        last = Some(reading);
-        let has_parents_queue = shared.has_parents_queue.load(Relaxed);
-        tenants.iter().for_each(|tenant| tenant.set_helpers(&balance, has_parents_queue));
-        shared.is_receiving_short.store(balance.is_short(), Relaxed);
-        let mut wanted = given;
-        if let Some(refuge) = balance.refuge(shared.workers.load(Relaxed)) {
-            wanted = CpuSet::new();
-            refuge.iter().for_each(|&core| wanted.set(core));
+        self.last = Some(reading);
+        for tenant in &tenants {
+            tenant.set_helpers(&self.balance, shared.has_parents_queue.load(Relaxed));
         }
-        if wanted != used {
-            threads::move_all(&used, &wanted)?;
-            used = wanted;
+        shared.is_receiving_short.store(self.balance.is_short(), Relaxed);
+        self.move_threads(self.balance.refuge(shared.workers.load(Relaxed)).map(threads::set_of))
+    }
+
+    fn move_threads(&mut self, refuge: Option<CpuSet>) -> io::Result<()> {
+        if refuge.is_some() || !self.refuges.are_empty() {
+            let given = threads::given();
+            self.refuges.move_to(&refuge.unwrap_or(given), &given, &threads::all_but_main()?);
         }
+        Ok(())
     }
 }

@@ -19,14 +19,113 @@ pub(crate) fn own_cores() -> impl Iterator<Item = usize> {
     (0..CpuSet::MAX_CPU).filter(move |&core| given.is_set(core))
 }
 
-/// Moves each thread that may run on just the cores `from`. Others were placed on purpose.
-pub(super) fn move_all(from: &CpuSet, to: &CpuSet) -> io::Result<()> {
+/// Every thread of the node but its main one.
+pub(super) fn all_but_main() -> io::Result<Vec<Pid>> {
+    let mut threads = Vec::new();
     for entry in fs::read_dir("/proc/self/task")? {
         let id = entry?.file_name().to_string_lossy().parse().ok().and_then(Pid::from_raw);
-        if id != Some(getpid()) && sched_getaffinity(id).as_ref() == Ok(from) {
-            // It fails if the thread has ended meanwhile.
-            let _ = sched_setaffinity(id, to);
+        threads.extend(id.filter(|&id| id != getpid()));
+    }
+    Ok(threads)
+}
+
+/// The sets of cores to which threads may have been moved. A thread that has any other, and not all
+/// of the node's cores, was placed on purpose.
+#[derive(Default)]
+pub(super) struct Refuges(Vec<CpuSet>);
+
+impl Refuges {
+    /// Whether every thread is known to be back on all cores.
+    pub fn are_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Moves `threads` to the cores `wanted`. A thread that starts meanwhile inherits its parent's old
+    /// cores, so those are remembered until a call finds nobody to move.
+    pub fn move_to(&mut self, wanted: &CpuSet, given: &CpuSet, threads: &[Pid]) {
+        let mut has_moved = false;
+        for &thread in threads {
+            // Both calls fail if the thread has ended.
+            let Ok(cores) = sched_getaffinity(Some(thread)) else { continue };
+            if cores != *wanted && (cores == *given || self.0.contains(&cores)) {
+                has_moved |= sched_setaffinity(Some(thread), wanted).is_ok();
+            }
+        }
+        if !has_moved {
+            self.0.clear();
+        }
+        if wanted != given && !self.0.contains(wanted) {
+            self.0.push(*wanted);
         }
     }
-    Ok(())
+}
+
+/// The set of these cores.
+pub(super) fn set_of(cores: &[usize]) -> CpuSet {
+    let mut set = CpuSet::new();
+    for &core in cores {
+        set.set(core);
+    }
+    set
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use rustix::thread::gettid;
+
+    use super::*;
+
+    /// Runs `test` on a thread of its own, with all the node's cores and with two single ones.
+    fn with_cores(test: impl FnOnce([CpuSet; 3]) + Send) {
+        let [first, second, ..] = Vec::from_iter(own_cores())[..] else { return };
+        let sets = [given(), set_of(&[first]), set_of(&[second])];
+        thread::scope(|scope| drop(scope.spawn(|| test(sets))));
+    }
+
+    fn own() -> CpuSet {
+        sched_getaffinity(None).unwrap()
+    }
+
+    #[test]
+    fn a_thread_follows_the_refuge_and_comes_back() {
+        with_cores(|[all, first, second]| {
+            let mut refuges = Refuges::default();
+            for wanted in [first, first, second, all, all] {
+                refuges.move_to(&wanted, &all, &[gettid()]);
+                assert_eq!(own(), wanted);
+            }
+            assert!(refuges.are_empty());
+        });
+    }
+
+    #[test]
+    fn a_thread_that_was_placed_on_purpose_stays() {
+        with_cores(|[all, first, second]| {
+            sched_setaffinity(None, &second).unwrap();
+            let mut refuges = Refuges::default();
+            for wanted in [first, all] {
+                refuges.move_to(&wanted, &all, &[gettid()]);
+                assert_eq!(own(), second);
+            }
+        });
+    }
+
+    #[test]
+    fn a_thread_that_starts_during_a_move_is_moved_by_the_next() {
+        with_cores(|[all, first, _]| {
+            let mut refuges = Refuges::default();
+            let parent = gettid();
+            for wanted in [first, all] {
+                let child = || {
+                    refuges.move_to(&wanted, &all, &[parent]);
+                    assert_ne!(own(), wanted);
+                    refuges.move_to(&wanted, &all, &[parent, gettid()]);
+                    assert_eq!(own(), wanted);
+                };
+                thread::scope(|scope| drop(scope.spawn(child)));
+            }
+        });
+    }
 }
