@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use crate::limits::{SOURCE_RATE_MAX, SOURCE_RATE_MIN};
 use crate::rules::limits::SECOND;
-use crate::rules::tokens::{self, DatagramRules};
+use crate::rules::tokens::{self, DatagramRules, Grade};
 use crate::tenant::{now, words};
 
 /// The secret of an edge's tokens.
@@ -39,9 +39,14 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    /// The token for a player.
+    /// The token for a welcome.
     pub fn make(&self, peer: SocketAddr) -> u64 {
-        tokens::make(self.key.0, words(peer.ip()), peer.port(), self.now)
+        tokens::make(self.key.0, words(peer.ip()), peer.port(), Grade::Welcome, self.now)
+    }
+
+    /// The token for a player whose session is open. Its requests do not count as a newcomer's.
+    pub fn make_for_session(&self, peer: SocketAddr) -> u64 {
+        tokens::make(self.key.0, words(peer.ip()), peer.port(), Grade::Session, self.now)
     }
 
     /// Whether the player was lately given `token`.

@@ -153,7 +153,9 @@ impl Verdict {
 /// programs' frames give `None`. The frame is changed only if the verdict sends it back.
 #[inline(always)]
 pub fn judge(frame: &mut impl Frame, tables: &Tables, host: &impl Host) -> Option<(u32, Verdict)> {
-    let packet = Packet::parse(frame)?;
+    let mut packet = Packet::parse(frame)?;
+    // Or Linux 6 would verify all that follows once more for fragments, though little depends on it.
+    packet.is_fragment = blurred(packet.is_fragment.into(), 1) != 0;
     let claim = tables.claim_on(&packet, host)?;
     let (slot, now) = (tables.slot(claim), host.now());
     let trace = tables.memory.trace(slot, packet.remote, packet.ports(), now);
@@ -212,19 +214,25 @@ impl Case<'_> {
         if packet.kind == Kind::IcmpAboutTcp {
             return Some(icmp_error(packet.seq, socket));
         }
-        let verdict = match socket.state {
+        let at_best = match socket.state {
             listener if is_listening && is_syn => self.syn(frame, listener),
-            listener if is_listening => self.without_connection(frame, listener),
-            State::Closed => self.stray(),
+            listener if is_listening => self.without_connection(listener),
+            State::Closed => Verdict::Stray,
             // Its first SYN-ACK was lost, or the peer has started afresh on the same port.
             _ if is_syn && slot.repeated_syns.take(REPEATED_SYNS, now) => Verdict::Syn,
             _ if is_syn => Verdict::OutOfWindow,
             State::Opening if packet.flags & (RST | ACK) == ACK && packet.ack == socket.written => {
-                self.handshake(frame, false)
+                Verdict::Handshake
             }
             State::Opening => self.doubtful(packet.flags & RST != 0),
             State::Open if self.is_needless(frame, socket, is_progress) => Verdict::Thinned,
             _ => self.on_connection(socket),
+        };
+        // Each of these is long, and is compiled once for each place that calls it.
+        let verdict = match at_best {
+            Verdict::Stray => self.stray(),
+            Verdict::Handshake => self.handshake(frame, socket.state),
+            other => other,
         };
         if socket.state == State::Open {
             trace.note_position(socket);

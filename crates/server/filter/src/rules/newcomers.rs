@@ -89,27 +89,26 @@ impl Case<'_> {
         }
     }
 
-    /// Any other segment for a listening socket.
+    /// Any other segment for a listening socket. A stray or a handshake has yet to pass its rations.
     #[inline(always)]
-    pub(super) fn without_connection(&self, frame: &impl Frame, listener: State) -> Verdict {
+    pub(super) fn without_connection(&self, listener: State) -> Verdict {
         let Self { packet, slot, tables, now, .. } = *self;
         if packet.flags & (SYN | RST | ACK) != ACK {
-            return self.stray();
+            return Verdict::Stray;
         }
-        let is_own_cookie = listener != State::GaveCookie;
-        if is_own_cookie && cookie::check(slot, packet, now).is_none() {
+        if listener != State::GaveCookie && cookie::check(slot, packet, now).is_none() {
             // The first two tests spare most of a flood a look at a table that is seldom in cache.
             let follows_one = now < tables.admitting_until.get()
                 && self.was_sighted()
                 && tables.bytes_after_handshake(packet, now).is_some();
-            return if follows_one { Verdict::Fits } else { self.stray() };
+            return if follows_one { Verdict::Fits } else { Verdict::Stray };
         }
-        self.handshake(frame, is_own_cookie)
+        Verdict::Handshake
     }
 
     /// The source has now proved that it receives at its address.
     #[inline(always)]
-    pub(super) fn handshake(&self, frame: &impl Frame, is_own_cookie: bool) -> Verdict {
+    pub(super) fn handshake(&self, frame: &impl Frame, socket: State) -> Verdict {
         let Self { packet, slot, tables, now, .. } = *self;
         if tables.bytes_after_handshake(packet, now).is_some() {
             return Verdict::Fits;
@@ -121,6 +120,7 @@ impl Case<'_> {
             Standing::OverRation => return Verdict::Rationed,
             Standing::WithinRation => tables.rations.take(slot, packet, now),
         }
+        let is_own_cookie = matches!(socket, State::Listening | State::Crowded);
         if is_own_cookie {
             tables.admitting_until.set_if_changed(now + HANDSHAKE_TIME);
             slot.trials.note_cookie_returned(self.path(frame), self.source(), self.trace.hash);

@@ -145,21 +145,21 @@ impl Tables {
     #[inline(always)]
     pub(super) fn claim_on(&self, packet: &Packet, host: &impl Host) -> Option<PortClaim> {
         let is_udp = matches!(packet.kind, Kind::Udp | Kind::IcmpAboutUdp);
+        // An outgoing connection claims no datagrams.
+        let skipped_role = blurred(if is_udp { Role::Outgoing as usize } else { 0 }, 7) as u8;
         // Older verifiers do not know that swapping two bytes gives a 16-bit number.
-        let mut claims = self.ports[blurred(packet.local_port.into(), 0xffff)].get();
-        let mut later = self.ports[usize::from(ANY_PORT)].get();
-        for _ in 0..2 * CLAIMS_PER_PORT {
-            if claims == 0 {
-                (claims, later) = (later, 0);
-            }
-            if claims == 0 {
-                break;
-            }
-            let claim = PortClaim(claims as u8);
-            claims >>= 8;
-            let applies = claim.0 != 0 && !(is_udp && claim.role() == Role::Outgoing);
-            if applies && self.slot(claim).has(packet.local) && host.is_alive(claim.slot()) {
-                return Some(PortClaim(blurred(claim.0.into(), 0xff) as u8));
+        for port in [blurred(packet.local_port.into(), 0xffff), ANY_PORT.into()] {
+            let mut claims = self.ports[port].get();
+            for _ in 0..CLAIMS_PER_PORT {
+                if claims == 0 {
+                    break;
+                }
+                let claim = PortClaim(claims as u8);
+                claims >>= 8;
+                let applies = claim.0 != 0 && claim.0 >> 5 != skipped_role;
+                if applies && self.slot(claim).has(packet.local) && host.is_alive(claim.slot()) {
+                    return Some(PortClaim(blurred(claim.0.into(), 0xff) as u8));
+                }
             }
         }
         None

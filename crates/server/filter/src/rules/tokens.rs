@@ -1,8 +1,8 @@
 //! What happens to a datagram at an edge's data port.
 //!
 //! A token is a keyed hash of a player's address and port, and of the period in which it was given.
-//! Its lowest bit says whether that period is odd. The layout is that of `ridgeline_wire::datagram`,
-//! which the kernel's programs cannot use.
+//! Its lowest bit says whether that period is odd, and the next is its [`Grade`]. The layout of datagrams
+//! is that of `ridgeline_wire::datagram`, which the kernel's programs cannot use.
 
 use core::hash::Hasher;
 
@@ -80,26 +80,36 @@ impl Sources {
     }
 }
 
+/// How a token was given.
+#[derive(Clone, Copy)]
+pub enum Grade {
+    /// In a welcome, which anyone gets who says hello.
+    Welcome = 0,
+    /// By the edge, to a session that it has let in.
+    Session = 2,
+}
+
 /// The token for an address and port.
 #[inline(always)]
-pub fn make(key: [u64; 2], address: Address, port: u16, now: u64) -> u64 {
-    seal(key, address, port, now / TOKEN_PERIOD)
+pub fn make(key: [u64; 2], address: Address, port: u16, grade: Grade, now: u64) -> u64 {
+    seal(key, address, port, grade as u64, now / TOKEN_PERIOD)
 }
 
 /// Whether `token` was given to this address and port, in this period or the last.
 #[inline(always)]
 pub fn check(key: [u64; 2], address: Address, port: u16, token: u64, now: u64) -> bool {
     let period = now / TOKEN_PERIOD;
-    token == seal(key, address, port, period.wrapping_sub((period ^ token) & 1))
+    let given_in = period.wrapping_sub((period ^ token) & 1);
+    token == seal(key, address, port, token & Grade::Session as u64, given_in)
 }
 
 #[inline(always)]
-fn seal(key: [u64; 2], address: Address, port: u16, period: u64) -> u64 {
+fn seal(key: [u64; 2], address: Address, port: u16, grade: u64, period: u64) -> u64 {
     let mut hasher = SipHasher13::new_with_keys(key[0], key[1]);
     hasher.write_u64(address.0[0]);
     hasher.write_u64(address.0[1]);
-    hasher.write_u64(period << 16 | u64::from(port));
-    hasher.finish() << 1 | period & 1
+    hasher.write_u64(period << 18 | grade << 16 | u64::from(port));
+    hasher.finish() << 2 | grade | period & 1
 }
 
 impl Case<'_> {
@@ -145,7 +155,7 @@ impl Case<'_> {
         if slot.datagrams.hellos.take(HELLOS, now) {
             return Verdict::Hello;
         }
-        let token = make(key, packet.remote, packet.remote_port, now);
+        let token = make(key, packet.remote, packet.remote_port, Grade::Welcome, now);
         match reply::answer_hello(frame, packet, token) {
             Some(()) => Verdict::Welcome,
             None => Verdict::Datagram,

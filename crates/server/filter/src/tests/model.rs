@@ -10,6 +10,7 @@ use crate::placement::{Interface, Place};
 use crate::rules::limits::SECOND;
 use crate::rules::packet::{Frame, Packet};
 use crate::rules::tables::{ANY_PORT, Role, Tables};
+use crate::rules::tokens::Grade;
 use crate::rules::{self, Host, Socket, State, Verdict};
 use crate::tenant::{furnish, note_all, words};
 
@@ -110,7 +111,7 @@ impl Model {
     }
 
     pub fn token(&self, peer: SocketAddr) -> u64 {
-        rules::tokens::make(TOKEN_KEY.0, words(peer.ip()), peer.port(), self.now)
+        rules::tokens::make(TOKEN_KEY.0, words(peer.ip()), peer.port(), Grade::Welcome, self.now)
     }
 
     pub fn verdict(&self, segment: Segment) -> Verdict {
