@@ -6,7 +6,6 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 
-use crate::limits::{PATIENCE, TRICKLE_BYTES};
 use crate::scheduler::Progress;
 use crate::sender::Sender;
 
@@ -33,8 +32,6 @@ pub(crate) struct Activity {
     downloading_at: Cell<Option<Time>>,
     /// The content that it had been handed by then.
     downloaded: Cell<u64>,
-    /// When it last took more than a trickle, or was kept waiting, and the content by then.
-    kept_up: Cell<Option<(Time, u64)>>,
     seemed_idle: Cell<bool>,
 }
 
@@ -54,22 +51,7 @@ impl Activity {
             self.downloading_at.set(Some(now));
             self.downloaded.set(handed.content);
         }
-        let has_kept_up = |(_, content)| handed.content >= content + TRICKLE_BYTES;
-        if self.kept_waiting.get() || self.kept_up.get().is_none_or(has_kept_up) {
-            self.kept_up.set(Some((now, handed.content)));
-        }
         progress
-    }
-
-    /// Notes the start of an HTTP response, whose reader has yet to show its pace.
-    pub fn begin_response(&self) {
-        self.is_responding.set(true);
-        self.kept_up.set(None);
-    }
-
-    /// Whether it takes content more slowly than any line would carry it.
-    pub fn trickles(&self, now: Time) -> bool {
-        self.kept_up.get().is_some_and(|(at, _)| now - at > PATIENCE)
     }
 
     /// Whether it has taken a segment's worth of content, or been kept waiting for some, within `time`.

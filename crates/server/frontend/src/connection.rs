@@ -27,6 +27,7 @@ use crate::sender::Sender;
 use crate::served::Meter;
 use crate::session::{Recourse, Session};
 use crate::suspicion::Suspicion;
+use crate::trickle::Trickle;
 use crate::worker::Local;
 
 pub(crate) struct Connection {
@@ -37,6 +38,7 @@ pub(crate) struct Connection {
     pub activity: Activity,
     /// It speaks plain HTTP, whose clients cannot resume elsewhere.
     pub is_http: Cell<bool>,
+    trickle: Cell<Trickle>,
     opened_at: Time,
     /// It has made a request.
     has_asked: Cell<bool>,
@@ -87,6 +89,7 @@ impl Connection {
             meter: Meter::default(),
             activity: Activity::default(),
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
+            trickle: Trickle::new(now).into(),
             opened_at: now,
             has_asked: false.into(),
             silent_since: Some(now).into(),
@@ -191,6 +194,10 @@ impl Connection {
             self.silent_since.set(None);
             self.tally.port.silent.inc();
         }
+        if self.is_http.get() {
+            let acknowledged = || self.sender.acknowledged();
+            self.trickle.update(|trickle| trickle.sampled(now, self.written(), acknowledged));
+        }
         let progress = self.activity.progress(now, self.handed());
         if progress == Progress::Stalled && self.activity.has_unread(self.handed()) {
             self.asker.suspect(|suspicion| suspicion.note_unread(now));
@@ -218,13 +225,15 @@ impl Connection {
         let is_trusted = self.is_established() || now - self.opened_at < 2 * LAP_TIME;
         self.activity.has_downloaded_within(now, PATIENCE)
             || (is_trusted && self.activity.has_more(self.handed()))
+            // What it was handed while it was fast can last a reader for minutes.
+            || (self.is_established() && self.loss() == Loss::Response)
     }
 
     /// What closing it would cost its player.
-    pub fn loss(&self, now: Time) -> Loss {
+    pub fn loss(&self) -> Loss {
         match self.is_http.get() {
             true if self.activity.is_answered(&self.sender) => Loss::Nothing,
-            true if self.activity.trickles(now) => Loss::Trickle,
+            true if self.trickle.get().is_too_slow(|| self.sender.acknowledged()) => Loss::Trickle,
             true => Loss::Response,
             false => Loss::Time,
         }

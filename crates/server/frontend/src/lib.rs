@@ -37,6 +37,7 @@ mod socket;
 mod splice;
 mod suspicion;
 mod tls;
+mod trickle;
 mod turns;
 mod undelivered;
 mod worker;

@@ -237,7 +237,7 @@ impl Worker {
                 holder: holder(asker.payer()),
                 is_debtor: asker.is_debtor(),
                 is_downloading,
-                loss: if is_downloading { connection.loss(now) } else { Loss::Nothing },
+                loss: if is_downloading { connection.loss() } else { Loss::Nothing },
                 content: asker.content(),
                 quiet_for: now - connection.sender.last_write(),
             }

@@ -212,7 +212,7 @@ struct Runs {
 
 impl Runs {
     fn new(connection: Rc<Connection>, listed: Listed) -> Self {
-        connection.activity.begin_response();
+        connection.activity.is_responding.set(true);
         connection.meter.turn_to(&listed.file, &connection.local.served);
         let (readings, first, failing_since, finding) = Default::default();
         Self { connection, listed, readings, first, failing_since, finding }

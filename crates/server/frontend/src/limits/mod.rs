@@ -36,9 +36,12 @@ pub const SAMPLES_FOR_A_FIRST_PLACE: usize = 3;
 pub const FEW_PLACES: usize = 4;
 
 /// An HTTP response trickles if its reader takes less than this in [`PATIENCE`], which is 64 kbit/s,
-/// though the edge never kept it waiting. Only then can it lose its place to a smaller network. So
+/// though bytes waited for it all that time. Only then can it lose its place to a smaller network. So
 /// holding the default table takes bots 2 Gbit/s.
 pub const TRICKLE_BYTES: u64 = 160_000;
+
+/// How often the kernel is asked how far such a reader has come.
+pub const TRICKLE_SAMPLE_EVERY: Duration = PATIENCE.checked_div(10).unwrap();
 
 /// Bytes sent before a connection counts as established: more than a peer takes without reading.
 pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;

@@ -3,9 +3,10 @@
 use std::io::{ErrorKind, Read};
 use std::net::TcpStream;
 use std::thread::sleep;
+use std::time::Duration;
 
 use ridgeline_frontend::ServeSettings;
-use ridgeline_frontend::limits::{DEBTORS_PAUSE_MAX, SWEEP_EVERY};
+use ridgeline_frontend::limits::{DEBTORS_PAUSE_MAX, PATIENCE, SWEEP_EVERY, TRICKLE_BYTES};
 use socket2::SockRef;
 
 use crate::harness::{Client, Edge, dial_from, dial_with_buffer, eventually};
@@ -199,4 +200,30 @@ fn a_debtors_download_keeps_its_place_only_while_it_moves() {
         edge.cuts("evicted") > 0
     });
     player.expect_reset();
+}
+
+#[test]
+fn a_reader_who_slows_to_just_over_a_trickle_keeps_its_place() {
+    let settings = ServeSettings { connections_max: 1, workers: 1, ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &settings);
+    let bytes = edge.publish(PATCH, 16 << 20);
+    let mut player = Client::over(dial_with_buffer(edge.http(), 8 << 10));
+    player.send("GET", PATCH, &[]);
+    assert_eq!(player.head().status, 200);
+    let mut body = vec![0; bytes.len()];
+    let (fast, rest) = body.split_at_mut(10 << 20);
+    player.0.read_exact(fast).unwrap();
+
+    // What it was handed at the fast pace lasts for all of this time.
+    let each_second = (TRICKLE_BYTES / PATIENCE.as_secs()) as usize * 3 / 2;
+    let (slow, rest) = rest.split_at_mut(each_second * (PATIENCE.as_secs() as usize + 3));
+    for piece in slow.chunks_mut(each_second) {
+        sleep(Duration::from_secs(1));
+        player.0.read_exact(piece).unwrap();
+    }
+    let _newcomer = edge.connect();
+    eventually(|| edge.cuts("no_room") + edge.cuts("evicted") > 0);
+    assert_eq!(edge.cuts("evicted"), 0);
+    player.0.read_exact(rest).unwrap();
+    assert!(body == bytes);
 }
