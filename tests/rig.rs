@@ -16,6 +16,7 @@ use nix::sys::socket::{setsockopt, sockopt};
 use ridgeline_proof::Role;
 use ridgeline_traffic::attack::{FULL_FLOOD, Flood, Sources};
 use ridgeline_traffic::cores::{Layout, Needs};
+use ridgeline_traffic::http;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::rig::{self, Kind, LastMile, Lines, Options, Rig};
 use ridgeline_traffic::stage::{Stage, Venue};
@@ -157,6 +158,26 @@ fn a_card_gives_the_frames_that_match_its_rule_a_queue_of_their_own() {
         sender.send_to(&u16::to_be_bytes(word), (rig::SERVER, 7000)).unwrap();
         server.recv(&mut [0; 2]).unwrap();
         eventually("it is counted there", || rig.steered_arrivals().unwrap() == expected);
+    }
+}
+
+#[test]
+fn what_a_parent_sends_takes_its_own_queue_only_if_the_relay_has_the_rule_s_mark() {
+    const FILE_BYTES: u64 = 3_000_000;
+    for (dscp, is_steered) in [(27, true), (28, false)] {
+        let steer = Some("src-ip=10.20.0.1,tos=108".parse().unwrap());
+        let options = Options { rig: Kind::Card, steer, ..Options::default() };
+        let venue = Venue::open(&options, Needs { server: 1, attackers: 0, cached: false });
+        let settings = [format!("relay.parent_dscp = {dscp}")];
+        let stage = Stage::start_shaped(venue.unwrap(), Role::Edge, &settings, |plan| {
+            plan.binary = BINARY.into();
+        });
+        let stage = stage.unwrap();
+        let library = Library::new("cold", 1, &[FILE_BYTES], 1.0);
+        let trial = stage.publish(library, 1, Duration::ZERO).unwrap();
+        trial.warm(&http::players(stage.target().http.unwrap(), None)).unwrap();
+        let steered = stage.rig().unwrap().steered_arrivals().unwrap();
+        assert!(if is_steered { steered > FILE_BYTES / 1500 } else { steered == 0 }, "{steered}");
     }
 }
 

@@ -57,9 +57,9 @@ impl NodeFile {
             tracing::warn!(
                 "relay.parent_dscp has no effect until each parent's host has \
                  net.ipv4.tcp_reflect_tos = 1, and this card has a rule for each parent, such as \
-                 `tc filter add dev CARD ingress protocol ip flower skip_sw src_ip PARENT ip_tos {:#x} \
+                 `tc filter add dev CARD ingress protocol ip flower skip_sw src_ip PARENT {} \
                  action skbedit queue_mapping QUEUE`. See \"A queue for parents\" in docs/guides/floods.md",
-                dscp.type_of_service()
+                dscp.as_flower_match()
             );
         }
         Ok(member)

@@ -74,11 +74,8 @@ impl ParentLink {
         let port = parent.addresses.udp.expect("a parent has a data port");
         let address = parent.addresses.port_for(port, &worker.relay.member().addresses);
         let time = worker.fetcher.borrow().patience(id).to_connect();
-        let mark = |socket: SockRef| match worker.relay.parent_dscp {
-            Some(dscp) if address.is_ipv4() => socket.set_tos_v4(dscp.type_of_service().into()),
-            Some(dscp) => socket.set_tclass_v6(dscp.type_of_service().into()),
-            None => Ok(()),
-        };
+        let dscp = worker.relay.parent_dscp;
+        let mark = |socket: SockRef| dscp.map_or(Ok(()), |dscp| dscp.mark(&socket));
         let mut stream =
             timeout(time, connect_with(&worker.relay.identity, address, mark)).await??;
         let round_trip = round_trip(&stream).unwrap_or_default();

@@ -46,8 +46,23 @@ pub struct Dscp(u8);
 
 impl Dscp {
     /// The byte of the IP header that has it.
-    pub fn type_of_service(self) -> u8 {
+    fn type_of_service(self) -> u8 {
         self.0 << 2
+    }
+
+    /// What `tc` must match. The mask leaves out the two bits of ECN, which a parent may set.
+    pub fn as_flower_match(self) -> String {
+        format!("ip_tos {:#x}/0xfc", self.type_of_service())
+    }
+
+    /// Marks all that `socket` sends. A parent reflects the mark of the SYN, so it must not be
+    /// connected yet.
+    pub(crate) fn mark(self, socket: &socket2::Socket) -> std::io::Result<()> {
+        if socket.domain()? == socket2::Domain::IPV6 {
+            socket.set_tclass_v6(self.type_of_service().into())?;
+        }
+        // An IPv6 socket uses this one for an IPv4 address that is mapped.
+        socket.set_tos_v4(self.type_of_service().into())
     }
 }
 
