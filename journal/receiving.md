@@ -59,4 +59,3 @@ These are simulated. Frugal sending was not tried beside a real rival flow.
 - Near HTTP players keep 72%, and 1,901 fail. Their acknowledgements are not handed over.
 - The cold path is unchanged, at 1.4 to 1.7 s/GB.
 - An edge's memory was said to keep rising through bursts of attack. Ten bursts of four floods of connections gave 268, 296, 310 and at last 320 MB, where it stayed.
-- Linux 6.12's verifier now takes 146,000 steps for the filter. The kernel allows a million, but our own test only 120,000. Hiding the port's role from it in the loop over claims gave 137,000, and hiding the packet's flags nothing.
