@@ -39,6 +39,7 @@ has not been timed. A file's times cannot show another's write, since our own go
 Rot changes no time, so it outlasted the patch and the update exited 0, where 0.3.1 had mended it. No file system that players use tells of rot without a read.
 So the pack is read once, on all cores and beside the download, and the kept hashes are gone. The goal for bytes read is given up, and the first table's 41 MB are now 1,040.
 A file that has its stamp but other bytes is mended in place. The test changes the image under a mounted disk, and has the kernel drop its copy of the pack.
+`verify` once mended an edited pack in place too, and kept only the difference. The player's mod was then lost if they deleted the pack and updated. So an edited file is kept whole again.
 
 **Another:** that the stage stays as it was checked. Its sync and the proof of the key come before the commit, and a write in that time was installed.
 A file's stamp is now taken before its hash, a tick after our last write, and is compared at the rename. Sections that go into a pack, or back, are hashed as they are written.

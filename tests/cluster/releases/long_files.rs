@@ -196,15 +196,15 @@ fn a_program_or_a_file_of_the_launcher_is_never_patched_in_place() {
 }
 
 #[test]
-fn verify_mends_a_long_file_in_place_and_can_give_the_changed_one_back() {
-    let (overlay, mut old) = before_a_patch(patched);
+fn a_modded_pack_that_verify_has_replaced_outlasts_the_one_that_replaced_it() {
+    let (overlay, mut modded) = before_a_patch(patched);
     rot(&overlay.path("game/pack"), 7_000_000);
-    let [_, written] = overlay.traffic("verify game");
-    assert!(written < MIB, "{written}");
+    modded[7_000_000..][..3].copy_from_slice(b"rot");
+    overlay.line("verify game").succeeds();
     overlay.assert_installed("1");
+    fs::remove_file(overlay.path("game/pack")).unwrap();
     overlay.update();
-    old[7_000_000..][..3].copy_from_slice(b"rot");
-    assert!(restored(&overlay, "pack") == old);
+    assert!(fs::read(overlay.path("game/.ridgeline/displaced/1/pack")).unwrap() == modded);
 }
 
 #[test]
@@ -425,43 +425,70 @@ fn a_pack_whose_patch_may_have_begun_is_read_though_it_looks_untouched() {
     overlay.assert_installed("1");
 }
 
-#[test]
+/// Changes bytes of the pack under its file system, so that its inode and times stay. Gives what it then holds.
 #[cfg(feature = "program-tests")]
-fn an_update_mends_rot_in_a_pack_that_it_changes_though_the_times_show_nothing() {
-    let overlay = small();
-    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+fn rot_under_the_disk(overlay: &Overlay) -> Vec<u8> {
     let pack = overlay.path("game/pack");
     let looks = || {
         let found = pack.metadata().unwrap();
         (found.ino(), found.ctime(), found.ctime_nsec(), found.modified().unwrap())
     };
+    let before = looks();
+    let mut bytes = fs::read(&pack).unwrap();
+    let image = overlay.path("game.img");
+    let staying = &bytes[12 * MIB..][..4096];
+    for (number, block) in (0..).zip(fs::read(&image).unwrap().chunks(4096)) {
+        if block == staying {
+            rot(&image, number * 4096);
+        }
+    }
+    let forget = rustix::fs::Advice::DontNeed;
+    rustix::fs::fadvise(File::open(&pack).unwrap(), 0, None, forget).unwrap();
+    bytes[12 * MIB..][..3].copy_from_slice(b"rot");
+    assert!(fs::read(&pack).unwrap() == bytes && looks() == before);
+    bytes
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn an_update_mends_rot_in_a_pack_that_it_changes_though_the_times_show_nothing() {
+    let overlay = small();
+    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    let inode = || overlay.path("game/pack").metadata().unwrap().ino();
     for (seed, change) in (1..).zip([patched, shifted]) {
-        let mut old = noise(seed, LONG);
+        let old = noise(seed, LONG);
         overlay.release(&format!("old{seed}"), &[("pack", Thing::File(old.clone()))]);
         overlay.update();
         let version = format!("new{seed}");
         overlay.release(&version, &[("pack", Thing::File(change(&old)))]);
-
-        // The bytes change under the file system, which then forgets its copy of them.
-        let before = looks();
-        let image = overlay.path("game.img");
-        let staying = &old[12 * MIB..][..4096];
-        let block = fs::read(&image).unwrap().chunks(4096).position(|block| block == staying);
-        rot(&image, block.unwrap() as u64 * 4096);
-        let forget = rustix::fs::Advice::DontNeed;
-        rustix::fs::fadvise(File::open(&pack).unwrap(), 0, None, forget).unwrap();
-        old[12 * MIB..][..3].copy_from_slice(b"rot");
-        assert!(fs::read(&pack).unwrap() == old && looks() == before);
+        let rotten = rot_under_the_disk(&overlay);
+        let before = inode();
 
         let outcome = overlay.update_with(|install| install);
         overlay.assert_installed(&version);
         if seed == 1 {
-            assert!(outcome.displaced.is_empty() && looks().0 == before.0, "it is mended in place");
-            assert!(restored(&overlay, "pack") == old);
+            assert!(outcome.displaced.is_empty() && inode() == before, "it is mended in place");
+            assert!(restored(&overlay, "pack") == rotten);
         } else {
-            assert!(fs::read(&outcome.displaced[0]).unwrap() == old);
+            assert!(fs::read(&outcome.displaced[0]).unwrap() == rotten);
         }
     }
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn verify_mends_rot_in_a_long_file_in_place() {
+    let overlay = small();
+    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    overlay.release("1", &[("pack", Thing::File(noise(1, LONG)))]);
+    overlay.update();
+    let rotten = rot_under_the_disk(&overlay);
+    let [_, written] = overlay.traffic("verify game");
+    assert!(written < MIB, "{written}");
+    overlay.assert_installed("1");
+    overlay.release("2", &[("pack", Thing::File(patched(&noise(1, LONG))))]);
+    overlay.update();
+    assert!(restored(&overlay, "pack") == rotten);
 }
 
 /// Writes into each file of the stage that is picked, and puts its time back. Gives their number.

@@ -515,10 +515,7 @@ impl Call {
             Arc::make_mut(&mut record).disown_files_changed_by(manifest);
         }
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
-        changes.mend_in_place(&disk, manifest, |path, found| {
-            self.mode == Mode::Repair
-                || record.rows.get(path).is_some_and(|row| found.has_rotted(row))
-        });
+        changes.mend_rot_in_place(&record.rows, &disk, manifest);
 
         let mut replaced = Store::read(&site.root)?;
         // Staged files are deleted or overwritten only after this, and only by a call that commits.

@@ -6,7 +6,7 @@ mod tests;
 
 use ridgeline_release::{Manifest, Node};
 
-use crate::found::{Disk, Found, Standing};
+use crate::found::{Disk, Standing};
 use crate::record::{Owner, Placed, Row, Rows, Shipped};
 use crate::sorted::{Cursor, paths_of_either};
 use crate::stage::{Method, is_data};
@@ -92,20 +92,16 @@ impl Changes {
         Self { actions, rows: rows.into_iter().collect(), adopted }
     }
 
-    /// Has each damaged file that can be mended in place kept as a difference, and not displaced whole.
-    pub fn mend_in_place(
-        &mut self,
-        disk: &Disk,
-        wanted: &Manifest,
-        is_damaged: impl Fn(&str, &Found) -> bool,
-    ) {
+    /// Has each rotten file that can be mended in place kept as a difference, and not displaced whole.
+    /// One that the player has edited is kept whole, since a difference is useless once the install is gone.
+    pub fn mend_rot_in_place(&mut self, recorded: &Rows, disk: &Disk, wanted: &Manifest) {
         for action in &mut self.actions {
             if let Action::Place { entry, old: fate @ Fate::Displace } = action
                 && let listed = &wanted.entries()[*entry]
                 && let Some(found) = disk.found.get(&listed.path)
                 && let Some((old, new)) = found.content().zip(listed.node.content())
                 && is_data(listed)
-                && is_damaged(&listed.path, found)
+                && recorded.get(&listed.path).is_some_and(|row| found.has_rotted(row))
                 && Method::in_place(old, new).is_some()
             {
                 *fate = Fate::KeepDifference(Shipped::File(old.digest, found.stamp()));
