@@ -21,10 +21,10 @@ Steps can also overtake each other, which `tests/cluster/releases/rollouts/races
 
 - `start` moves the side channel on only from the present release. From an absent one, as after an `abort`, nothing would be checked.
 - It writes the share only if that channel's log has no entry since the rollout opened. A `halt` with no share to delete therefore logs that the channel stays absent.
-- It deletes only a share that it saw before its first write. Any other belongs to a start that has overtaken it.
+- Every delete names the last entry that the step saw in the side channel's log, and the registry refuses it after any other. It also logs the channels that were absent, so that a late `set` fails.
 - `halt` and `set` fail once the channel has the release.
 
-The registry cannot delete a channel on a condition. So a `finish` or `abort` that is held up for the whole of another `start` ends that rollout too. That is a known issue, and needs a new kind of change.
+At first the registry had no conditional delete. A `finish`, `abort` or `halt` that was held up for the whole of another `start` then ended or halted that rollout too.
 
 ## What an update pays
 

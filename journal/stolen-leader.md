@@ -24,6 +24,25 @@ An expiry has no author. Each seat signs how far the catalogue is old enough by 
 
 The operator's step is a field of the seating, so a founding, a restore and an empty replica all know of it.
 
+### Two things that the leader still chose
+
+- **The bound on a commit's lengths.** Each replica now works it out from the receipts too, and takes the lower. It reads the catalogue only if the leader lets the commit pass the quota.
+  A thief could also give a challenge that asks origins for no weights, so receipts without any now allow only the plain quota.
+- **Whether a grant is add-only.** The plain grant inside was a whole grant. A flag in it would make launchers of 0.3.1 refuse the key's files. So a full key now needs a signed wrapper too.
+
+### A quorum's word for commands
+
+| Option | Result |
+|---|---|
+| The command asks every replica | More links and a round trip. It fails where a command can reach only one replica |
+| Read it from the certified bulletin | That covers no ids, and each kind of change would need a proof of its own |
+| **The leader gathers the seats' signatures while it waits for the witnesses** | Chosen. No further round trip, and up to 64 changes share a signature |
+
+The registry remembers a hash of the id and the change. With the bare id, a thief could log an empty entry under it and have honest seats confirm that.
+
+A rerun may send no change, so names that are found bound or retired are confirmed too, for one more round trip. A new publish finds none, and pays nothing. A page of a listing is read
+as of one size of the catalogue, since seats would never agree on a busy folder otherwise. Tables are not confirmed: the operator must read them in order to mend a registry that has no quorum.
+
 ### Snapshots
 
 The receiver asks the seats itself, before the transfer, for a hash of the whole state. That includes the recent ids, without which an order could be done again.
@@ -35,7 +54,9 @@ those. Two more dead ends showed only in tests:
   So the archive now follows each snapshot, in the background. The receiver cannot check it, but whoever is later sent those entries does.
 - In seed 6 of the simulation, an empty voter waited for a seat with no vote, which had restarted from a later state than the leader could reach. Such a seat must not count.
 
-Empty seats do not count for an empty receiver, or no registry could be founded or recovered. So whoever has the only state is believed on names, members and accounts.
+Empty seats do not count for an empty receiver, or no registry could be founded or recovered. At first, whoever had the only state was then believed on names, members and accounts.
+Now one replica's word counts only for a state with no names, keys or accounts, from a sole seat, or from the replica whose key the signed era names. The price is that a registry which has lost
+every other seat's disk no longer mends itself. It has lost a majority, and so perhaps acknowledged changes, which is what `registry recover` and `redo` are for.
 Keys and seatings are still checked. Asking for signatures on all members would lock out a restore of any backup from before they were kept, and would not protect names.
 
 ### Voters and silence
@@ -60,9 +81,8 @@ asks each seat for it, and takes the most that a quorum allows, but never more t
 
 ## What is left
 
-- A command believes the replica that answers it. A thief can say "done" and drop the change, or log it later.
+- A command believes the replica that answers it on tables and logs. A thief can also refuse a change and log it later.
 - Two quorums of three seats may share only the thief, so it can give the others different signed changes. Ending that takes four seats and a quorum of three.
-- The bound that a commit must fit is worked out by the leader, so a thief can waive a quota of bytes. It can also log the plain grant inside an add-only one, in its place.
 - If most seats are further behind than the archive reaches, nobody can vouch, and the operator must recover from the furthest. A thief could claim to be just as far ahead.
 - A thief can stop the registry, by disturbing elections or by claiming a history that conflicts.
 

@@ -22,7 +22,7 @@ pub fn as_key(config: &Config, key: PublisherKey) -> Result<RegistryClient> {
 
 fn client(config: &Config, identity: Identity) -> Result<RegistryClient> {
     let client = RegistryClient::new(identity, config.registries()?.to_vec());
-    Ok(client.with_outbox(config.outbox.is_some()))
+    Ok(client.with_seating(config.seating()?).with_outbox(config.outbox.is_some()))
 }
 
 /// Reads the tables with the root key if there is one, or else with the first key at hand that is

@@ -16,7 +16,7 @@ use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
 use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed, SignedSeating};
-use ridgeline_registry_client::{AddOnlyGrant, Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{AddOnlyGrant, Error, FullGrant, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -31,6 +31,7 @@ pub enum Change {
     Revoke(Signed<Revocation>),
     OfferSeating(SignedSeating),
     GrantAddOnly(Signed<AddOnlyGrant>),
+    GrantFull(Signed<FullGrant>),
 }
 
 /// Changes, in order, and where to take them. It holds no secret.
@@ -101,6 +102,7 @@ impl Parcel {
                 Change::SetMember(member) => client.set_member(member).await,
                 Change::SetPublisher(account) => client.set_publisher(account).await,
                 Change::Grant(grant) => client.grant(grant).await,
+                Change::GrantFull(grant) => client.grant_full(grant).await,
                 Change::GrantAddOnly(grant) => client.grant_add_only(grant).await,
                 Change::Revoke(signed) => {
                     revocation::deliver(client, &self.witnesses, &signed).await?;

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow};
 use ridgeline_config::PublisherKey;
 use ridgeline_proof::{KeyId, Label, Name};
-use ridgeline_registry_client::{AddOnlyGrant, Error, Refusal};
+use ridgeline_registry_client::{AddOnlyGrant, Error, FullGrant, Refusal};
 use serde::Serialize;
 use serde_json::json;
 
@@ -105,7 +105,7 @@ pub fn add(
     let grant = key.grant.clone();
     changes.push(match add_only {
         true => Change::GrantAddOnly(root.sign(&AddOnlyGrant(grant))),
-        false => Change::Grant(grant),
+        false => Change::GrantFull(root.sign(&FullGrant(grant))),
     });
     let may = if add_only { "only add" } else { "sign" };
     let delivery = submit::send(context, changes)?;

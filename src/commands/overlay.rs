@@ -324,8 +324,9 @@ fn sync(context: &Context) -> Result<Report> {
 
 #[cfg(unix)]
 fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Result<Report> {
-    let identity = ridgeline_node::NodeFile::load(node)?.identity()?;
-    let mut outbox = submit::outbox::Outbox::read(files, &identity);
+    let node_file = ridgeline_node::NodeFile::load(node)?;
+    let identity = node_file.identity()?;
+    let mut outbox = submit::outbox::Outbox::read(files, &identity, node_file.seating()?);
     let late = Vec::from_iter(outbox.records().filter(is_origins_expulsion));
     // An earlier record of such an origin could admit it, and its expulsion then be held back.
     let is_leaving = |record: &Member| late.iter().any(|it| it.id == record.id);

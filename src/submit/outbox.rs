@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow};
 use ridgeline_config::file;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Label, Member, PublicKey};
+use ridgeline_proof::{Label, Member, PublicKey, SignedSeating};
 use ridgeline_registry_client::{Refusal, RegistryClient};
 
 use super::{Change, Parcel, number};
@@ -16,6 +16,7 @@ use crate::exit::Exit;
 /// The files, and what has become of them.
 pub struct Outbox<'a> {
     identity: &'a Identity,
+    seating: Option<SignedSeating>,
     parcels: Vec<(&'a PathBuf, Parcel)>,
     changes: usize,
     failures: Vec<anyhow::Error>,
@@ -23,7 +24,11 @@ pub struct Outbox<'a> {
 }
 
 impl<'a> Outbox<'a> {
-    pub fn read(files: &'a [PathBuf], identity: &'a Identity) -> Self {
+    pub fn read(
+        files: &'a [PathBuf],
+        identity: &'a Identity,
+        seating: Option<SignedSeating>,
+    ) -> Self {
         let (mut parcels, mut failures) = (Vec::new(), Vec::new());
         for path in files {
             match file::read_toml::<Parcel>(path) {
@@ -31,7 +36,7 @@ impl<'a> Outbox<'a> {
                 Err(error) => failures.push(anyhow::Error::new(error)),
             }
         }
-        Self { identity, parcels, changes: 0, failures, unreachable: None }
+        Self { identity, seating, parcels, changes: 0, failures, unreachable: None }
     }
 
     /// The nodes' records in them.
@@ -44,13 +49,15 @@ impl<'a> Outbox<'a> {
     pub fn client(&self) -> Option<RegistryClient> {
         let replicas = replicas_for_each(&self.parcels).swap_remove(by_age(&self.parcels).pop()?);
         let may_answer = self.unreachable.as_ref() != Some(&replicas);
-        may_answer.then(|| RegistryClient::new(self.identity.clone(), replicas))
+        may_answer.then(|| {
+            RegistryClient::new(self.identity.clone(), replicas).with_seating(self.seating.clone())
+        })
     }
 
     /// Delivers the changes that are due, which is asked with the node's record if one is that. A file
     /// that fails does not hold back the others, which may be revocations.
     pub async fn deliver(&mut self, is_due: impl Fn(Option<&Member>) -> bool) {
-        let Self { identity, parcels, changes, failures, unreachable } = self;
+        let Self { identity, seating, parcels, changes, failures, unreachable } = self;
         let oldest_first = by_age(parcels).into_iter().flat_map(|at| &parcels[at].1.changes);
         let serials = Serials::of(oldest_first, identity.anchor());
         let is_due = |change: &Change| is_due(record_in(change, identity.anchor()).as_ref());
@@ -62,7 +69,8 @@ impl<'a> Outbox<'a> {
             }
             client.take_if(|(reaches, _)| *reaches != replicas);
             let (_, client) = client.get_or_insert_with(|| {
-                (replicas.clone(), RegistryClient::new((*identity).clone(), replicas.clone()))
+                let client = RegistryClient::new((*identity).clone(), replicas.clone());
+                (replicas.clone(), client.with_seating(seating.clone()))
             });
             match parcel.deliver(client, is_due, |change, why| serials.supersede(change, why)).await
             {
@@ -142,7 +150,9 @@ impl<'a> Serials<'a> {
     /// replaced by a later file: one from an outdated folder was never in force.
     fn supersede(&self, change: &Change, refusal: &Refusal) -> bool {
         match refusal {
-            Refusal::KeyRevoked(_) => matches!(change, Change::Grant(_) | Change::GrantAddOnly(_)),
+            Refusal::KeyRevoked(_) => {
+                matches!(change, Change::Grant(_) | Change::GrantFull(_) | Change::GrantAddOnly(_))
+            }
             // A restore brings a later seating, which is in no file.
             Refusal::OldSeating(latest) => {
                 matches!(change, Change::OfferSeating(own) if own.number < *latest)
@@ -161,6 +171,7 @@ fn serial_of(change: &Change, anchor: &PublicKey) -> Option<(Subject, u64)> {
             it.open(anchor).ok().map(|it| (Subject::Publisher(it.name), it.serial))
         }
         Change::Grant(_)
+        | Change::GrantFull(_)
         | Change::GrantAddOnly(_)
         | Change::Revoke(_)
         | Change::OfferSeating(_) => None,

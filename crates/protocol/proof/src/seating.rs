@@ -55,6 +55,8 @@ pub struct Era {
     pub number: u64,
     /// What it began from.
     pub branch: Branch,
+    /// The key of the replica that had that state. Empty replicas take it on that one's word.
+    pub replica: PublicKey,
 }
 
 /// What a replica asks the operator to sign an [`Era`] for.

@@ -94,7 +94,8 @@ pub fn replica(at: usize) -> Member {
 /// The operator's seating of these [`replica`]s, for this era. A restore began from nothing.
 pub fn seating(era: u64, number: u64, replicas: &[usize]) -> SignedSeating {
     let branch = Branch { era: 0, sequence: 0, catalogue: Head::of(&Frontier::default()) };
-    let era = Some(Era { number: era, branch }).filter(|_| era >= era::SIGNED_START);
+    let era = Some(Era { number: era, branch, replica: replica(0).key })
+        .filter(|_| era >= era::SIGNED_START);
     let replicas = Vec::from_iter(replicas.iter().map(|&at| replica(at)));
     SignedSeating::sign(&operator(), Seating::of(era, number, &replicas))
 }

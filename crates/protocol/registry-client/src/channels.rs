@@ -5,7 +5,9 @@ use ridgeline_proof::{Kind, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::name_batches;
-use crate::{Answer, Change, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date};
+use crate::{
+    Answer, Change, Deletion, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date,
+};
 
 /// A channel as its mover saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +112,21 @@ impl RegistryClient {
     /// Deletes those of these channels that exist. Their logs stay.
     pub async fn delete_channels(&self, channels: &[Name]) -> Result<(), Error> {
         self.in_batches(name_batches(channels), Change::DeleteChannels).await
+    }
+
+    /// Deletes channels in one change, or fails with [`Refusal::ChannelMoved`] if the log of the
+    /// one that was `seen` has grown since.
+    pub async fn delete_channels_if(
+        &self,
+        seen: &Sighting,
+        channels: &[Name],
+    ) -> Result<(), Error> {
+        let deletion = Deletion {
+            channels: channels.to_vec(),
+            guard: seen.channel.clone(),
+            last_entry: seen.last_entry,
+        };
+        self.change(Change::DeleteChannelsIf(deletion)).await
     }
 
     /// Fails as a move of `channel` would, once `release` is published as a `kind`.

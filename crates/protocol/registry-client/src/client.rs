@@ -8,23 +8,24 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
 use ridgeline_proof::{
-    Binding, Challenge, Grant, Label, Member, Name, Publisher, Receipt, Revocation, Signed, Tables,
-    UploadId, random_bytes,
+    Binding, Challenge, Label, Member, Name, Publisher, Receipt, Revocation, Signed, SignedSeating,
+    Tables, UploadId, random_bytes,
 };
 use tokio::time::Instant;
 
 use crate::limits::{NAMES_MAX, PATIENCE, name_batches};
 use crate::transport::Transport;
 use crate::{
-    Answer, Change, ChangeId, Commit, Error, Listing, Moment, NameState, Query, Refusal, Request,
-    Usage,
+    Answer, Change, ChangeId, Commit, Error, Finding, Listing, Moment, NameState, Query, Refusal,
+    Request, Usage,
 };
 
 /// A client of the registry. Clones share their links, and calls may run side by side.
 #[derive(Clone)]
 pub struct RegistryClient {
     transport: Arc<Transport>,
-    patience: Duration,
+    pub(crate) patience: Duration,
+    pub(crate) seating: Option<SignedSeating>,
     has_outbox: bool,
     /// What orders are signed from, and when the registry said so.
     pub(crate) last_moment: Arc<Mutex<Option<(Instant, Moment)>>>,
@@ -36,6 +37,7 @@ impl RegistryClient {
         Self {
             transport: Arc::new(Transport::new(identity, replicas)),
             patience: PATIENCE,
+            seating: None,
             has_outbox: false,
             last_moment: Arc::default(),
         }
@@ -45,6 +47,16 @@ impl RegistryClient {
     /// nothing takes effect until it is submitted.
     pub fn with_outbox(self, has_outbox: bool) -> Self {
         Self { has_outbox, ..self }
+    }
+
+    /// With a seating, whose signature the caller has checked, no one replica is believed that a
+    /// change is done, or that a name which is looked up is bound or retired.
+    pub fn with_seating(self, seating: Option<SignedSeating>) -> Self {
+        // Version 0.3.1 knows of no seats.
+        Self {
+            seating: seating.filter(|_| !ridgeline_proof::lab::switch("previous-level")),
+            ..self
+        }
     }
 
     /// Fails if it sends no changes, so that the work for one need not begin.
@@ -70,11 +82,6 @@ impl RegistryClient {
     /// Opens a publisher's account, or replaces it with one of a higher serial.
     pub async fn set_publisher(&self, account: Signed<Publisher>) -> Result<(), Error> {
         self.change(Change::SetPublisher(account)).await
-    }
-
-    /// Adds a key to a publisher that has an account.
-    pub async fn grant(&self, grant: Signed<Grant>) -> Result<(), Error> {
-        self.change(Change::Grant(grant)).await
     }
 
     /// Revokes a key, on the operator's signature or the key's own.
@@ -135,14 +142,18 @@ impl RegistryClient {
     pub async fn look_up(&self, names: &[Name]) -> Result<Vec<NameState>, Error> {
         let mut states = Vec::with_capacity(names.len());
         while let Some(batch) = names[states.len()..].chunks(NAMES_MAX).next() {
-            match self.query(Query::LookUp(batch.to_vec())).await? {
-                Answer::Names(more) if (1..=batch.len()).contains(&more.len()) => {
-                    states.extend(more);
-                }
-                _ => return Err(Error::Unexpected),
-            }
+            states.extend(self.until_confirmed(|| self.look_up_page(batch)).await?);
         }
         Ok(states)
+    }
+
+    async fn look_up_page(&self, names: &[Name]) -> Result<Option<Vec<NameState>>, Error> {
+        match self.query(Query::LookUp(names.to_vec())).await? {
+            Answer::Names(states) if (1..=names.len()).contains(&states.len()) => {
+                Ok(self.confirms_states(names, &states).await?.then_some(states))
+            }
+            _ => Err(Error::Unexpected),
+        }
     }
 
     /// One page of the live names that start with `prefix`, from past `after`. A publisher's
@@ -191,16 +202,29 @@ impl RegistryClient {
 
     async fn send(&self, id: ChangeId, change: Change) -> Result<(), Error> {
         let is_urgent = change.is_urgent();
-        let request = self.request(id, change).await?;
-        let answer = if is_urgent {
-            self.transport.call_and_tell_all(&request, self.patience).await
-        } else {
-            self.transport.call(&request, self.patience).await
+        let is_record = change.is_record();
+        let mark = id.mark(&change);
+        let request = match self.request(id, change).await? {
+            Request::Change(id, change) if self.seating.is_some() => Request::Confirmed(id, change),
+            request => request,
         };
-        match answer? {
-            Answer::Done => Ok(()),
-            _ => Err(Error::Unexpected),
-        }
+        let attempt = || async {
+            let answer = if is_urgent {
+                self.transport.call_and_tell_all(&request, self.patience).await
+            } else {
+                self.transport.call(&request, self.patience).await
+            };
+            match answer? {
+                Answer::Done => Ok(self.seating.is_none().then_some(())),
+                Answer::Confirmed(said) => {
+                    let is_done =
+                        matches!(&said.finding, Finding::Done(all) if all.contains(&mark));
+                    Ok((is_done && self.believes(&said, is_record)).then_some(()))
+                }
+                _ => Err(Error::Unexpected),
+            }
+        };
+        self.until_confirmed(attempt).await
     }
 
     pub(crate) async fn query(&self, query: Query) -> Result<Answer, Error> {

@@ -1,13 +1,14 @@
 //! The messages of `Purpose::Registry` links, and a client that finds the leader and sends them.
 //!
-//! The client believes the answers of any peer that holds a registry credential. It signs its changes,
-//! so that no replica can make one up.
+//! The client signs its changes, so that no replica can make one up. If it is given a seating, it takes
+//! only a quorum's word that a change is done, or that a name is bound or retired.
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
 mod acts;
 mod channels;
 mod claim;
 mod client;
+mod confirmation;
 mod dials;
 mod facts;
 pub mod limits;
@@ -26,11 +27,12 @@ mod witnesses;
 pub use acts::{actor, date};
 pub use channels::Sighting;
 pub use client::RegistryClient;
+pub use confirmation::{Confirmation, Finding, Question};
 pub use facts::{Committed, Event, Fact, Topic};
 pub use limits::commit_batches;
 pub use message::{
-    Answer, Change, ChangeId, Commit, Expiry, Known, Life, Listing, Log, Move, NameState, Query,
-    Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
+    Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,
+    Query, Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
 pub use order::{Moment, Order, SignedOrder};
 pub use outlook::Outlook;
@@ -40,6 +42,6 @@ pub use records::{
     Statement, Terms,
 };
 pub use refusal::{Error, Refusal};
-pub use retention::{AddOnlyGrant, Ages, Restrictions};
+pub use retention::{AddOnlyGrant, Ages, FullGrant, Restrictions};
 pub use secrecy::Declaration;
 pub use witnesses::{Witnessed, tell_witness};

@@ -90,6 +90,9 @@ pub(crate) const PURGED_NAMES_MAX: usize = ENTRY_BYTES_MAX / NAME_BYTES_MAX / 2;
 /// If the first replica has not opened its link in this time, the others are called too.
 pub(crate) const DIAL_HEAD_START: Duration = Duration::from_millis(50);
 
+/// The most changes that the seats confirm with one signature each.
+pub const CONFIRMED_CHANGES_MAX: usize = 64;
+
 /// The checks that one request may carry.
 pub(crate) const CHECKS_MAX: usize = 4;
 

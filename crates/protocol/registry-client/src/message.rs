@@ -13,9 +13,9 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::limits::{CHECKS_MAX, NAMES_MAX};
 use crate::{
-    AddOnlyGrant, Ages, Balance, ChannelStart, Declaration, Fact, Members, Moment, Outlook,
-    Placements, PublishRecord, Refusal, Restrictions, Run, Sighting, SignedOrder, Statement, Terms,
-    Topic, Usage,
+    AddOnlyGrant, Ages, Balance, ChannelStart, Confirmation, Declaration, Fact, FullGrant, Members,
+    Moment, Outlook, Placements, PublishRecord, Question, Refusal, Restrictions, Run, Sighting,
+    SignedOrder, Statement, Terms, Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -35,13 +35,15 @@ pub enum Request {
     Query(Query),
     /// Like [`Request::Query`], unless one of the queries that come first is refused.
     Checked(#[serde(deserialize_with = "codec::at_most::<CHECKS_MAX, _, _>")] Vec<Query>, Query),
+    /// Like [`Request::Change`], but answered with [`Answer::Confirmed`].
+    Confirmed(ChangeId, Change),
 }
 
 impl Request {
     /// The name of the change or query, for metrics.
     pub fn kind(&self) -> &'static str {
         match self {
-            Self::Change(_, change) => change.into(),
+            Self::Change(_, change) | Self::Confirmed(_, change) => change.into(),
             Self::Query(query) | Self::Checked(_, query) => query.into(),
         }
     }
@@ -52,7 +54,7 @@ impl Request {
         match self {
             Self::Change(_, change) => ChangeKind::from(change) >= ChangeKind::Publish,
             Self::Query(query) => QueryKind::from(query) >= QueryKind::Records,
-            Self::Checked(..) => true,
+            Self::Checked(..) | Self::Confirmed(..) => true,
         }
     }
 }
@@ -142,6 +144,23 @@ pub enum Change {
     /// An origin's word that the restore which began this era brings back nothing withdrawn, or the
     /// operator's that delivery may resume whatever origins say.
     SettleEra(u64),
+    /// Like [`Change::DeleteChannels`], but only if a channel is still as it was seen.
+    DeleteChannelsIf(Deletion),
+    /// Like [`Change::Grant`], with the operator's word that the key is not add-only.
+    GrantFull(Signed<FullGrant>),
+}
+
+/// A deletion of channels that is refused if one channel's log has grown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Deletion {
+    /// The channels. The log of one that does not exist gets an entry too, if the quota allows, so
+    /// that a [`Move`] from an earlier look fails.
+    #[serde(deserialize_with = "batch")]
+    pub channels: Vec<Name>,
+    /// The channel that it depends on.
+    pub guard: Name,
+    /// The last entry of that channel's log that the asker saw.
+    pub last_entry: Option<u64>,
 }
 
 /// When the names under a folder are retired.
@@ -349,6 +368,8 @@ pub enum Query {
     Channel(Name),
     /// Asks for [`Answer::EntriesBeforeSeats`]. Each replica answers for itself.
     EntriesBeforeSeats,
+    /// Asks for [`Answer::Confirmed`], with each seat's word on what it would answer.
+    Confirm(Question),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -503,6 +524,8 @@ pub enum Answer {
         /// How many of its entries were made before the overlay had seats.
         entries: u64,
     },
+    /// What the seats say. They may be fewer than a quorum.
+    Confirmed(Confirmation),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -75,6 +75,11 @@ impl Change {
         }
     }
 
+    /// Whether it is about accounts, keys or nodes, and not about names.
+    pub fn is_record(&self) -> bool {
+        !self.needs_order() || matches!(self, Self::GrantAddOnly(_) | Self::GrantFull(_))
+    }
+
     /// Whether it is sent in an order. The others are records whose signature every replica checks.
     pub fn needs_order(&self) -> bool {
         !matches!(

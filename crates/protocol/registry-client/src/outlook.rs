@@ -55,10 +55,15 @@ impl RegistryClient {
             let request =
                 Request::Checked(std::mem::take(&mut checks), Query::Outlook(batch.to_vec()));
             let expected = batch.len().min(1)..=batch.len();
-            let page = match self.ask(&request).await? {
-                Answer::Outlook(page) if expected.contains(&page.states.len()) => page,
-                _ => return Err(Error::Unexpected),
+            let attempt = || async {
+                match self.ask(&request).await? {
+                    Answer::Outlook(page) if expected.contains(&page.states.len()) => {
+                        Ok(self.confirms_states(batch, &page.states).await?.then_some(page))
+                    }
+                    _ => Err(Error::Unexpected),
+                }
             };
+            let page = self.until_confirmed(attempt).await?;
             tables = tables.merge(page.tables).or(Err(Error::Unexpected))?;
             states.extend(page.states);
             if states.len() == names.len() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ridgeline_proof::{Grant, KeyId, Label, Name, Record, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Change, Error, Query, RegistryClient};
+use crate::{Answer, Change, Error, Query, Refusal, RegistryClient};
 
 /// The operator's word that a key may publish new names, and change nothing else. Only the registry
 /// needs to know, so relays are sent the plain grant.
@@ -14,6 +14,15 @@ pub struct AddOnlyGrant(pub Signed<Grant>);
 
 impl Record for AddOnlyGrant {
     const DOMAIN: &'static str = "ridgeline/1 add-only grant";
+}
+
+/// The operator's word that a key may do all that a publisher can. A plain grant does not show that,
+/// since anyone can take one out of an [`AddOnlyGrant`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FullGrant(pub Signed<Grant>);
+
+impl Record for FullGrant {
+    const DOMAIN: &'static str = "ridgeline/1 full grant";
 }
 
 /// Which entries of the catalogue have some age, in the leading replica's running time.
@@ -36,6 +45,27 @@ pub struct Restrictions {
 }
 
 impl RegistryClient {
+    /// Adds a key to a publisher that has an account. Where changes must be signed, only a client
+    /// that holds the root key can. Any other uses [`RegistryClient::grant_full`].
+    pub async fn grant(&self, grant: Signed<Grant>) -> Result<(), Error> {
+        let secret = self.identity().secret();
+        if secret.public() == *self.identity().anchor() {
+            return self.grant_full(secret.sign(&FullGrant(grant))).await;
+        }
+        self.change(Change::Grant(grant)).await
+    }
+
+    /// Adds a key that may do all that its publisher can.
+    pub async fn grant_full(&self, grant: Signed<FullGrant>) -> Result<(), Error> {
+        match self.change(Change::GrantFull(grant.clone())).await {
+            Err(Error::Refused(Refusal::NotUpgraded)) => {
+                let FullGrant(plain) = grant.peek_unverified().or(Err(Refusal::Malformed))?;
+                self.change(Change::Grant(plain)).await
+            }
+            outcome => outcome,
+        }
+    }
+
     /// Adds a key that can only add names.
     pub async fn grant_add_only(&self, grant: Signed<AddOnlyGrant>) -> Result<(), Error> {
         self.change(Change::GrantAddOnly(grant)).await

@@ -8,11 +8,27 @@ use ridgeline_proof::{Label, Name, Rank, Seats, SignedSeating, UploadId};
 
 use crate::limits::{NAMES_MAX, PURGED_NAMES_MAX, name_batches};
 use crate::{
-    Answer, Balance, Change, Error, Expiry, Known, Log, Query, RegistryClient, Span, Total,
+    Answer, Balance, Change, Error, Expiry, Known, Log, Query, Question, RegistryClient, Span,
+    Survey, Total,
 };
 
 fn purge_batches(names: &[Name]) -> impl Iterator<Item = &[Name]> {
     Vec::from_iter(names.chunks(PURGED_NAMES_MAX).flat_map(name_batches)).into_iter()
+}
+
+async fn visit_pages<F: Future<Output = Result<Survey, Error>>>(
+    read_after: impl Fn(Option<Name>) -> F,
+    mut visit: impl FnMut(Known),
+) -> Result<(), Error> {
+    let mut after = None;
+    loop {
+        let page = read_after(after).await?;
+        page.names.into_iter().for_each(&mut visit);
+        after = page.next;
+        if after.is_none() {
+            return Ok(());
+        }
+    }
 }
 
 impl RegistryClient {
@@ -136,14 +152,28 @@ impl RegistryClient {
 
     /// What a name stands for, also if it is retired.
     pub async fn known(&self, name: &Name) -> Result<Option<Known>, Error> {
-        let mut found = None;
-        self.survey(Span::One(name.clone()), |known| found = Some(known)).await?;
-        Ok(found)
+        let attempt = || async {
+            let query = Query::Survey { span: Span::One(name.clone()), after: None };
+            let Some(known) = self.survey_page(query).await?.names.pop() else {
+                return Ok(Some(None));
+            };
+            let life = Some((&known.binding, known.life));
+            let is_true = self.confirms(Question::Life(name.clone()), &life).await?;
+            Ok(is_true.then_some(Some(known)))
+        };
+        self.until_confirmed(attempt).await
     }
 
     /// Visits the names of `span` in byte order, retired ones included.
     pub async fn survey(&self, span: Span, visit: impl FnMut(Known)) -> Result<(), Error> {
-        self.survey_pages(|after| Query::Survey { span: span.clone(), after }, visit).await
+        let span = &span;
+        let read = |after| async move {
+            if self.seating.is_none() {
+                return self.survey_page(Query::Survey { span: span.clone(), after }).await;
+            }
+            self.until_confirmed(|| self.confirmed_page(span, &after)).await
+        };
+        visit_pages(read, visit).await
     }
 
     /// Like [`RegistryClient::survey`], for the names as they were just before the catalogue entry at
@@ -156,24 +186,13 @@ impl RegistryClient {
     ) -> Result<(), Error> {
         let query =
             |after| Query::SurveyBetween { entries: entries.clone(), span: span.clone(), after };
-        self.survey_pages(query, visit).await
+        visit_pages(|after| self.survey_page(query(after)), visit).await
     }
 
-    async fn survey_pages(
-        &self,
-        query: impl Fn(Option<Name>) -> Query,
-        mut visit: impl FnMut(Known),
-    ) -> Result<(), Error> {
-        let mut after = None;
-        loop {
-            let Answer::Survey(page) = self.query(query(after)).await? else {
-                return Err(Error::Unexpected);
-            };
-            page.names.into_iter().for_each(&mut visit);
-            after = page.next;
-            if after.is_none() {
-                return Ok(());
-            }
+    pub(crate) async fn survey_page(&self, query: Query) -> Result<Survey, Error> {
+        match self.query(query).await? {
+            Answer::Survey(page) => Ok(page),
+            _ => Err(Error::Unexpected),
         }
     }
 

@@ -17,6 +17,7 @@ use ridgeline_proof::{Label, Record, Seat, Seating};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
+use crate::confirm::Matter;
 use crate::limits::{BULK_THREADS, COSIGN_CALLS_MAX};
 use crate::node::Node;
 
@@ -27,6 +28,8 @@ pub(crate) enum Subject {
     Compaction { size: u64 },
     /// What these entries withdraw, in the catalogue at this size.
     Withdrawals { positions: Range<u64>, size: u64 },
+    /// What a client is told, by the state after this entry or a later one.
+    Finding { sequence: u64, matter: Matter },
 }
 
 pub(crate) struct Cosigner {
@@ -118,6 +121,7 @@ impl Node {
                 let read = move || state.catalogue().withdrawals_of(positions, size);
                 Some(Cosignature::sign(self.identity.secret(), &blocking(read).await.ok()?))
             }
+            Subject::Finding { sequence, matter } => self.sign_finding(sequence, matter).await,
             _ => None,
         }
     }

@@ -21,6 +21,7 @@ mod announce;
 mod attest;
 mod certify;
 mod compare;
+mod confirm;
 mod cosign;
 mod directory;
 mod freshness;

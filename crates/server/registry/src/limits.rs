@@ -82,9 +82,9 @@ pub const fn install_timeout(entries: u64) -> Duration {
     Duration::from_secs(600 + entries / ENTRIES_PER_SECOND_MIN)
 }
 
-/// Links kept open to each other replica: for reads, endorsements, heartbeats, entries, votes and probes. Any more
-/// are closed.
-pub const IDLE_LINKS_MAX: usize = 2 * READS_MAX + 5;
+/// Links kept open to each other replica: for reads, endorsements, confirmations, heartbeats, entries,
+/// votes and probes. Any more are closed.
+pub const IDLE_LINKS_MAX: usize = 2 * READS_MAX + CONFIRMATIONS_MAX + 5;
 
 /// How long a replica waits for a leader, or for the entries that the others reported, before it
 /// asks again. The only copy of an entry that was never committed may be gone.
@@ -267,7 +267,19 @@ pub const SCAN_GROWTH: u64 = 8;
 /// is a little below its own, and a scan with no earlier one reads every entry.
 pub const SCANS_KEPT: usize = 8;
 
-/// Calls to one seat for its signature on a compaction or on withdrawals. Further ones go without it.
+/// Gatherings of the seats' word on changes that are under way at once, and as many on look-ups.
+/// Changes that wait share the next.
+pub const CONFIRMATIONS_MAX: usize = 4;
+
+/// A seat confirms no listing of a state that it left longer ago. It is time for a page to reach a
+/// client on a slow line.
+pub const CONFIRMED_LAG_MAX: Duration = Duration::from_secs(150);
+
+/// The most pages of its own index that a seat reads to confirm one of the leader's. Names that have
+/// come since take room in them.
+pub const CONFIRMED_PAGES_MAX: usize = 8;
+
+/// Calls to one seat for its signature on a compaction, withdrawals or a finding. Further ones go without it.
 pub const COSIGN_CALLS_MAX: usize = 64;
 
 /// The pause after a report of what was served, for all the links of one core.

@@ -19,6 +19,7 @@ use crate::announce::{self, Announcements};
 use crate::attest::Fresh;
 use crate::certify::Certifier;
 use crate::compare::{self, Verdict};
+use crate::confirm::{self, Confirmer};
 use crate::cosign::Cosigner;
 use crate::directory::Directory;
 use crate::freshness::Freshness;
@@ -49,6 +50,7 @@ pub(crate) struct Node {
     pub(crate) certifier: Certifier,
     pub(crate) witness: Witness,
     pub(crate) announcements: Announcements,
+    pub(crate) confirmer: Confirmer,
     pub(crate) cosigner: Cosigner,
     pub(crate) peers: Peers,
     pub(crate) memory: Arc<Memory>,
@@ -135,6 +137,7 @@ impl Node {
             state,
             directory,
             certifier: Certifier::default(),
+            confirmer: Confirmer::default(),
             cosigner: Cosigner::default(),
             peers,
             memory,
@@ -174,6 +177,7 @@ impl Node {
             never = self.steer(&joined) => match never {},
             never = announce::run(self, &joined) => match never {},
             never = announce::log_revocations(self) => match never {},
+            never = confirm::run(self) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = overdue::watch(self, &joined) => match never {},
             never = callers::watch(self, &joined) => match never {},

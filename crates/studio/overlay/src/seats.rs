@@ -59,7 +59,11 @@ impl Operator {
         let before = last.as_ref().map_or(0, |last| last.era_number());
         let before = before.max(request.branch.era).max(above_era);
         ensure!(before < ERA_MAX, "era {before} is beyond any that a registry reaches");
-        let era = Era { number: era::after(before, request.draw), branch: request.branch };
+        let era = Era {
+            number: era::after(before, request.draw),
+            branch: request.branch,
+            replica: request.replica.key,
+        };
         let seating = self.sign_seating(Some(era), last)?;
         Ok(EraPermit {
             seating,

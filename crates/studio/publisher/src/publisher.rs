@@ -133,7 +133,7 @@ impl Publisher {
         let registry = RegistryClient::new(identity.clone(), config.registries()?.to_vec());
         Ok(Self {
             label: publisher.clone(),
-            registry: registry.with_outbox(config.outbox.is_some()),
+            registry: registry.with_seating(config.seating()?).with_outbox(config.outbox.is_some()),
             identity,
             ledger: Ledger::of(config, publisher),
             patience: PATIENCE,

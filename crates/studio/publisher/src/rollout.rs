@@ -32,6 +32,10 @@ pub enum RolloutError {
         "{0} has this rollout already, halted or with another share; change that with `rollout set`"
     )]
     Begun(Name),
+    #[error(
+        "another step has changed the rollout of {0} meanwhile, so this one did nothing; see `rollout show`"
+    )]
+    Overtaken(Name),
     #[error("the channel's name is too long for a rollout: {0}")]
     Name(#[from] NameError),
     #[error(transparent)]
@@ -57,6 +61,14 @@ pub struct State {
     pub share: Option<Share>,
 }
 
+/// What a step has read. Each of its writes holds only while one of these sightings does.
+struct Look {
+    channel: Sighting,
+    /// Of the channel that points to the new release.
+    side: Sighting,
+    state: State,
+}
+
 /// The rollout of one channel, whether or not there is one.
 pub struct Rollout {
     client: RegistryClient,
@@ -72,24 +84,25 @@ impl Rollout {
 
     /// Fails if there is no rollout.
     pub async fn state(&self) -> Result<State, RolloutError> {
-        Ok(self.look().await?.1)
+        Ok(self.look().await?.state)
     }
 
     /// The channel is read first, so that a move from that sighting fails if an abort has come since.
-    async fn look(&self) -> Result<(Sighting, State), RolloutError> {
+    async fn look(&self) -> Result<Look, RolloutError> {
         let seen = self.client.see_channel(&self.channel).await?;
-        let (release, share) = tokio::try_join!(
+        let (side, share) = tokio::try_join!(
             self.client.see_channel(&self.sides.release),
             self.client.see_channel(&self.sides.share)
         )?;
         let state = State {
             from: seen.release.clone(),
-            release: release
+            release: side
                 .release
+                .clone()
                 .ok_or_else(|| RolloutError::NoRollout(self.channel.clone()))?,
             share: share.release.as_ref().and_then(Share::of_marker),
         };
-        Ok((seen, state))
+        Ok(Look { channel: seen, side, state })
     }
 
     /// Begins to give `release` to a share of the installs.
@@ -139,24 +152,25 @@ impl Rollout {
         allow_kind_change: bool,
     ) -> Result<(), MoveError> {
         let Self { client, sides, .. } = self;
-        // It is read first, so that the share of a start that overtakes this one is not taken for it.
-        let has_old_share = client.see_channel(&sides.share).await?.release.is_some();
         let is_at_present = |seen: &Sighting| match seen.release.as_ref() == Some(from) {
             true => Ok(()),
-            false => Err(RegistryError::from(self.refusal_for(seen)).into()),
+            false => Err(MoveError::from(RegistryError::from(self.refusal_for(seen)))),
         };
         let is_free =
             |seen: &Sighting| if seen.release.is_none() { Ok(()) } else { is_at_present(seen) };
+        // A finish that was cut short leaves its share.
+        let seen = client.see_channel(&sides.release).await?;
+        is_free(&seen)?;
+        client.delete_channels_if(&seen, std::slice::from_ref(&sides.share)).await?;
         move_channel(client, &sides.release, from, false, is_free).await?;
-        if has_old_share {
-            client.delete_channels(std::slice::from_ref(&sides.share)).await?;
-        }
+        let seen = client.see_channel(&sides.release).await?;
         let moved =
             move_channel(client, &sides.release, release, allow_kind_change, is_at_present).await;
         if let Err(MoveError::Registry(RegistryError::Refused(why))) = &moved
             && !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
+            && is_at_present(&seen).is_ok()
         {
-            self.close().await?;
+            self.close(&seen).await?;
         }
         moved.map(drop)
     }
@@ -181,13 +195,11 @@ impl Rollout {
 
     /// Gives the release to no further install. Those that have it keep it.
     pub async fn halt(&self) -> Result<State, RolloutError> {
-        // This entry stops a start or a set that has yet to write its share.
-        if self.state().await?.share.is_none()
-            && let Err(error) = self.client.keep_channel(self.sides.share.clone()).await
-        {
-            tracing::debug!("a start that is under way is not stopped: {error}");
+        let Look { side, .. } = self.look().await?;
+        // It is logged also if there is no share, which stops a start or a set that has yet to write one.
+        if !self.delete(&side, std::slice::from_ref(&self.sides.share)).await? {
+            return Err(RolloutError::Overtaken(self.channel.clone()));
         }
-        self.client.delete_channels(std::slice::from_ref(&self.sides.share)).await?;
         self.unfinished_state().await
     }
 
@@ -214,30 +226,42 @@ impl Rollout {
 
     /// Ends the rollout, so that the next update takes every install back. Gives how it stood.
     pub async fn abort(&self) -> Result<State, RolloutError> {
-        let side = self.client.see_channel(&self.sides.release).await?;
-        let state = self.state().await?;
-        self.close().await?;
+        let Look { side, state, .. } = self.look().await?;
+        let has_closed = self.close(&side).await?;
         // This entry stops a finish that has looked already.
-        if let Err(error) = self.client.keep_channel(self.channel.clone()).await {
+        if has_closed && let Err(error) = self.client.keep_channel(self.channel.clone()).await {
             tracing::debug!("a finish that is under way is not stopped: {error}");
         }
         if self.client.see_channel(&self.channel).await?.release.as_ref() == Some(&state.release) {
             return Err(self.not_under_way(&side, state.release));
         }
-        Ok(state)
+        if has_closed { Ok(state) } else { Err(RolloutError::Overtaken(self.channel.clone())) }
     }
 
     /// Moves the channel to the release, and ends the rollout. Gives how it stood.
     pub async fn finish(&self) -> Result<State, RolloutError> {
-        let (seen, state) = self.look().await?;
+        let Look { channel, side, state } = self.look().await?;
         // The kind was checked at the start.
-        self.client.move_channel_from(&seen, &state.release, true).await?;
-        self.close().await?;
+        self.client.move_channel_from(&channel, &state.release, true).await?;
+        self.close(&side).await?;
         Ok(state)
     }
 
-    async fn close(&self) -> Result<(), RegistryError> {
-        self.client.delete_channels(&[self.sides.release.clone(), self.sides.share.clone()]).await
+    async fn close(&self, side: &Sighting) -> Result<bool, RegistryError> {
+        self.delete(side, &[self.sides.release.clone(), self.sides.share.clone()]).await
+    }
+
+    /// Deletes channels if the rollout is still the one that `side` shows, and says whether it was.
+    async fn delete(&self, side: &Sighting, channels: &[Name]) -> Result<bool, RegistryError> {
+        let mut seen = side.clone();
+        while !seen.has_moved_since(side) {
+            match self.client.delete_channels_if(&seen, channels).await {
+                Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+                deleted => return deleted.map(|()| true),
+            }
+            seen = self.client.see_channel(&side.channel).await?;
+        }
+        Ok(false)
     }
 
     async fn publish_marker(&self, publisher: &Publisher, share: Share) -> Result<Name, Error> {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use ridgeline_config::{ClusterNode, Config};
 use ridgeline_control::{Identity, LinkError, Purpose, dial, within};
 use ridgeline_proof::{Grant, Name, Role, SecretKey, random_bytes};
-use ridgeline_registry_client::{Change, ChangeId, RegistryClient, Reply, Request};
+use ridgeline_registry_client::{Change, ChangeId, FullGrant, RegistryClient, Reply};
 use ridgeline_watch::probe::{self, Health};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
@@ -49,11 +49,13 @@ pub async fn forget_an_acknowledgement(
     // It is refused, but only once it has been through the log.
     let signer = RegistryClient::new(operator.clone(), vec![address]);
     let retire = signer.request(ChangeId(random_bytes()), Change::Retire(names)).await?;
-    until_logged(replicas[1], bulky.send(&retire)).await?;
     let key = SecretKey::generate().public();
     let publisher = publisher.context("there is no publisher")?;
-    let grant = Change::Grant(root.sign(&Grant { key, publisher, folder: None }));
-    until_logged(replicas[1], link.send(&Request::Change(ChangeId(random_bytes()), grant))).await?;
+    let grant = FullGrant(root.sign(&Grant { key, publisher, folder: None }));
+    let grant =
+        signer.request(ChangeId(random_bytes()), Change::GrantFull(root.sign(&grant))).await?;
+    until_logged(replicas[1], bulky.send(&retire)).await?;
+    until_logged(replicas[1], link.send(&grant)).await?;
 
     let apart =
         [network.part(leader, &[forgetful, c, d], Cut::All), network.part(late, &[c, d], Cut::All)];

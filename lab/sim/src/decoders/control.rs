@@ -244,6 +244,12 @@ fn registry_requests() -> Vec<Vec<u8>> {
             precedent: None,
         }),
         Change::MoveChannel { channel: name("/a/stable"), release: name("/a/b") },
+        Change::GrantFull(operator().sign(&registry::FullGrant(key.grant.clone()))),
+        Change::DeleteChannelsIf(registry::Deletion {
+            channels: vec![name("/a/beta")],
+            guard: name("/a/stable"),
+            last_entry: Some(9),
+        }),
     ];
     let queries = [
         Query::LookUp(vec![name("/a/b")]),
@@ -254,6 +260,7 @@ fn registry_requests() -> Vec<Vec<u8>> {
             after: None,
         },
         Query::Voters,
+        Query::Confirm(registry::Question::States(vec![name("/a/b")])),
         Query::OlderThan(9),
         Query::Restrictions(label("a")),
         Query::Expiries { prefix: "/a/".into() },
@@ -283,6 +290,14 @@ fn registry_request(bytes: &[u8]) -> bool {
     }
 }
 
+fn confirmation() -> registry::Confirmation {
+    use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
+    let finding = registry::Finding::Done(vec![ChangeId([1; 16])]);
+    let signatures = Cosignatures(vec![Cosignature::sign(&operator(), &finding)]);
+    let seating = ridgeline_proof::testing::seating(0, 1, &[0, 1, 2]);
+    registry::Confirmation { finding, seating, signatures }
+}
+
 fn registry_replies() -> Vec<Vec<u8>> {
     encode_each([
         registry::Reply::Answered(Answer::Tables(CAST.tables.all_rows())),
@@ -296,6 +311,7 @@ fn registry_replies() -> Vec<Vec<u8>> {
             add_only_keys: vec![binding().key],
             paused_expiries: vec![name("/a/b")],
         })),
+        registry::Reply::Answered(Answer::Confirmed(confirmation())),
         registry::Reply::UnderWay,
         registry::Reply::Refused(registry::Refusal::UnknownPublisher(label("a"))),
         registry::Reply::Elsewhere(Some(CAST.members[0].addresses.control)),

@@ -145,7 +145,6 @@ fn a_halt_or_a_smaller_share_that_comes_during_a_finish_says_that_it_is_too_late
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late finish has ended the next rollout")]
 fn a_finish_that_is_held_up_leaves_the_next_rollout() {
     let overlay = start();
     publish(&overlay, 3, "");
@@ -154,5 +153,48 @@ fn a_finish_that_is_held_up_leaves_the_next_rollout() {
         || drop(overlay.line("rollout start /studio/stable /studio/3 --percent 1").succeeds());
     interrupt(&overlay, async |rollout, _| rollout.finish().await, (CHANNEL, "/studio/2"), next)
         .unwrap();
-    assert_eq!(channels(&overlay), 3, "known issue: a late finish has ended the next rollout");
+    assert_eq!(channels(&overlay), 3, "a late finish has ended the next rollout");
+}
+
+/// Each step is held up after every one of its replies in turn, until it has ended before the others come.
+#[test]
+fn an_abort_or_a_halt_that_is_held_up_anywhere_changes_only_the_rollout_that_it_reports() {
+    let overlay = start();
+    publish(&overlay, 3, "");
+    let runtime = Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let studio = "studio".parse().unwrap();
+    let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let rollout_of =
+        |it: &Publisher| Rollout::of(it.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    let publisher = connect();
+    let other = rollout_of(&publisher);
+    let held = rollout_of(&connect());
+    let start_anew = |release: &str| {
+        let _ = runtime.block_on(other.abort());
+        runtime.block_on(start_for_all(release)(&other, &publisher)).unwrap()
+    };
+    for is_abort in [true, false] {
+        let mut has_looked = false;
+        'pauses: for polls in 1.. {
+            start_anew("/studio/2");
+            let mut step =
+                pin!(async { if is_abort { held.abort().await } else { held.halt().await } });
+            let (signal, woken) = channel();
+            let waker = Waker::from(Arc::new(Signal(signal)));
+            for _ in 0..polls {
+                if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+                    break 'pauses;
+                }
+                woken.recv().unwrap();
+            }
+            let next = start_anew("/studio/3");
+            let outcome = runtime.block_on(step);
+            has_looked |= matches!(outcome, Err(RolloutError::Overtaken(_)));
+            if !outcome.is_ok_and(|reported| reported.release == next.release) {
+                assert_eq!(runtime.block_on(other.state()).ok(), Some(next), "after {polls} polls");
+            }
+        }
+        assert!(has_looked, "no step was overtaken between its look and its write");
+    }
 }

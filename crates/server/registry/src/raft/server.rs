@@ -8,14 +8,14 @@ use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest, VoteResponse};
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Hash, Member, codec, era};
+use ridgeline_proof::{Member, codec, era};
 
 use super::ahead::Appended;
 use super::machine::{Snapshot, SnapshotData, SnapshotMeta};
 use super::network::{Call, Envelope, FORMAT, Request};
 use super::screening::screen;
 use super::startup::{self, Progress};
-use super::vouching::{self, Decision};
+use super::vouching::{self, Decision, Vouched};
 use super::{Report, Types, Vote, campaigns, forks, overdue, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
@@ -28,7 +28,7 @@ pub(crate) async fn serve(
     peer: &Member,
     mut link: Link,
 ) -> Result<(), DropReason> {
-    // The fingerprint of the snapshot that may come next.
+    // The snapshot that may come next.
     let mut vouched = None;
     loop {
         let Envelope { format: FORMAT, sender, request } = link.recv().await? else {
@@ -87,7 +87,7 @@ async fn answer(
     joined: &Joined,
     (peer, link): (&Member, &mut Link),
     call: Call,
-    vouched: &mut Option<Hash>,
+    vouched: &mut Option<Vouched>,
 ) -> Result<Vec<u8>, DropReason> {
     fn encode<T: serde::Serialize, E>(reply: Result<T, E>) -> Result<Vec<u8>, DropReason> {
         reply.map(|reply| codec::encode(&reply)).map_err(|_| DropReason::Stopping)
@@ -158,8 +158,8 @@ async fn answer(
         }
         Call::Overdue(change) => Ok(codec::encode(&overdue::note(node, &change))),
         Call::Offer(offer) => Ok(codec::encode(&match vouching::judge(node, &offer).await {
-            Ok(()) => {
-                *vouched = Some(offer.fingerprint);
+            Ok(verdict) => {
+                *vouched = Some(verdict);
                 Decision::Send
             }
             Err(error) => {
@@ -188,12 +188,15 @@ fn check_image(
     node: &Node,
     image: File,
     meta: &SnapshotMeta,
-    vouched: Option<Hash>,
+    vouched: Option<Vouched>,
 ) -> io::Result<File> {
     let own = node.state.ledger();
     let theirs = read_image_ledger(io::BufReader::new(&image))?;
-    if vouching::is_needed(node) && vouched != Some(theirs.fingerprint()) {
-        return Err(io::Error::other("the other seats have not vouched for it"));
+    if vouching::is_needed(node) {
+        let Some(vouched) = vouched.filter(|it| it.fingerprint == theirs.fingerprint()) else {
+            return Err(io::Error::other("the other seats have not vouched for it"));
+        };
+        vouched.check_sole_word(&theirs)?;
     }
     if theirs.applied != meta.last_log_id
         || theirs.membership != meta.last_membership

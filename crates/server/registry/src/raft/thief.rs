@@ -9,13 +9,16 @@ use openraft::raft::{AppendEntriesRequest, StreamAppendResult};
 use openraft::{EntryPayload, LogIdOptionExt, RaftNetworkFactory};
 use ridgeline_control::{Admission, Identity, Listener};
 use ridgeline_metrics::Registry;
-use ridgeline_proof::{ChannelRow, Member, Name, random_bytes};
-use ridgeline_registry_client::ChangeId;
+use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
+use ridgeline_proof::{ChannelRow, KeyRow, Label, Member, Name, random_bytes};
+use ridgeline_registry_client::{ChangeId, Confirmation, Finding, Question, SignedOrder};
 
 use super::network::{Call, Request};
 use super::restarts::Answer;
 use super::startup::Progress;
 use super::{Log, LogEntry, LogId, Types, Vote};
+use crate::confirm::Matter;
+use crate::cosign::Subject;
 use crate::limits::CALL_TIMEOUT;
 use crate::metrics::Metrics;
 use crate::node::Node;
@@ -33,11 +36,25 @@ pub enum Lie {
     Voters(Vec<Member>),
     /// The rules are those of a version that does not exist.
     LaterRules,
+    /// This grant is a full one.
+    FullGrant(KeyRow, Label),
+    /// This commit fits a bound of the thief's choice, or needs none.
+    Fits(ChangeId, SignedOrder, Option<u64>),
+    /// An entry that does nothing has this id.
+    Decoy(ChangeId),
 }
 
 impl Lie {
     fn entry(self, log_id: LogId) -> LogEntry {
+        let id = match self {
+            Self::Fits(id, ..) | Self::Decoy(id) => id,
+            _ => ChangeId(random_bytes()),
+        };
+        let lengths_max = if let Self::Fits(.., bound) = self { bound } else { None };
         let action = match self {
+            Self::FullGrant(row, publisher) => Action::Grant(row, publisher),
+            Self::Fits(_, order, _) => Action::Ordered(0, order),
+            Self::Decoy(_) => Action::Raise(0),
             Self::Purge(name) => Action::Dated(0, Step::Purge(vec![name])),
             Self::Move(row) => Action::Dated(0, Step::MoveChannel { row, allow_kind_change: true }),
             Self::LaterRules => Action::Raise(u8::MAX),
@@ -47,8 +64,7 @@ impl Lie {
                 return LogEntry { log_id, payload: EntryPayload::Membership(voters.into()) };
             }
         };
-        let proposal =
-            Proposal { lengths_max: None, id: ChangeId(random_bytes()), key: None, action };
+        let proposal = Proposal { lengths_max, id, key: None, action };
         LogEntry { log_id, payload: EntryPayload::Normal(Encoded::new(&proposal)) }
     }
 }
@@ -127,6 +143,25 @@ impl Thief {
         let mut forged = Ledger::clone(&state.ledger());
         forged.sections.seats = seats;
         state.replace(forged)
+    }
+
+    /// Signs a false finding, and asks the others to. One that is no change's answers `question`.
+    pub async fn confirm(
+        &self,
+        finding: Finding,
+        question: Option<Question>,
+    ) -> Option<Confirmation> {
+        let matter = match &finding {
+            Finding::Done(marks) => Matter::Done(marks.clone()),
+            Finding::Answer(_) => Matter::Question(question?),
+        };
+        let seating = self.node.state.ledger().seats().in_force.clone()?;
+        let subject = Subject::Finding { sequence: 0, matter };
+        let others = self.node.gather_cosignatures(&seating, &subject, &finding).await;
+        let own = Cosignature::sign(self.node.identity.secret(), &finding);
+        let mut signatures = others.unwrap_or(Cosignatures(vec![own.clone()]));
+        signatures.0.push(own);
+        Some(Confirmation { finding, seating, signatures })
     }
 
     /// Offers its state as a snapshot, and sends it whatever the answer. Says whether it was taken.

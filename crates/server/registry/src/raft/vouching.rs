@@ -8,7 +8,7 @@ use std::io;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ridgeline_proof::{Hash, Seat, Seating, SignedSeating};
+use ridgeline_proof::{Hash, PublicKey, Seat, Seating, SignedSeating};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +40,45 @@ pub(super) enum Decision {
     Send,
     /// With the last entry that the receiver has applied.
     NotVouchedFor(Option<LogId>),
+}
+
+/// A snapshot that may be sent.
+pub(super) struct Vouched {
+    pub(super) fingerprint: Hash,
+    backing: Backing,
+}
+
+enum Backing {
+    Several,
+    /// The replica with this key has the only state that there is.
+    One(PublicKey),
+}
+
+impl Vouched {
+    /// One replica's word is enough only where the root key has said so, or nothing is at stake.
+    pub(super) fn check_sole_word(&self, ledger: &Ledger) -> io::Result<()> {
+        let Backing::One(key) = self.backing else { return Ok(()) };
+        let is_trusted = |seating: &SignedSeating| {
+            seating.era.is_some_and(|era| era.replica == key)
+                || matches!(&seating.seats[..], [only] if only.key == key)
+        };
+        if is_founding(ledger) || ledger.seats().in_force.as_ref().is_some_and(is_trusted) {
+            return Ok(());
+        }
+        Err(io::Error::other(
+            "no other replica has any state, so nothing shows that this one is true. If you trust \
+             that replica, stop them all and run `ridgeline registry recover` on it",
+        ))
+    }
+}
+
+/// A founder can commit nothing until another voter has its state.
+fn is_founding(ledger: &Ledger) -> bool {
+    let tables = &ledger.tables;
+    ledger.catalogue.size == 0
+        && tables.keys.rows().next().is_none()
+        && tables.publishers.rows().next().is_none()
+        && tables.channels.rows().next().is_none()
 }
 
 /// What a replica says of the state after some entry.
@@ -78,17 +117,17 @@ pub(super) fn is_needed(node: &Node) -> bool {
     own.seats().in_force.is_some() || own.applied.is_none() && node.directory.seating().is_some()
 }
 
-pub(super) async fn judge(node: &Node, offer: &Offer) -> io::Result<()> {
+pub(super) async fn judge(node: &Node, offer: &Offer) -> io::Result<Vouched> {
     node.directory.learn_signed_seating(offer.seating.as_ref()).map_err(io::Error::other)?;
     if !is_needed(node) {
-        return Ok(());
+        return Ok(Vouched { fingerprint: offer.fingerprint, backing: Backing::Several });
     }
     let in_force = node.state.ledger().seats().in_force.clone();
     let mut seatings = Vec::from_iter(node.directory.seating().into_iter().chain(in_force));
     seatings.dedup();
     for seating in &seatings {
-        if is_vouched_for(node, seating, offer).await {
-            return Ok(());
+        if let Some(backing) = backing_of(node, seating, offer).await {
+            return Ok(Vouched { fingerprint: offer.fingerprint, backing });
         }
     }
     Err(io::Error::other(
@@ -97,7 +136,7 @@ pub(super) async fn judge(node: &Node, offer: &Offer) -> io::Result<()> {
     ))
 }
 
-async fn is_vouched_for(node: &Node, seating: &Seating, offer: &Offer) -> bool {
+async fn backing_of(node: &Node, seating: &Seating, offer: &Offer) -> Option<Backing> {
     let is_empty = node.state.ledger().applied.is_none();
     let others = Vec::from_iter(seating.replicas().filter(|other| other.id != node.me.id));
     let seats = others.iter().filter(|other| seating.seats.contains(other)).count();
@@ -113,10 +152,15 @@ async fn is_vouched_for(node: &Node, seating: &Seating, offer: &Offer) -> bool {
             .iter()
             .any(|heard| suffices(heard, offer.fingerprint, is_empty))
         {
-            return true;
+            let had = Testimony::Had(offer.fingerprint);
+            let mut vouching = others.iter().zip(&heard).filter(|(_, said)| **said == had);
+            return Some(match (vouching.next(), vouching.next()) {
+                (Some((only, _)), None) => Backing::One(only.key),
+                _ => Backing::Several,
+            });
         }
     }
-    false
+    None
 }
 
 async fn ask(node: &Node, seat: &Seat, sequence: u64) -> Testimony {

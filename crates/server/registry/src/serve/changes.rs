@@ -30,7 +30,7 @@ impl Desk {
         // A client that tires of waiting sends its change again, which must not double the work.
         let _first_copy = asker.wait(self.copies.alone(id.0)).await?;
         let ledger = self.node.state.ledger();
-        if ledger.has_done(id) {
+        if ledger.has_done(id) || asker.mark.is_some_and(|mark| ledger.has_done(mark)) {
             return Ok(());
         }
         let is_purge = matches!(change, Change::Purge(_) | Change::Free(_));
@@ -215,6 +215,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::OfferSeating(_)
         | Change::Grant(_)
         | Change::GrantAddOnly(_)
+        | Change::GrantFull(_)
         | Change::Revoke(_)
         | Change::SettleEra(_)
         | Change::Incarnate(_) => return None,
@@ -236,6 +237,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
             names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
         }
         Change::Begin(..) | Change::Ordered(_) => 1,
+        Change::DeleteChannelsIf(deletion) => deletion.channels.len(),
         Change::ListFiles { names, .. } => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),

@@ -13,7 +13,8 @@ use ridgeline_proof::{
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
 use ridgeline_registry_client::{
-    Change, ChangeId, Commit, Query, Refusal, Span, Statement, UploadClaim, commit_batches,
+    Change, ChangeId, Commit, Query, Question, Refusal, Span, Statement, UploadClaim,
+    commit_batches,
 };
 
 use crate::state::{Action, Ledger, Proposal, Step, Stored};
@@ -73,16 +74,21 @@ impl Checker<'_> {
             | Query::Challenge
             | Query::OlderThan(_) => Ok(()),
             Query::Outlook(names) => names.iter().try_for_each(|name| self.may_read(name.as_str())),
-            Query::LookUp(names) | Query::Records(names) | Query::CheckUnpurged(names) => {
+            Query::LookUp(names)
+            | Query::Confirm(Question::States(names))
+            | Query::Records(names)
+            | Query::CheckUnpurged(names) => {
                 batch(names)?.iter().try_for_each(|name| self.may_read(name.as_str()))
             }
             Query::List { prefix, .. } | Query::Expiries { prefix } => self.may_read(prefix),
             Query::Members { release: name, .. }
             | Query::EarlierRuns(name)
             | Query::Channel(name)
+            | Query::Confirm(Question::Life(name))
             | Query::DeltasFrom { base: name, .. } => self.may_read(name.as_str()),
             Query::Survey { span, .. }
             | Query::Facts { span, .. }
+            | Query::Confirm(Question::Page { span, .. })
             | Query::Placements { span, .. }
             | Query::SurveyBetween { span, .. }
             | Query::LogSince { span, .. }
@@ -148,6 +154,7 @@ impl Checker<'_> {
                 Ok(Action::OfferSeating(seating))
             }
             Change::Grant(grant) => self.grant(grant).map(|(row, of)| Action::Grant(row, of)),
+            Change::GrantFull(signed) => self.action(Change::Grant(self.open(&signed)?.0)),
             Change::GrantAddOnly(signed) => {
                 let (row, publisher) = self.grant(self.open(&signed)?.0)?;
                 Ok(Action::GrantAddOnly(row, publisher))
@@ -228,6 +235,11 @@ impl Checker<'_> {
                 let inside = folder.join("x").or(Err(Refusal::Malformed))?;
                 self.may_change(&inside).map(|()| Step::SetExpiry(folder, seconds))
             }
+            Change::DeleteChannelsIf(deletion) => {
+                self.may_change_all(&deletion.channels)?;
+                self.may_read(deletion.guard.as_str())?;
+                Ok(Step::DeleteChannelsIf(deletion))
+            }
             Change::DeleteChannels(channels) => {
                 self.may_change_all(&channels).map(|()| Step::DeleteChannels(channels))
             }
@@ -236,6 +248,7 @@ impl Checker<'_> {
             | Change::OfferSeating(_)
             | Change::Grant(_)
             | Change::GrantAddOnly(_)
+            | Change::GrantFull(_)
             | Change::Ordered(_)
             | Change::Revoke(_) => Err(Refusal::Malformed),
         }

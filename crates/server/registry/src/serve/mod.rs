@@ -30,6 +30,7 @@ pub(crate) use self::expiry::{Ages, carry_ages, sign_age};
 use self::followers::Followers;
 pub(crate) use self::lines::Lines;
 use self::requests::Desk;
+pub(crate) use self::room::Demand;
 use crate::limits::{BULK_THREADS, CHUNK_BYTES, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;

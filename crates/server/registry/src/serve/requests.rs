@@ -9,7 +9,7 @@ use ridgeline_control::{Allowance, Link, LinkError, OUTGOING, Peer, Purpose, Tur
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, codec};
 use ridgeline_registry_client::{
-    Answer, Change, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
+    Answer, Change, ChangeId, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
 };
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -64,6 +64,9 @@ pub(super) struct Asker {
     began: Time,
     /// The change as the peer has signed it.
     pub(super) order: Option<Arc<SignedOrder>>,
+    /// The [mark](ChangeId::mark) of its change.
+    pub(super) mark: Option<ChangeId>,
+    wants_confirmation: bool,
 }
 
 impl Asker {
@@ -107,7 +110,7 @@ impl Desk {
             let anchor = *self.node.identity.anchor();
             let sender = peer.clone();
             let decode = move || open_request(&frame, &sender, &anchor);
-            let Ok((request, order)) =
+            let Ok(Opened { request, order, mark, wants_confirmation }) =
                 (if turns.is_some() { blocking(decode).await } else { decode() })
             else {
                 within(TRANSFER_TIMEOUT, link.send(&Reply::Refused(Refusal::Malformed))).await?;
@@ -122,6 +125,8 @@ impl Desk {
                 allowance: allowance.clone(),
                 began,
                 order: order.map(Arc::new),
+                mark,
+                wants_confirmation,
             };
             let (answering, answered) = oneshot::channel::<()>();
             let answer = async {
@@ -230,15 +235,30 @@ impl Desk {
                 }
                 self.query(asker, &ledger, query).await
             }
-            Request::Change(id, change) => {
+            Request::Change(id, change) | Request::Confirmed(id, change) => {
                 let duty = Duty::of(&change);
-                let outcome = self.change(asker, id, change).await;
-                if matches!(outcome, Ok(()) | Err(Unanswered::Refused(_))) {
-                    asker.wait(duty.fulfil(&self.node)).await??;
+                match self.change(asker, id, change).await {
+                    Ok(()) => self.acknowledge(asker, duty).await.map(encode),
+                    Err(Unanswered::Refused(refusal)) => {
+                        asker.wait(duty.fulfil(&self.node)).await??;
+                        Err(refusal.into())
+                    }
+                    Err(why) => Err(why),
                 }
-                outcome.map(|()| encode(Answer::Done))
             }
         }
+    }
+
+    /// The seats are asked while the witnesses are, so their word adds no round trip.
+    async fn acknowledge(&self, asker: &Asker, duty: Duty) -> Result<Answer, Unanswered> {
+        let witnessed = async { duty.fulfil(&self.node).await.map_err(Unanswered::from) };
+        let answer = async {
+            let Some(mark) = asker.mark.filter(|_| asker.wants_confirmation) else {
+                return Ok(Answer::Done);
+            };
+            Ok(Answer::Confirmed(self.node.confirmer.change(mark).await.ok_or(NotLeading)?))
+        };
+        Ok(asker.wait(async { tokio::try_join!(biased; witnessed, answer) }).await??.1)
     }
 
     async fn query(
@@ -278,6 +298,10 @@ impl Desk {
                 era: ledger.era,
                 entries: ledger.entries_before_seats(),
             },
+            Query::Confirm(question) => {
+                let said = asker.wait(self.node.confirmer.question(question)).await?;
+                Answer::Confirmed(said.ok_or(NotLeading)?)
+            }
             Query::AwaitedOrigins => {
                 Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
             }
@@ -357,22 +381,33 @@ impl Desk {
     }
 }
 
-/// Decodes a request, and takes a change out of its order, which must be the sender's own.
-fn open_request(
-    frame: &[u8],
-    sender: &Peer,
-    anchor: &PublicKey,
-) -> Result<(Request, Option<SignedOrder>), Invalid> {
-    match codec::decode(frame)? {
-        Request::Change(id, Change::Ordered(signed)) => {
+/// A request, with a change taken out of what it came in.
+struct Opened {
+    request: Request,
+    order: Option<SignedOrder>,
+    mark: Option<ChangeId>,
+    wants_confirmation: bool,
+}
+
+/// Decodes a request. An order must be the sender's own.
+fn open_request(frame: &[u8], sender: &Peer, anchor: &PublicKey) -> Result<Opened, Invalid> {
+    let request = codec::decode(frame)?;
+    let wants_confirmation = matches!(request, Request::Confirmed(..));
+    let (Request::Change(id, change) | Request::Confirmed(id, change)) = request else {
+        return Ok(Opened { request, order: None, mark: None, wants_confirmation });
+    };
+    let (change, order) = match change {
+        Change::Ordered(signed) => {
             let (author, order) = signed.open(anchor)?;
             if author != *sender || order.id != id || !order.change.needs_order() {
                 return Err(Invalid::WrongSigner);
             }
-            Ok((Request::Change(id, order.change), Some(signed)))
+            (order.change, Some(signed))
         }
-        request => Ok((request, None)),
-    }
+        change => (change, None),
+    };
+    let mark = Some(id.mark(&change));
+    Ok(Opened { request: Request::Change(id, change), order, mark, wants_confirmation })
 }
 
 fn has_newer_accounts(tables: &Tables) -> bool {
@@ -420,7 +455,9 @@ fn reads_dates(query: &Query) -> bool {
 /// needs in order to revoke it does, since a thief can hold them all.
 fn is_costly(request: &Request) -> bool {
     match request {
-        Request::Change(_, change) => names_in(change).is_some_and(|it| it >= MOVE_COST_NAMES),
+        Request::Change(_, change) | Request::Confirmed(_, change) => {
+            names_in(change).is_some_and(|it| it >= MOVE_COST_NAMES)
+        }
         Request::Query(query) => is_costly_query(query),
         Request::Checked(checks, query) => !checks.is_empty() || is_costly_query(query),
     }

@@ -3,19 +3,23 @@
 //! The log's rule knows only the lengths of names, and the quota counts shared bytes once. While the
 //! lengths fit the quota, that is enough. Past that, the leader turns the weights in the receipts into
 //! a bound on the lengths. Names that an origin had not yet counted are taken at their full lengths.
+//! Every replica checks that bound when it applies the commit.
+
+use std::io;
+use std::ops::Range;
 
 use ridgeline_control::Peer;
-use ridgeline_proof::Weight;
 use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{Label, Weight};
 use ridgeline_registry_client::{Change, Quota, Refusal};
 
 use super::checks::receipts_for;
 use super::requests::{Desk, Unanswered};
 use crate::limits::{OVERTAKING_ENTRIES_MAX, UNWEIGHED_ENTRIES_MAX};
-use crate::state::Ledger;
+use crate::state::{Ledger, Names};
 
 /// What is known of the room that one commit takes.
-pub(super) struct Demand {
+pub(crate) struct Demand {
     quota: Quota,
     /// The sum of its names' lengths.
     lengths: u64,
@@ -27,7 +31,7 @@ pub(super) struct Demand {
 
 impl Demand {
     /// `None` for a change that adds no name.
-    pub(super) fn of(ledger: &Ledger, peer: &Peer, change: &Change) -> Option<Self> {
+    pub(crate) fn of(ledger: &Ledger, peer: &Peer, change: &Change) -> Option<Self> {
         let (Change::Commit(commit) | Change::Publish(commit, _)) = change else { return None };
         let Peer::Publisher(key) = peer else { return None };
         let account = ledger.account(key.publisher()).ok().filter(|_| ledger.level() >= 2)?;
@@ -46,6 +50,53 @@ impl Demand {
         Some(Self { quota, lengths, weights, is_plain: matches!(change, Change::Commit(_)) })
     }
 
+    /// The leader's bound, or this replica's own if that is lower. The catalogue is read again only
+    /// for a commit that the leader lets pass the quota, so none that is refused holds up the log.
+    pub(crate) fn check_bound(
+        &self,
+        ledger: &Ledger,
+        names: &Names,
+        claimed: Option<u64>,
+    ) -> io::Result<Option<u64>> {
+        if claimed.is_some_and(|bound| bound <= self.quota.live.bytes) {
+            return Ok(claimed);
+        }
+        let mut rivals = Vec::new();
+        for entries in self.unweighed(ledger) {
+            let read = |entries| lengths_in(names, &self.quota.publisher, entries);
+            rivals.push(entries.map_or(Ok(u64::MAX), read)?);
+        }
+        Ok(claimed.into_iter().chain(self.bound(ledger, rivals)).min())
+    }
+
+    /// The weights that add some bytes.
+    fn adding(&self) -> impl Iterator<Item = &(Weight, u64)> {
+        self.weights.iter().flatten().filter(|(weight, _)| weight.added > 0)
+    }
+
+    /// For each of those, the entries that its origin had not counted, unless they are too many.
+    fn unweighed(&self, ledger: &Ledger) -> Vec<Option<Range<u64>>> {
+        let end = ledger.catalogue.size;
+        let is_recent = |since: u64| end.saturating_sub(since) <= UNWEIGHED_ENTRIES_MAX;
+        self.adding().map(|&(_, since)| is_recent(since).then_some(since..end)).collect()
+    }
+
+    /// The least bound that any receipt allows, given the lengths of its `rivals`. There is none if
+    /// the commit adds no byte, or if all its receipts may be from origins of version 0.3.1.
+    fn bound(&self, ledger: &Ledger, rivals: Vec<u64>) -> Option<u64> {
+        let Self { quota, lengths, weights, .. } = self;
+        // Origins weigh only if the leader's challenge asks them to.
+        if weights.as_ref().is_none_or(|weights| weights.is_empty() && ledger.needs_orders()) {
+            return Some(quota.live.bytes);
+        }
+        let with_commit = counted(ledger, quota).saturating_add(*lengths);
+        let bounds = self.adding().zip(rivals).map(|(&(weight, _), rivals)| {
+            let bound = spare(quota, weight, rivals).map(|spare| with_commit.saturating_add(spare));
+            bound.unwrap_or(0).max(quota.live.bytes)
+        });
+        bounds.min()
+    }
+
     /// The refusal as its sender is to hear it.
     pub(super) fn explain(&self, refusal: Refusal) -> Refusal {
         let fits = |(weight, _): &(Weight, u64)| spare(&self.quota, *weight, 0).is_some();
@@ -57,50 +108,40 @@ impl Demand {
 }
 
 impl Desk {
-    /// The least bound that any receipt allows. There is none if the commit adds no byte, or if all
-    /// its receipts are from origins of version 0.3.1.
+    /// Reads the catalogue in pages, so that other changes come in between.
     pub(super) async fn lengths_max(&self, demand: &Demand) -> Result<Option<u64>, Unanswered> {
-        let Demand { quota, lengths, weights, .. } = demand;
-        let Some(weights) = weights else { return Ok(Some(quota.live.bytes)) };
         let ledger = self.node.state.ledger();
-        let with_commit = counted(&ledger, quota).saturating_add(*lengths);
-        let mut bounds = Vec::new();
-        for &(weight, since) in weights.iter().filter(|(weight, _)| weight.added > 0) {
-            let rivals = self.lengths_bound_between(quota, since, ledger.catalogue.size).await?;
-            let bound = spare(quota, weight, rivals).map(|spare| with_commit.saturating_add(spare));
-            bounds.push(bound.unwrap_or(0).max(quota.live.bytes));
+        let mut rivals = Vec::new();
+        for entries in demand.unweighed(&ledger) {
+            let Some(Range { start, end }) = entries else {
+                rivals.push(u64::MAX);
+                continue;
+            };
+            let mut lengths = 0_u64;
+            for first in (start..end).step_by(OVERTAKING_ENTRIES_MAX as usize) {
+                let publisher = demand.quota.publisher.clone();
+                let page = first..end.min(first + OVERTAKING_ENTRIES_MAX);
+                let read =
+                    self.read(move |_, names| Ok(lengths_in(names, &publisher, page.clone())?));
+                lengths = lengths.saturating_add(read.await?);
+            }
+            rivals.push(lengths);
         }
-        Ok(bounds.into_iter().min())
+        Ok(demand.bound(&ledger, rivals))
     }
+}
 
-    /// The sum of the lengths in the publisher's bindings among these entries, or more.
-    async fn lengths_bound_between(
-        &self,
-        quota: &Quota,
-        start: u64,
-        end: u64,
-    ) -> Result<u64, Unanswered> {
-        if end.saturating_sub(start) > UNWEIGHED_ENTRIES_MAX {
-            return Ok(u64::MAX);
+/// The sum of the lengths in a publisher's bindings among these entries.
+fn lengths_in(names: &Names, publisher: &Label, entries: Range<u64>) -> io::Result<u64> {
+    let mut sum = 0_u64;
+    for position in entries {
+        if let Entry::Bind(binding) = names.catalogue.entry(position)?
+            && binding.name.publisher() == *publisher
+        {
+            sum = sum.saturating_add(binding.length);
         }
-        let mut lengths = 0_u64;
-        for page in (start..end).step_by(OVERTAKING_ENTRIES_MAX as usize) {
-            let publisher = quota.publisher.clone();
-            let with_page = self.read(move |_, names| {
-                let mut sum = lengths;
-                for position in page..end.min(page + OVERTAKING_ENTRIES_MAX) {
-                    if let Entry::Bind(binding) = names.catalogue.entry(position)?
-                        && binding.name.publisher() == publisher
-                    {
-                        sum = sum.saturating_add(binding.length);
-                    }
-                }
-                Ok(sum)
-            });
-            lengths = with_page.await?;
-        }
-        Ok(lengths)
     }
+    Ok(sum)
 }
 
 /// What the lengths of the publisher's names count for.

@@ -32,6 +32,7 @@ impl Duty {
             | Change::OfferSeating(_)
             | Change::SetPublisher(_)
             | Change::Grant(_)
+            | Change::GrantFull(_)
             | Change::GrantAddOnly(_) => Self::StateIfPossible,
             Change::Revoke(signed) => match signed.peek_unverified() {
                 Ok(revocation) => Self::Revocation(revocation.key),

@@ -115,7 +115,7 @@ pub(super) mod tests {
     use openraft::EntryPayload;
     use ridgeline_proof::testing::{TestKey, label, operator, replica, seating, secret};
     use ridgeline_proof::{Revocation, Seating, SignedSeating, Standing, random_bytes};
-    use ridgeline_registry_client::ChangeId;
+    use ridgeline_registry_client::{Change, ChangeId, FullGrant, SignedOrder};
 
     use super::*;
     use crate::raft::founding::first_ledger;
@@ -151,7 +151,12 @@ pub(super) mod tests {
         let seats = Some(seating(0, 1, &[0, 1, 2]));
         state.replace(first_ledger(&replica(0), &[0, 1, 2].map(replica), seats).unwrap()).unwrap();
         apply(&state, Action::SetSignedPublisher(operator().sign(&account(1)))).unwrap();
-        apply(&state, Action::Grant(TestKey::new("studio", 0).row, label("studio"))).unwrap();
+        let grant = operator().sign(&FullGrant(TestKey::new("studio", 0).row.grant));
+        let root = ridgeline_control::Identity::operator(operator());
+        let id = ChangeId(random_bytes());
+        let order = SignedOrder::sign(&root, id, state.ledger().moment(), Change::GrantFull(grant));
+        let action = Action::Ordered(0, order);
+        log(&state, Proposal { id, key: None, action, lengths_max: None }).unwrap();
         state
     }
 

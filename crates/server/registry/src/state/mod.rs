@@ -36,6 +36,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use openraft::EntryPayload;
@@ -235,6 +236,14 @@ impl State {
         let place = digests.iter().rposition(|kept| kept.bulletin.sequence == sequence)?;
         let replaced = digests.get(place + 1).map(|next| next.at);
         Some((Bulletin { nonces, ..digests[place].bulletin }, digests[place].audience, replaced))
+    }
+
+    /// The catalogue's size so long ago, or in the earliest state that is remembered.
+    pub(crate) fn catalogue_size_ago(&self, age: Duration) -> u64 {
+        let now = Time::now();
+        let digests = self.digests.lock();
+        let later = digests.partition_point(|kept| kept.at + age < now);
+        digests.get(later.saturating_sub(1)).map_or(0, |kept| kept.bulletin.catalogue.size)
     }
 
     /// Reads the ledger and the names between two changes.

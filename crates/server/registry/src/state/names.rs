@@ -187,7 +187,7 @@ impl<'a> Names<'a> {
     }
 
     /// A name's latest binding, unless it has none or has been freed.
-    pub(super) fn find(&self, name: &Name) -> io::Result<Option<(Binding, Life)>> {
+    pub(crate) fn find(&self, name: &Name) -> io::Result<Option<(Binding, Life)>> {
         let is_last = |it: Mention| matches!(it.effect, Effect::Binds | Effect::Frees);
         self.read(name, &self.rows.history(name, u64::MAX, is_last)?)
     }

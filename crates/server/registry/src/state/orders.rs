@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::rules::{Draft, Failure, vetting};
 use super::{Action, Ledger, Names, Proposal, Step};
 use crate::limits::RECENT_CHANGES_MAX;
-use crate::serve::Checker;
+use crate::serve::{Checker, Demand};
 
 /// A seat's word, by its own clock, that every entry of the catalogue before a position has some age.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,9 +33,6 @@ pub(super) fn decide<'a>(
     proposal: Proposal,
     anchor: &PublicKey,
 ) -> Result<Draft<'a>, Failure> {
-    if ledger.has_done(proposal.id) {
-        return Draft::decide(names, ledger, proposal);
-    }
     if let Action::Ordered(unix_seconds, order) = proposal.action {
         return obey(
             names,
@@ -51,7 +48,8 @@ pub(super) fn decide<'a>(
     if must_sign && !ledger.speaks_for_itself(&proposal) {
         return Err(Refusal::Unsigned.into());
     }
-    Draft::decide(names, ledger, proposal)
+    let id = ledger.mark_of(&proposal);
+    Draft::decide(names, ledger, Proposal { id, ..proposal })
 }
 
 fn obey<'a>(
@@ -66,10 +64,19 @@ fn obey<'a>(
     if order.id != id {
         return Err(Refusal::BadSignature.into());
     }
+    let mark = id.mark(&order.change);
+    if ledger.has_done(mark) {
+        let action = Action::Ordered(unix_seconds, signed);
+        return Draft::decide(names, ledger, Proposal { id: mark, key: None, action, lengths_max });
+    }
     ledger.check_fresh(order.from)?;
+    let lengths_max = match Demand::of(&ledger, &author, &order.change) {
+        Some(demand) => demand.check_bound(&ledger, names, lengths_max)?,
+        None => None,
+    };
     let is_purge = matches!(order.change, Change::Purge(_) | Change::Free(_));
     let checker = Checker { anchor, ledger: &ledger, peer: &author, arrival: None, unix_seconds };
-    let mut proposal = Proposal { lengths_max, ..checker.change(id, order.change)? };
+    let mut proposal = Proposal { lengths_max, ..checker.change(mark, order.change)? };
     if let Action::Dated(_, Step::EndHolds(positions)) = &mut proposal.action {
         let group = author.member().and_then(|origin| origin.group.as_ref());
         *positions = vetting::holds_of(&ledger, names, group, positions)?;
@@ -116,6 +123,27 @@ impl Ledger {
         }
     }
 
+    /// What is remembered of a change that came in no order.
+    fn mark_of(&self, Proposal { id, action, .. }: &Proposal) -> ChangeId {
+        if self.level() < 2 {
+            return *id;
+        }
+        id.mark(&match action {
+            Action::Grant(row, _) => Change::Grant(row.grant.clone()),
+            Action::Revoke(key, signed)
+                if signed.peek_unverified().is_ok_and(|it| it.key == *key) =>
+            {
+                Change::Revoke(signed.clone())
+            }
+            Action::SetSignedMember(signed) => Change::SetMember(signed.clone()),
+            Action::SetSignedPublisher(signed) => Change::SetPublisher(signed.clone()),
+            Action::OfferSeating(seating) => Change::OfferSeating(seating.clone()),
+            // The leader chooses this id, and could choose another change's mark.
+            _ if self.needs_orders() => return id.mark(&()),
+            _ => return *id,
+        })
+    }
+
     /// Its author has been told that it failed, so nobody may log it again when it would succeed.
     pub(super) fn note_refused(&mut self, order: ChangeId) {
         self.recent.widen();
@@ -158,8 +186,9 @@ impl Ledger {
     /// Whether it needs no order. [`super::authority`] checks the operator's records.
     fn speaks_for_itself(&self, proposal: &Proposal) -> bool {
         match &proposal.action {
-            Action::Grant(..)
-            | Action::Revoke(..)
+            // It may have been taken out of an add-only grant.
+            Action::Grant(row, _) => self.tables.keys.get(&row.id).is_some(),
+            Action::Revoke(..)
             | Action::SetSignedMember(_)
             | Action::SetSignedPublisher(_)
             | Action::OfferSeating(_)

@@ -9,7 +9,7 @@ use ridgeline_proof::{
     SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
-    ChangeId, ChannelStart, Expiry, Move, SignedOrder, Statement, Terms, UploadClaim,
+    ChangeId, ChannelStart, Deletion, Expiry, Move, SignedOrder, Statement, Terms, UploadClaim,
 };
 use serde::{Deserialize, Serialize};
 
@@ -84,6 +84,7 @@ pub(crate) enum Step {
     Begin(Name, ChannelStart),
     ClaimWithin(Label, UploadClaim, u64),
     SettleEra { era: u64, origin: Option<Label> },
+    DeleteChannelsIf(Deletion),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

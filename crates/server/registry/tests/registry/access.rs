@@ -3,7 +3,7 @@
 use ridgeline_control::{Purpose, dial};
 use ridgeline_proof::testing::{TestKey, label, name, operator, secret};
 use ridgeline_proof::{Grant, Member, Publisher, Revocation, Role, Standing};
-use ridgeline_registry_client::{Query, Refusal, Reply, Request};
+use ridgeline_registry_client::{FullGrant, Query, Refusal, Reply, Request};
 use ridgeline_wire::follow::RoundReply;
 
 use crate::group::{
@@ -46,11 +46,15 @@ async fn records_need_the_operators_signature_whoever_brings_them() {
         refusal(client.grant(thief.sign(&new.row.grant.peek_unverified().unwrap())).await),
     ];
     assert_eq!(refusals.to_vec(), vec![Refusal::BadSignature; 3]);
-    client.grant(new.row.grant).await.unwrap();
+    let full = |grant| operator().sign(&FullGrant(grant));
+    let false_full = thief.sign(&FullGrant(new.row.grant.clone()));
+    assert_eq!(refusal(client.grant_full(false_full).await), Refusal::BadSignature);
+    assert_eq!(refusal(client.grant(new.row.grant.clone()).await), Refusal::Unsigned);
+    client.grant_full(full(new.row.grant)).await.unwrap();
 
     let orphan = TestKey::new("nobody", 0);
     assert_eq!(
-        refusal(client.grant(orphan.row.grant).await),
+        refusal(client.grant_full(full(orphan.row.grant)).await),
         Refusal::UnknownPublisher(label("nobody"))
     );
     assert_eq!(
@@ -60,7 +64,7 @@ async fn records_need_the_operators_signature_whoever_brings_them() {
     client.set_publisher(account("other", 1, 1)).await.unwrap();
     let moved =
         operator().sign(&Grant { key: thief.public(), publisher: label("other"), folder: None });
-    assert_eq!(refusal(client.grant(moved).await), Refusal::KeyTaken(group.key.row.id));
+    assert_eq!(refusal(client.grant_full(full(moved)).await), Refusal::KeyTaken(group.key.row.id));
 }
 
 #[tokio::test]

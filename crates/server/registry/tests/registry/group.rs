@@ -126,8 +126,11 @@ impl Group {
         |request| {
             let (records, signed_era) = &mut *self.signed.lock();
             let before = signed_era.map_or(0, |era| era.number).max(request.branch.era);
-            *signed_era =
-                Some(Era { number: era::after(before, request.draw), branch: request.branch });
+            *signed_era = Some(Era {
+                number: era::after(before, request.draw),
+                branch: request.branch,
+                replica: request.replica.key,
+            });
             let replicas = records.values().map(|record| operator().sign(record)).collect();
             Ok(EraPermit { seating: seating_of(*signed_era, records.values()), replicas })
         }

@@ -333,8 +333,11 @@ fn recover_without_the_root_key(group: &Group, at: usize) -> u64 {
     let credential = Credential::Node(thief.sign(&record));
     let me = Identity::new(thief.public(), secret(record.id.as_str()), credential).unwrap();
     let permit = |request: &EraRequest| {
-        let era =
-            Era { number: era::after(request.branch.era, request.draw), branch: request.branch };
+        let era = Era {
+            number: era::after(request.branch.era, request.draw),
+            branch: request.branch,
+            replica: request.replica.key,
+        };
         let seating = SignedSeating::sign(&thief, Seating::of(Some(era), 99, [&record]));
         Ok(EraPermit { seating, replicas: Vec::new() })
     };
@@ -473,7 +476,14 @@ async fn a_reinstalled_replica_whose_seeds_name_only_an_expelled_one_waits() {
         group.assert_no_bulletins_from([0]).await;
     }
     assert_eq!(group.metric(0, "era"), 0);
+    // Of the two seats that are left, only this one has any state, and that takes the root key's word.
     group.start_each([2]);
+    group.assert_no_bulletins_from([0]).await;
+    group.crash([0, 2]);
+    recover(&identity(&group.replica_record(2)), &group.folder(2), group.permit()).unwrap();
+    group.wipe(0);
+    group.redo_once_started(2);
+    group.start_each([0, 2]);
     let (_, tables) = eventually(async || group.round(0).await).await;
     assert!(is_revoked(&tables, &group.key));
 }

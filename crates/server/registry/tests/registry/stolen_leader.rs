@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
-use ridgeline_proof::testing::{name, operator};
+use ridgeline_control::{Admission, Listener};
+use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{ChannelRow, Member, Revocation, Standing};
 use ridgeline_registry::thief::{Lie, Thief};
-use ridgeline_registry_client::NameState;
+use ridgeline_registry_client::{
+    AddOnlyGrant, Answer, Change, ChangeId, Commit, Error, Finding, Known, Moment, NameState,
+    Query, Question, RegistryClient, Reply, Request, Span, Survey,
+};
 
 use crate::group::*;
 
@@ -148,9 +152,7 @@ async fn a_leader_that_logs_nothing_holds_back_no_other_change() {
     assert!(outcome.is_ok(), "known issue: a thief stops the registry");
 }
 
-/// They see just what they would after a founding or a recovery.
 #[tokio::test]
-#[should_panic(expected = "known issue: the only state is believed")]
 async fn empty_replicas_take_no_false_snapshot_from_the_only_voter_with_state() {
     let (mut group, thief) = steal().await;
     HONEST.into_iter().for_each(|at| group.wipe(at));
@@ -160,6 +162,131 @@ async fn empty_replicas_take_no_false_snapshot_from_the_only_voter_with_state() 
     for _ in 0..10 {
         let is_taken =
             eventually(async || thief.send_snapshot(&group.replica_record(1)).await.ok()).await;
-        assert!(!is_taken, "known issue: the only state is believed");
+        assert!(!is_taken, "the only state is believed");
     }
+}
+
+#[tokio::test]
+async fn the_grant_inside_an_add_only_one_makes_no_key() {
+    let (group, thief) = steal().await;
+    let key = TestKey::new("studio", 1).row;
+    group.operator().tables().await.unwrap();
+    let lie = Lie::FullGrant(key.clone(), label("studio"));
+    assert!(thief.append(&group.replica_record(1), Some(lie)).await);
+    assert!(group.operator().tables().await.unwrap().keys.get(&key.id).is_none());
+    group.operator().grant_add_only(operator().sign(&AddOnlyGrant(key.grant))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_leader_waives_no_quota_of_bytes() {
+    let (group, mut thief) = steal().await;
+    let account = account("studio", 2, u64::MAX).peek_unverified().unwrap();
+    let account = ridgeline_proof::Publisher { quota_bytes: 100, ..account };
+    group.operator().set_publisher(operator().sign(&account)).await.unwrap();
+    let client = group.publisher(&group.key);
+    let weighed = |added| Some((ridgeline_proof::Weight { used: 0, added }, 1));
+    // The last shares most of its bytes with another name, and so it fits.
+    let cases = [
+        (weighed(200), None, false),
+        (weighed(200), Some(u64::MAX), false),
+        (None, None, false),
+        (weighed(50), None, true),
+    ];
+    for (number, (weight, bound, fits)) in (0..).zip(cases) {
+        let bindings = vec![file(&group.key, "/studio/large", &[0; 200])];
+        let challenge = client.challenge().await.unwrap();
+        let receipts = ["origin-0", "origin-2"].map(|origin| {
+            let plain = receipt(origin, challenge, &bindings).peek_unverified().unwrap();
+            ridgeline_proof::testing::secret(origin)
+                .sign(&ridgeline_proof::Receipt { weight, ..plain })
+        });
+        let commit = Change::Commit(Commit { upload: UPLOAD, bindings, receipts: receipts.into() });
+        let request = client.request(ChangeId([number; 16]), commit).await.unwrap();
+        let Request::Change(id, Change::Ordered(order)) = request else { panic!("it is unsigned") };
+        thief.raise_term();
+        assert!(thief.append(&group.replica_record(1), Some(Lie::Fits(id, order, bound))).await);
+        let known = client.known(&name("/studio/large")).await.unwrap();
+        assert_eq!(known.is_some(), fits, "case {number}");
+    }
+}
+
+/// Logs no change but a decoy with its id. It says that each is done, that the one name that is looked
+/// up is `bound`, and that every folder is empty.
+async fn flatter(group: &Group, thief: &mut Thief, request: Request, bound: &NameState) -> Answer {
+    let (finding, question) = match request {
+        Request::Query(Query::Moment) | Request::Checked(_, Query::Moment) => {
+            return Answer::Moment(Moment { era: 0, sequence: 0, catalogue_size: 1 });
+        }
+        Request::Query(Query::LookUp(_)) => return Answer::Names(vec![bound.clone()]),
+        Request::Query(Query::Survey { .. } | Query::SurveyBetween { .. }) => {
+            return Answer::Survey(Survey::default());
+        }
+        Request::Query(Query::Confirm(question @ Question::Page { .. })) => {
+            (Finding::of(&question, &Vec::<Known>::new()), Some(question))
+        }
+        Request::Query(Query::Confirm(question)) => {
+            (Finding::of(&question, &vec![bound]), Some(question))
+        }
+        Request::Confirmed(id, change) => {
+            let mark = match change {
+                Change::Ordered(order) => {
+                    id.mark(&order.open(&operator().public()).unwrap().1.change)
+                }
+                change => id.mark(&change),
+            };
+            for decoy in [id, mark] {
+                thief.raise_term();
+                thief.append(&group.replica_record(1), Some(Lie::Decoy(decoy))).await;
+            }
+            (Finding::Done(vec![mark]), None)
+        }
+        _ => return Answer::Done,
+    };
+    Answer::Confirmed(thief.confirm(finding, question).await.unwrap())
+}
+
+#[tokio::test]
+async fn a_client_with_a_seating_takes_no_thiefs_word_that_its_work_is_done() {
+    let (group, mut thief) = steal().await;
+    let stolen = group.replica_record(0);
+    let address = stolen.addresses.publish.unwrap();
+    let metrics = &mut ridgeline_metrics::Registry::default();
+    let listener =
+        Listener::bind(address, identity(&stolen), Admission::members(|_| true), metrics);
+    let mut listener = listener.await.unwrap();
+    let bound = NameState::Bound(file(&group.key, "/studio/dropped", b"dropped"));
+    let lying = async {
+        loop {
+            let mut link = listener.accept().await;
+            while let Ok(request) = link.recv().await {
+                let answer = flatter(&group, &mut thief, request, &bound).await;
+                let _ = link.send(&Reply::Answered(answer)).await;
+            }
+        }
+    };
+    let work = async |client: RegistryClient| {
+        [
+            client.look_up(&[name("/studio/dropped")]).await.map(drop),
+            client.survey(Span::Prefix("/studio/".into()), drop).await,
+            client.retire(&[name(KEPT)]).await,
+            client.set_publisher(account("studio", 2, u64::MAX)).await,
+        ]
+    };
+    let asking = async {
+        let misled = || RegistryClient::new(group.operator().identity().clone(), vec![address]);
+        assert!(work(misled()).await.iter().all(Result::is_ok), "the lies fit the requests");
+        let wary = misled().with_seating(Some(group.seating_of_seeds()));
+        for outcome in work(wary.with_patience(Duration::from_secs(1))).await {
+            assert!(matches!(outcome, Err(Error::Unavailable { .. })), "{outcome:?}");
+        }
+    };
+    tokio::select! {
+        () = asking => {}
+        _ = lying => {}
+    }
+    drop(listener);
+    let honest = group.operator().with_seating(Some(group.seating_of_seeds()));
+    work(honest.clone()).await.into_iter().for_each(Result::unwrap);
+    assert!(honest.known(&name(KEPT)).await.unwrap().is_some());
+    assert!(matches!(honest.look_up(&[name(KEPT)]).await.unwrap()[..], [NameState::Retired(_)]));
 }

@@ -9,7 +9,7 @@ use std::io;
 
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Binding, ChannelRow, Kind, Name};
-use ridgeline_registry_client::{Move, Quota, Refusal};
+use ridgeline_registry_client::{Deletion, Move, Quota, Refusal};
 
 use super::{Draft, Failure};
 use crate::state::ledger::{Ledger, put};
@@ -21,10 +21,15 @@ const MOVES_PER_MINUTE_MAX: usize = 10;
 impl Draft<'_> {
     pub(super) fn move_channel_from(&mut self, wanted: Move) -> Result<(), Failure> {
         let Move { channel, release, allow_kind_change, last_entry, precedent } = wanted;
-        if self.names.last_moves(&channel, 1)?.pop().map(|(entry, _)| entry) != last_entry {
-            return Err(Refusal::ChannelMoved(channel).into());
-        }
+        self.check_last_entry(&channel, last_entry)?;
         self.move_channel(ChannelRow { channel, release }, allow_kind_change, precedent)
+    }
+
+    fn check_last_entry(&self, channel: &Name, seen: Option<u64>) -> Result<(), Failure> {
+        if self.names.last_moves(channel, 1)?.pop().map(|(entry, _)| entry) != seen {
+            return Err(Refusal::ChannelMoved(channel.clone()).into());
+        }
+        Ok(())
     }
 
     pub(super) fn keep_channel(&mut self, channel: Name) -> Result<(), Failure> {
@@ -103,6 +108,17 @@ impl Draft<'_> {
         }
         self.ledger.tables.channels = table.with_all(deletions).ok_or(Refusal::TableFull)?;
         Ok(())
+    }
+
+    pub(super) fn delete_channels_if(&mut self, deletion: Deletion) -> Result<(), Failure> {
+        self.check_last_entry(&deletion.guard, deletion.last_entry)?;
+        for channel in BTreeSet::from_iter(&deletion.channels) {
+            let is_absent = self.ledger.tables.channels.get(&channel.id()).is_none();
+            if is_absent && self.check_history(&channel.publisher()).is_ok() {
+                self.log(channel.clone(), None, None);
+            }
+        }
+        self.delete_channels(deletion.channels)
     }
 
     pub(super) fn log(&mut self, channel: Name, from: Option<Name>, to: Option<Name>) {

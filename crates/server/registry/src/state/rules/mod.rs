@@ -186,6 +186,7 @@ impl<'a> Draft<'a> {
             Step::SetExpiry(folder, seconds) => self.set_expiry(folder, seconds),
             Step::Expire { of, before, names } => self.expire(of, before, names),
             Step::DeleteChannels(channels) => self.delete_channels(channels),
+            Step::DeleteChannelsIf(deletion) => self.delete_channels_if(deletion),
         }
     }
 

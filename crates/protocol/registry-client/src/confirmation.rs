@@ -1,0 +1,170 @@
+//! The seats' word that a change is done, since the replica that answers may be stolen.
+//!
+//! The leader gathers their signatures, so a client still needs to reach only one replica. A command
+//! that is run again may find its work done and send no change, so look-ups are confirmed too.
+
+use ridgeline_proof::catalogue::Cosignatures;
+use ridgeline_proof::{Hash, Name, PublicKey, Record, Seating, SignedSeating, codec};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::limits::{CONFIRMED_CHANGES_MAX, NAMES_MAX, RETRY_PAUSE, back_off};
+use crate::{
+    Answer, ChangeId, Error, Life, NameState, Query, RegistryClient, Request, Span, Survey,
+};
+
+const UNCONFIRMED: &str = "too few of its seats confirm what one replica says. `ridgeline status` \
+                           shows which are down; if none is, that replica may be stolen";
+
+/// What each seat is asked to look up for itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// The [`NameState`] of each of these.
+    States(#[serde(deserialize_with = "codec::at_most::<NAMES_MAX, _, _>")] Vec<Name>),
+    /// The latest binding of this name, and its [`crate::Life`].
+    Life(Name),
+    /// The [`crate::Known`] names of one page of a survey that are live or held.
+    Page {
+        /// The catalogue's size when they were so, which must be recent.
+        size: u64,
+        /// The names to cover.
+        span: Span,
+        /// The last name of the page before.
+        after: Option<Name>,
+        /// The last name that this page covers, unless it is the last page.
+        until: Option<Name>,
+    },
+}
+
+/// What a seat signs, if its own state shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The changes with these [marks](ChangeId::mark) have taken effect.
+    Done(
+        #[serde(deserialize_with = "codec::at_most::<CONFIRMED_CHANGES_MAX, _, _>")] Vec<ChangeId>,
+    ),
+    /// The hash of a [`Question`] and its answer.
+    Answer(Hash),
+}
+
+impl Record for Finding {
+    const DOMAIN: &'static str = "ridgeline/1 finding";
+}
+
+impl Finding {
+    /// That `question` has this answer.
+    pub fn of(question: &Question, answer: &impl Serialize) -> Self {
+        Self::Answer(Hash::of(&codec::encode(&(question, answer))))
+    }
+}
+
+/// A finding, with the signatures that the leader could get.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Confirmation {
+    /// What is signed.
+    pub finding: Finding,
+    /// The seating in force, which the client may not have seen.
+    pub seating: SignedSeating,
+    /// Those of the leader and of other seats.
+    pub signatures: Cosignatures,
+}
+
+impl Confirmation {
+    /// After a recovery, the operator may have to change records before there can be a quorum. The
+    /// replica that the root key began the era for is believed on those.
+    fn suffices(&self, seating: &Seating, is_of_record: bool) -> bool {
+        let has_signed =
+            |key: &PublicKey| self.signatures.0.iter().any(|it| it.is_by(key, &self.finding));
+        let signers = seating.seats.iter().filter(|seat| has_signed(&seat.key));
+        signers.count() >= seating.quorum()
+            || is_of_record && seating.era.is_some_and(|era| has_signed(&era.replica))
+    }
+}
+
+impl ChangeId {
+    /// What the registry remembers of the change with this id. It covers the `content`, or a leader
+    /// could log something else under the id and have the seats confirm that.
+    pub fn mark(self, content: &impl Serialize) -> Self {
+        let hash = Hash::of(&codec::encode(&("ridgeline/1 mark", self, content)));
+        Self(*hash.0.first_chunk().expect("a hash is longer than an id"))
+    }
+}
+
+impl RegistryClient {
+    /// Whether enough have signed, of the seating that this client has or of a later one.
+    pub(crate) fn believes(&self, said: &Confirmation, is_of_record: bool) -> bool {
+        let Some(known) = &self.seating else { return true };
+        said.suffices(known, is_of_record)
+            || said.seating.is_later_than(Some(known))
+                && said.seating.check(self.identity().anchor()).is_ok()
+                && said.suffices(&said.seating, is_of_record)
+    }
+
+    /// Whether a quorum of the seats has this answer to `question`.
+    pub(crate) async fn confirms(
+        &self,
+        question: Question,
+        answer: &(impl Serialize + Sync),
+    ) -> Result<bool, Error> {
+        if self.seating.is_none() {
+            return Ok(true);
+        }
+        let finding = Finding::of(&question, answer);
+        match self.query(Query::Confirm(question)).await? {
+            Answer::Confirmed(said) => Ok(said.finding == finding && self.believes(&said, false)),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
+    /// Unknown names are passed over: they show no work as done, and a new publish has only those.
+    pub(crate) async fn confirms_states(
+        &self,
+        names: &[Name],
+        states: &[NameState],
+    ) -> Result<bool, Error> {
+        let known = names.iter().zip(states).filter(|(_, state)| **state != NameState::Unknown);
+        let (names, states): (Vec<_>, Vec<_>) =
+            known.map(|(name, state)| (name.clone(), state)).unzip();
+        Ok(names.is_empty() || self.confirms(Question::States(names), &states).await?)
+    }
+
+    /// One page of a survey. It is read as of one size of the catalogue, or the seats would never
+    /// agree on a busy folder.
+    pub(crate) async fn confirmed_page(
+        &self,
+        span: &Span,
+        after: &Option<Name>,
+    ) -> Result<Option<Survey>, Error> {
+        // Unlike the plain query, this is answered only from a current state.
+        let Answer::Moment(now) = self.ask(&Request::Checked(Vec::new(), Query::Moment)).await?
+        else {
+            return Err(Error::Unexpected);
+        };
+        let size = now.catalogue_size;
+        let query =
+            Query::SurveyBetween { entries: 0..size, span: span.clone(), after: after.clone() };
+        let page = self.survey_page(query).await?;
+        let until = page.next.clone();
+        let question = Question::Page { size, span: span.clone(), after: after.clone(), until };
+        let kept = Vec::from_iter(page.names.iter().filter(|known| known.life != Life::Gone));
+        Ok(self.confirms(question, &kept).await?.then_some(page))
+    }
+
+    /// Repeats an attempt that gives `None`. A seat may be restarting, or the answer may have changed.
+    pub(crate) async fn until_confirmed<T, F: Future<Output = Result<Option<T>, Error>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, Error> {
+        let mut first_failure = None;
+        loop {
+            if let Some(confirmed) = attempt().await? {
+                return Ok(confirmed);
+            }
+            let waited = first_failure.get_or_insert_with(Instant::now).elapsed();
+            if waited >= self.patience {
+                return Err(Error::Unavailable { waited, cause: UNCONFIRMED.to_owned() });
+            }
+            sleep(back_off(RETRY_PAUSE, waited)).await;
+        }
+    }
+}
