@@ -122,6 +122,21 @@ fn an_edge_with_no_core_leaves_service_and_comes_back_with_no_traffic() {
 }
 
 #[test]
+fn an_edge_that_starts_before_its_cores_is_not_healthy_until_it_can_fetch() {
+    let mut overlay = small_overlay();
+    overlay.pause("core-0").unwrap();
+    overlay.restart("edge-0").unwrap();
+    eventually("the edge has a lease, and lacks only a core", || {
+        let health = health(&overlay, "edge-0");
+        assert!(matches!(health, Health::Unhealthy(_) | Health::Down(_)), "{health:?}");
+        matches!(health, Health::Unhealthy(why) if why.contains("no core"))
+    });
+    overlay.resume("core-0").unwrap();
+    eventually("the edge is healthy", || health(&overlay, "edge-0") == Health::Healthy);
+    assert_eq!(overlay.curl("edge-0", "/studio/cold", &[]).0, 200);
+}
+
+#[test]
 fn with_two_of_three_replicas_and_the_origin_dead_no_leader_is_named() {
     let mut overlay = small_overlay();
     kill_the_followers(&mut overlay);

@@ -13,6 +13,8 @@ use crate::limits::{CUT_OFF_AFTER, FAILED_FETCH_KEPT};
 #[derive(Clone, Copy, Default)]
 pub struct Counts {
     is_cut_off: bool,
+    /// No parent has agreed to serve it since its start. One with no lease does not.
+    awaits_first_parent: bool,
     failed: u64,
     /// Refusals by one parent, after which the next is asked.
     refused: u64,
@@ -25,6 +27,7 @@ impl Counts {
         Self {
             refused: refused.map_or(0, |count| count.get()),
             is_cut_off: metrics.lost_groups.get() > 0,
+            awaits_first_parent: metrics.parent_greetings.get() == 0,
             failed: metrics.fetches_failed.get(),
             delivered: metrics.upstream_segments.get(),
         }
@@ -61,6 +64,9 @@ impl Supply {
         let words = |fault| format!("{fault}; cached files are still served");
         match (is_cut_off, role) {
             (true, Role::Edge) => Health::Unhealthy(words("no core can be reached")),
+            (false, Role::Edge) if self.last.awaits_first_parent => {
+                Health::Unhealthy(words("no core has been reached yet"))
+            }
             (true, _) => Health::Degraded(words("a whole group of origins cannot be reached")),
             _ if is_failing => Health::Degraded(words("its parents have failed to deliver a file")),
             _ => Health::Healthy,
@@ -79,7 +85,7 @@ mod tests {
         let mut supply = Supply::default();
         let state = |&(second, is_cut_off, failed, delivered)| {
             let now = Time::ZERO + Duration::from_secs(second);
-            supply.observe(now, Counts { is_cut_off, failed, refused: 0, delivered });
+            supply.observe(now, Counts { is_cut_off, failed, delivered, ..Counts::default() });
             match supply.health(now, Role::Edge) {
                 Health::Healthy => "ok",
                 Health::Degraded(_) => "degraded",

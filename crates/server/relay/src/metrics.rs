@@ -53,6 +53,8 @@ metrics! {
         shunned_parents: Gauge,
         /// Parents that sent a proof of other trees and may only be behind, summed over the workers.
         doubted_parents: Gauge,
+        /// Connections on which a parent has agreed to serve this node.
+        parent_greetings: Counter,
         /// Parents that cannot be reached, summed over the workers.
         lost_parents: Gauge,
         /// Origin groups with no reachable origin, or 1 for no reachable core, summed over the workers.

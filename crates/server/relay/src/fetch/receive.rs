@@ -160,11 +160,16 @@ impl Fetcher {
         header: Header,
         body: Bytes,
     ) -> Result<(), Fault> {
-        let parent = self.parent(id);
+        let parent = &mut self.parents.all[id.0];
         match (header.kind, parent.asked.get_mut(&header.id)) {
             (Kind::Alive, _) => {
+                if !parent.incoming.admitted {
+                    self.metrics.parent_greetings.inc();
+                }
                 parent.incoming.level = parent.incoming.level.max(header.id);
-                (parent.incoming.admitted, parent.reachable, parent.silent) = (true, true, false)
+                parent.incoming.admitted = true;
+                parent.reachable = true;
+                parent.silent = false;
             }
             (Kind::Refused(why), _) if header.id == CONNECTION => return Err(Fault::Refused(why)),
             (Kind::Refused(why), Some(_)) => self.handle_refusal(now, id, header.id, why),
