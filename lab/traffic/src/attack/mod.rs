@@ -99,6 +99,12 @@ pub enum Kind {
     TokenUnread,
     /// Bots with true tokens that ask for runs far faster than they read, and return every challenge.
     TokenGreed,
+    /// The same, in bursts of one frame that all fall due at the same moments.
+    TokenCrumbs,
+    /// Bots with true tokens that keep a good name by a slow download, and send requests for nothing.
+    TokenChatter,
+    /// Bots with true tokens that send requests in sessions that were never opened.
+    TokenStrays,
 }
 
 impl Kind {
@@ -114,7 +120,11 @@ impl Kind {
 
     /// Whether its senders ask by datagram, from real addresses.
     fn has_tokens(self) -> bool {
-        matches!(self, Self::TokenJunk | Self::TokenUnread | Self::TokenGreed)
+        use Kind::{TokenChatter, TokenCrumbs, TokenGreed, TokenJunk, TokenStrays, TokenUnread};
+        matches!(
+            self,
+            TokenJunk | TokenUnread | TokenGreed | TokenCrumbs | TokenChatter | TokenStrays
+        )
     }
 
     /// Whether its senders hold real connections.

@@ -5,7 +5,10 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use ridgeline_wire::datagram::{self, Datagram, FRAME_BYTES, Header, NO_CHALLENGE};
+use ridgeline_wire::datagram::{
+    self, Datagram, FRAME_BYTES, FramesAsk, Header, Label, NO_CHALLENGE, Pacing, RUN_FRAMES_MAX,
+    Request,
+};
 
 use super::packets::Forge;
 use super::scout::Intel;
@@ -21,6 +24,15 @@ const READS_MAX: usize = 256;
 /// One in this many of a junk bot's datagrams replays the token of another bot.
 const REPLAYS_ONE_IN: u64 = 8;
 
+/// The bursts of all bots that ask for crumbs fall due at multiples of this.
+const CRUMBS_EVERY: Duration = Duration::from_millis(450);
+
+/// The frames of the short ask that sets that time, or that keeps a chattering bot's name good.
+const FEW_FRAMES: u16 = 12;
+
+/// One in this many of a chattering bot's datagrams has such an ask.
+const ASKS_ONE_IN: u64 = 64;
+
 /// The bots of one kind that one thread drives.
 #[derive(Debug)]
 pub(super) struct TokenBots {
@@ -35,6 +47,7 @@ struct Bot {
     socket: UdpSocket,
     header: Header,
     greeted_at: Instant,
+    last_number: u32,
 }
 
 /// Shares the bots of one stream among the plan's threads, and has each ask for its token.
@@ -87,17 +100,13 @@ impl TokenBots {
                         header.challenge = NO_CHALLENGE;
                         header.session = forge.rng.u64(..);
                     }
+                    Kind::TokenStrays => header.challenge = forge.rng.u32(NO_CHALLENGE + 1..),
                     _ => {}
                 }
                 last_token = bot.header.token;
                 packet.clear();
                 header.encode(&mut packet);
-                if self.kind == Kind::TokenJunk {
-                    forge.false_names_by_datagram(&mut packet);
-                } else {
-                    let ask = forge.hot_run();
-                    forge.ask_by_datagram(&mut packet, ask);
-                }
+                bot.add_requests(self.kind, &mut forge, started, &mut packet);
                 progress.sent.fetch_add(bot.socket.send(&packet).is_ok().into(), Ordering::Relaxed);
             }
             progress.junk_asks.fetch_add(std::mem::take(&mut forge.junk_asks), Ordering::Relaxed);
@@ -111,9 +120,46 @@ impl Bot {
         socket.connect(target)?;
         socket.set_nonblocking(true)?;
         let header = Header { kind: datagram::Kind::Requests, ..Header::hello(fastrand::u64(..)) };
-        let mut bot = Self { socket, header, greeted_at: Instant::now() };
+        let mut bot = Self { socket, header, greeted_at: Instant::now(), last_number: 0 };
         bot.greet();
         Ok(bot)
+    }
+
+    fn add_requests(
+        &mut self,
+        kind: Kind,
+        forge: &mut Forge,
+        started: Instant,
+        packet: &mut Vec<u8>,
+    ) {
+        let ask = forge.hot_run();
+        let (name, span, _) = ask.as_run().expect("it is for a run");
+        let run = span.run();
+        let mut add = |frames: u16, pacing: Pacing| {
+            self.last_number += 1;
+            let number = self.last_number;
+            let label = Label::common(name, run);
+            let frames = 0..frames;
+            let ask = FramesAsk { number, label, frames, name, run, pacing, is_repair: false };
+            Request::Frames(ask).encode(packet);
+        };
+        match kind {
+            Kind::TokenJunk => forge.false_names_by_datagram(packet),
+            Kind::TokenCrumbs => {
+                let period = CRUMBS_EVERY.as_micros();
+                let wait = period - started.elapsed().as_micros() % period;
+                let micros_per_frame = (wait / u128::from(FEW_FRAMES)) as u16;
+                add(FEW_FRAMES, Pacing { burst: 0, micros_per_frame });
+                add(RUN_FRAMES_MAX, Pacing { burst: 1, micros_per_frame: 0 });
+            }
+            Kind::TokenChatter if forge.rng.u64(..ASKS_ONE_IN) == 0 => {
+                add(FEW_FRAMES, Pacing::default());
+            }
+            Kind::TokenChatter | Kind::TokenStrays => {
+                Request::Cancel(forge.rng.u32(..)).encode(packet);
+            }
+            _ => forge.ask_by_datagram(packet, ask),
+        }
     }
 
     fn greet(&mut self) {
