@@ -127,6 +127,11 @@ impl Asker {
         self.credit.spend(bytes);
     }
 
+    /// What it has spent beyond its last turn.
+    pub fn overdraft(&self) -> usize {
+        self.credit.overdraft()
+    }
+
     pub fn note_request(&self) {
         self.spend(REQUEST_BYTES);
         self.conduct.borrow_mut().note_request();

@@ -76,6 +76,11 @@ impl Credit {
         self.bytes.get() <= -2 * TURN_BYTES_MIN as isize
     }
 
+    /// What it has spent beyond its last turn.
+    pub fn overdraft(&self) -> usize {
+        self.bytes.get().min(0).unsigned_abs()
+    }
+
     pub fn spend(&self, bytes: usize) {
         self.bytes.update(|left| left - bytes as isize);
         self.largest.update(|largest| largest.max(bytes));

@@ -27,7 +27,10 @@ use super::outbox::Outbox;
 use super::socket::Route;
 use super::usage::Usage;
 use crate::asks::dishonest;
-use crate::limits::{LOOKUPS_OPEN_MAX, PACING_SLACK, TIMETABLE_REACH};
+use crate::limits::{
+    BURST_BYTES_MAX, LOOKUPS_OPEN_MAX, PACING_SLACK, TIMETABLE_FRAMES_MAX, TIMETABLE_REACH,
+    turn_bytes,
+};
 use crate::session::{Recourse, Session};
 
 /// A request that has a number.
@@ -311,7 +314,7 @@ impl OpenAsks {
             self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
             let new = || Cursor::new(to.session.reader.clone(), job.listed.clone(), job.run);
             let ready = job.ready_frames(self.cursor.get_or_insert_with(new));
-            if let Some(wait) = self.pacing_wait(to, ready.is_some()) {
+            if let Some(wait) = self.pacing_wait(to, job, ready.is_some()) {
                 return Pause::Until(to.now + wait);
             }
             if !to.challenges.has_room() {
@@ -334,16 +337,19 @@ impl OpenAsks {
 
     /// How long its next burst must wait for its pace. Ready frames can wait in the timetable instead,
     /// unless the uplink is full: turns must then be taken when they are given.
-    fn pacing_wait(&self, to: &Answering, is_ready: bool) -> Option<Duration> {
+    fn pacing_wait(&self, to: &Answering, job: &Job, is_ready: bool) -> Option<Duration> {
         let timetable = to.outbox.timetable();
         if timetable.is_due(self.next_burst_at) {
             return None;
         }
         let wait = self.next_burst_at - timetable.clock();
-        if !is_ready || timetable.is_full() || to.session.local.turns.is_uplink_full(to.now) {
+        let reach = job.pacing.pause_after(TIMETABLE_FRAMES_MAX).min(TIMETABLE_REACH);
+        if !is_ready || to.session.local.turns.is_uplink_full(to.now) {
             Some(wait)
-        } else if wait > TIMETABLE_REACH {
-            Some(wait - TIMETABLE_REACH / 4)
+        } else if wait > reach {
+            Some(wait - reach / 4)
+        } else if !timetable.has_room(self.next_burst_at) {
+            Some(wait)
         } else {
             None
         }
@@ -361,6 +367,7 @@ impl OpenAsks {
         let earliest = to.outbox.timetable().clock().saturating_sub(PACING_SLACK);
         let leaves_at = self.next_burst_at.max(earliest);
         let ready = ready.map(|run| (run, leaves_at));
+        let cost_before = to.outbox.cost();
         let Some(burst) = job.send_burst(ready, cursor, most, (to.outbox, to.route)) else {
             self.notices.push(Notice::Fetching(job.number));
             return self.misses.wait_for(job);
@@ -369,6 +376,9 @@ impl OpenAsks {
         let content = (content.end - content.start) as usize;
         to.challenges.note_sent(burst.bytes);
         session.note_content(content);
+        // A turn of short or copied bursts must take the worker no longer than any other.
+        let cost = turn_bytes(to.outbox.cost() - cost_before).min(BURST_BYTES_MAX);
+        session.asker.spend(cost.saturating_sub(content));
         session.reader.note_taken(now, content);
         self.misses.note_sent(content);
         self.next_burst_at = leaves_at + job.pacing.pause_after(burst.frames.len());

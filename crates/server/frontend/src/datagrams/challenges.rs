@@ -39,6 +39,11 @@ impl Challenges {
         self.confirmed >= ESTABLISHED_AFTER_BYTES
     }
 
+    /// Whether it has shown that it receives anything at all.
+    pub fn has_returned_one(&self) -> bool {
+        self.returned != NO_CHALLENGE
+    }
+
     pub fn note_sent(&mut self, bytes: usize) {
         self.sent += bytes as u64;
     }

@@ -41,8 +41,8 @@ pub(crate) use self::socket::bind;
 use self::socket::{Inbox, Route};
 use self::table::Table;
 use crate::limits::{
-    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX,
-    STATELESS_ANSWERS_PER_SECOND, SWEEP_EVERY,
+    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX, SWEEP_EVERY,
+    WELCOMES_PER_SECOND,
 };
 use crate::worker::Local;
 
@@ -54,7 +54,7 @@ struct Output {
     clock: Time,
     /// The key from which challenges are drawn.
     secret: RandomState,
-    stateless_answers: Budget,
+    welcomes: Budget,
 }
 
 impl Output {
@@ -74,17 +74,9 @@ impl Output {
         self.send_notices(to, header, &[notice]);
     }
 
-    /// The same, for one who has no account that could be charged.
-    fn tell_stranger(&mut self, to: Route, session: u64, notice: Notice) {
-        if self.stateless_answers.take(self.clock) {
-            self.tell(to, session, notice);
-        }
-        self.charge_nobody();
-    }
-
     /// Sends a welcome of `length` bytes, if the worker has time for that.
     fn welcome(&mut self, to: Route, session: u64, length: usize) -> bool {
-        let has_time = self.stateless_answers.take(self.clock);
+        let has_time = self.welcomes.take(self.clock);
         if has_time {
             let token = self.tokens.make(to.peer);
             self.outbox.add(to, |buffer| {
@@ -130,7 +122,6 @@ impl Port {
     pub fn new(local: Rc<Local>, socket: UdpSocket, token_key: TokenKey) -> Self {
         let socket = Rc::new(socket);
         let now = Time::now();
-        let rate = STATELESS_ANSWERS_PER_SECOND;
         Self {
             inbox: Inbox::new(&socket),
             output: Output {
@@ -138,7 +129,7 @@ impl Port {
                 tokens: token_key.now(),
                 clock: now,
                 secret: RandomState::new(),
-                stateless_answers: Budget::new(rate, rate),
+                welcomes: Budget::new(WELCOMES_PER_SECOND, WELCOMES_PER_SECOND),
             },
             table: Table::new(local.clone()),
             swept_at: now,
@@ -156,13 +147,14 @@ impl Port {
         let woken = self.table.woken.clone();
         // While there is none, the core that receives a datagram has nobody to wake.
         let mut watched: Option<tokio::net::UdpSocket> = None;
+        let mut reading_time = Duration::ZERO;
         loop {
             let began = Instant::now();
             if let Some(socket) = &watched {
                 let _ =
                     socket.try_io::<()>(Interest::READABLE, || Err(ErrorKind::WouldBlock.into()));
             }
-            let received = self.round();
+            let received = self.round(std::mem::take(&mut reading_time));
             if self.is_crowded {
                 watched = None;
             } else if watched.is_none() {
@@ -171,7 +163,13 @@ impl Port {
             let has_more = received.all >= ROUND_DATAGRAMS_MAX;
             match &watched {
                 // A flood that XDP has not stopped is read no faster than a round each millisecond.
-                _ if has_more && received.unproved < received.all / 2 => yield_now().await,
+                _ if has_more && received.unproved < received.all / 2 => {
+                    // Requests that wait in the socket are repeated. So however many other tasks
+                    // there are, reading may have half of the time.
+                    let paused = Time::now();
+                    yield_now().await;
+                    reading_time = Time::now() - paused;
+                }
                 Some(socket) if !has_more => {
                     let sweep_at = self.swept_at + SWEEP_EVERY;
                     let timers =
@@ -191,10 +189,15 @@ impl Port {
         }
     }
 
-    fn round(&mut self) -> Received {
+    fn round(&mut self, reading_time: Duration) -> Received {
         self.output.tokens = self.token_key.now();
         let mut received = Received::default();
-        while self.receive(&mut received) == BATCH && received.all < ROUND_DATAGRAMS_MAX {}
+        let read_until = Time::now() + reading_time;
+        while self.receive(&mut received) == BATCH {
+            if received.all >= ROUND_DATAGRAMS_MAX && self.output.clock >= read_until {
+                break;
+            }
+        }
         self.table.serve_due(&mut self.output);
         self.output.outbox.flush();
         self.received.all += received.all;

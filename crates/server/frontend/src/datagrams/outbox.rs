@@ -101,8 +101,8 @@ impl Outbox {
             return self.add_ready(to, run, frames);
         }
         let bytes = run.frames(frames.clone()).len();
-        self.add_cost(bytes, self.has_zero_copy(to));
-        self.timetable.add(time, ReadyBurst { to, run: Arc::downgrade(&run), frames });
+        let cost = self.add_cost(bytes, self.has_zero_copy(to));
+        self.timetable.add(time, ReadyBurst { to, run: Arc::downgrade(&run), frames }, cost);
         bytes
     }
 
@@ -130,6 +130,11 @@ impl Outbox {
         self.push(to, run.frames(frames.clone()).len(), Content::Ready(run, frames))
     }
 
+    /// What sending will cost for all that was added since [`Outbox::cost_of`].
+    pub fn cost(&self) -> Duration {
+        self.cost
+    }
+
     /// What the work since the last call has cost, if it took `elapsed`. It pays for sending what it
     /// added, and not for the batches that it happened to end.
     pub fn cost_of(&mut self, elapsed: Duration) -> Duration {
@@ -152,9 +157,11 @@ impl Outbox {
         bytes
     }
 
-    fn add_cost(&mut self, bytes: usize, is_zero_copy: bool) {
+    fn add_cost(&mut self, bytes: usize, is_zero_copy: bool) -> Duration {
         let frames = bytes.div_ceil(FRAME_BYTES) + SEND_COST_FRAMES;
-        self.cost += self.frame_times[usize::from(is_zero_copy)] * frames as u32;
+        let cost = self.frame_times[usize::from(is_zero_copy)] * frames as u32;
+        self.cost += cost;
+        cost
     }
 
     /// For a receiver on this host the kernel would copy after all, at a higher cost.

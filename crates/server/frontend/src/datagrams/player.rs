@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
 
-use ridgeline_proof::{Budget, Time};
+use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
     HEADER_BYTES, Header, Kind, MESSAGE_BYTES_MAX, Notice, Request, SESSION_IDLE_MAX,
@@ -18,8 +18,8 @@ use super::numbers::SeenNumbers;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
 use crate::limits::{
-    DEBTOR_DATAGRAMS_PER_SECOND, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX, QUIET_MAX,
-    UNCHARGED_TIME_MAX,
+    DATAGRAM_BYTES, DATAGRAM_COST, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX, OVERDRAFT_BYTES_MAX,
+    QUIET_MAX, UNCHARGED_TIME_MAX,
 };
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
@@ -31,8 +31,10 @@ const NOTICES_PER_DATAGRAM: usize = (MESSAGE_BYTES_MAX - HEADER_BYTES) / Notice:
 /// What a player's datagram calls for.
 pub(super) enum Next {
     Serve,
-    /// It sends more than it may. What was not taken is as if lost.
+    /// It asks for more than it may. What was not taken is as if lost.
     Mute,
+    /// The same, and nothing was taken.
+    Ignore,
     /// The session ends, for this reason unless the player asked.
     End(Option<Cut>),
 }
@@ -45,15 +47,13 @@ pub(super) struct Player {
     pub heard_at: Time,
     session: Session,
     seen: SeenNumbers,
-    /// The datagrams that it may send while it is in debt.
-    ration: Budget,
     asks: OpenAsks,
     pause: Pause,
     /// When it is next told that it waits for its turn.
     in_line_notice_at: Option<Time>,
     /// Whether a datagram of its has come since it was last sent notices.
     is_owed_notices: bool,
-    /// Whether it has been told of a refusal or a wait since the last sweep, or was in debt then.
+    /// Whether it has been told of a refusal or a fetch since the last sweep, or was in debt then.
     has_had_news: bool,
     /// When it was last sent content, or began.
     sent_content_at: Time,
@@ -88,7 +88,6 @@ impl Player {
             session,
             seen: SeenNumbers::default(),
             asks: OpenAsks::default(),
-            ration: Budget::new(DEBTOR_DATAGRAMS_PER_SECOND, 2 * DEBTOR_DATAGRAMS_PER_SECOND),
             pause: Pause::Done,
             in_line_notice_at: None,
             is_owed_notices: true,
@@ -106,12 +105,21 @@ impl Player {
     }
 
     /// Takes a datagram, and of its asks as many as leave `asks_max` open.
-    pub fn take(&mut self, now: Time, challenge: u32, body: &[u8], asks_max: usize) -> Next {
+    pub fn take(
+        &mut self,
+        cx: &Context,
+        now: Time,
+        (challenge, body): (u32, &[u8]),
+        asks_max: usize,
+    ) -> Next {
         self.heard_at = now;
-        let is_debtor = self.session.asker.is_debtor();
-        if is_debtor && !self.ration.take(now) {
-            return Next::Mute;
+        self.uncharged.0 += DATAGRAM_COST;
+        let asker = &self.session.asker;
+        asker.spend(DATAGRAM_BYTES);
+        if !asker.may_ask(cx, now) && asker.overdraft() > OVERDRAFT_BYTES_MAX {
+            return Next::Ignore;
         }
+        let is_debtor = asker.is_debtor();
         self.is_owed_notices = true;
         let is_proved = self.challenges.take(challenge);
         // A player needs only a few records before its first content.
@@ -174,7 +182,8 @@ impl Player {
         match pause {
             Pause::InLine if due <= now => {
                 self.asks.notices.extend(self.asks.in_line());
-                self.in_line_notice_at = Some(now + LAP_TIME / 2);
+                let repeats = if self.session.asker.is_debtor() { 1 } else { 2 };
+                self.in_line_notice_at = Some(now + LAP_TIME / repeats);
             }
             Pause::InLine => self.in_line_notice_at = Some(due),
             Pause::Unconfirmed if has_stopped || self.is_owed_notices => {
@@ -213,7 +222,9 @@ impl Player {
 
     fn send_notices(&mut self, now: Time, output: &mut Output) {
         self.is_owed_notices = false;
-        self.has_had_news |= !self.asks.notices.is_empty();
+        // Closer accounts would give a full worker more to do.
+        let is_news = |notice: &Notice| !matches!(notice, Notice::InLine { .. });
+        self.has_had_news |= self.asks.notices.iter().any(is_news);
         let draw = || output.secret.hash_one((self.id, self.route.peer, now)) as u32;
         let challenge = self.challenges.current(now, draw);
         let token = output.tokens.make(self.route.peer);
@@ -247,7 +258,7 @@ impl Player {
         if self.challenges.has_room() {
             let fetching = Vec::from_iter(self.asks.fetching().map(Notice::Fetching));
             self.asks.notices.extend(fetching);
-        } else if self.asks.len() > 0 {
+        } else if self.asks.len() > 0 && (is_lap_over || !self.session.asker.is_debtor()) {
             self.asks.notices.push(Notice::Unconfirmed);
         }
         if !self.asks.notices.is_empty() {
@@ -309,7 +320,8 @@ impl Player {
             return asker.settle(now, Progress::Forfeited);
         }
         // A short download ends before a challenge could confirm it.
-        if self.unconfirmed_from.is_some() && self.pause != Pause::Unconfirmed {
+        let has_received = self.challenges.has_returned_one() && self.pause != Pause::Unconfirmed;
+        if self.unconfirmed_from.is_some() && has_received {
             asker.settle(now, Progress::Taken);
         }
         asker.settle(now, Progress::Stalled);

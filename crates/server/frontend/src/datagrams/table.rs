@@ -9,7 +9,7 @@ use std::task::{Context, Wake, Waker};
 
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
-use ridgeline_proof::Time;
+use ridgeline_proof::{Budget, Time};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{Header, NO_CHALLENGE, Notice};
 use ridgeline_wire::frame::ASKS_OPEN_MAX;
@@ -21,7 +21,10 @@ use super::player::{Next, Player};
 use super::socket::Route;
 use crate::door;
 use crate::eviction::{self, Holder, Room};
-use crate::limits::{EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY, WORKER_ASKS_MAX};
+use crate::limits::{
+    DATAGRAM_COST, DISMISSALS, EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY,
+    WORKER_ASKS_MAX,
+};
 use crate::metrics::Cut;
 use crate::scheduler::Payer;
 use crate::worker::Local;
@@ -60,6 +63,7 @@ pub(super) struct Table {
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     /// The asks that a session may have open.
     asks_max: usize,
+    dismissals: Budget,
     pub woken: Arc<Woken>,
 }
 
@@ -71,6 +75,7 @@ impl Table {
             keys: HashMap::default(),
             timers: BinaryHeap::new(),
             asks_max: ASKS_OPEN_MAX,
+            dismissals: Budget::new(DISMISSALS.0, DISMISSALS.1),
             woken: Arc::default(),
         }
     }
@@ -85,32 +90,45 @@ impl Table {
         let key = match self.keys.get(&route.peer).copied() {
             Some(key) if self.entries[key].player.id == header.session => key,
             _ if header.challenge != NO_CHALLENGE => {
-                return output.tell_stranger(route, header.session, Notice::Closed);
+                return self.dismiss(route, header, Notice::Closed, output);
             }
             earlier => match self.open(now, (route, header.session), body, earlier) {
                 Ok(key) => key,
-                Err(why) => {
-                    if why == Refusal::Busy {
-                        self.local.shared.filter.mute(header.token, MUTED_FOR);
-                    }
-                    return output.tell_stranger(route, header.session, Notice::TurnedAway(why));
-                }
+                Err(why) => return self.dismiss(route, header, Notice::TurnedAway(why), output),
             },
         };
-        let player = &mut self.entries[key].player;
-        match player.take(now, header.challenge, body, self.asks_max) {
+        let Entry { player, waker, .. } = &mut self.entries[key];
+        let cx = Context::from_waker(waker);
+        match player.take(&cx, now, (header.challenge, body), self.asks_max) {
             Next::Serve => self.serve(key, output),
-            Next::Mute => {
-                self.local.shared.filter.mute(header.token, MUTED_FOR);
-                self.local.shared.metrics.datagrams.excess.inc();
-                if player.is_in_line() {
-                    output.charge_nobody();
-                } else {
-                    self.serve(key, output);
-                }
+            Next::Mute if !player.is_in_line() => {
+                self.mute_for_excess(header);
+                self.serve(key, output);
+            }
+            Next::Mute | Next::Ignore => {
+                self.mute_for_excess(header);
+                output.charge_nobody();
             }
             Next::End(cut) => self.remove(now, key, cut),
         }
+    }
+
+    fn mute_for_excess(&self, header: Header) {
+        self.local.shared.filter.mute(header.token, MUTED_FOR);
+        self.local.shared.metrics.datagrams.excess.inc();
+    }
+
+    /// Answers requests that get no session, and so have no account that could be charged.
+    fn dismiss(&mut self, route: Route, header: Header, notice: Notice, output: &mut Output) {
+        let has_time = self.dismissals.take(output.clock);
+        if has_time {
+            output.tell(route, header.session, notice);
+        }
+        if !has_time || notice == Notice::TurnedAway(Refusal::Busy) {
+            self.local.shared.filter.mute(header.token, MUTED_FOR);
+        }
+        self.local.turns.scheduler_mut().note_overhead(DATAGRAM_COST);
+        output.charge_nobody();
     }
 
     /// Opens a session, in place of the `earlier` one at its address.

@@ -15,12 +15,12 @@ use ridgeline_proof::Time;
 use ridgeline_relay::FramedRun;
 
 use super::socket::Route;
-use crate::limits::{TIMETABLE_BURSTS_MAX, TIMETABLE_CATCH_UP, TIMETABLE_REACH};
+use crate::limits::{TIMETABLE_CATCH_UP, TIMETABLE_REACH, TIMETABLE_SLOT_COST_MAX};
 
 const SLOTS: usize = TIMETABLE_REACH.as_millis() as usize + 2;
 
-/// What a slot keeps of its memory once it is empty.
-const SLOT_CAPACITY: usize = 256;
+/// It bounds the memory, however cheap sends seem to be.
+const SLOT_BURSTS_MAX: usize = 512;
 
 pub(super) struct ReadyBurst {
     pub to: Route,
@@ -31,6 +31,8 @@ pub(super) struct ReadyBurst {
 
 pub(super) struct Timetable<T = ReadyBurst> {
     slots: Vec<Vec<T>>,
+    /// What the bursts of each slot will cost to send.
+    costs: Vec<Duration>,
     waiting: usize,
     /// The pacing clock, and the real time at which it was last moved on.
     clock: Duration,
@@ -40,7 +42,8 @@ pub(super) struct Timetable<T = ReadyBurst> {
 impl<T> Timetable<T> {
     pub fn new(now: Time) -> Self {
         let slots = Vec::from_iter((0..SLOTS).map(|_| Vec::new()));
-        Self { slots, waiting: 0, clock: Duration::ZERO, moved_at: now }
+        let costs = vec![Duration::ZERO; SLOTS];
+        Self { slots, costs, waiting: 0, clock: Duration::ZERO, moved_at: now }
     }
 
     pub fn clock(&self) -> Duration {
@@ -52,14 +55,17 @@ impl<T> Timetable<T> {
         millisecond(time) <= millisecond(self.clock)
     }
 
-    pub fn is_full(&self) -> bool {
-        self.waiting >= TIMETABLE_BURSTS_MAX
+    /// Whether a burst can be added for this time, which is within [`TIMETABLE_REACH`].
+    pub fn has_room(&self, time: Duration) -> bool {
+        let at = millisecond(time) % SLOTS;
+        self.costs[at] < TIMETABLE_SLOT_COST_MAX && self.slots[at].len() < SLOT_BURSTS_MAX
     }
 
     /// Adds one that is not due, and is within [`TIMETABLE_REACH`].
-    pub fn add(&mut self, time: Duration, burst: T) {
+    pub fn add(&mut self, time: Duration, burst: T, cost: Duration) {
         debug_assert!(!self.is_due(time) && time <= self.clock + TIMETABLE_REACH);
         self.slots[millisecond(time) % SLOTS].push(burst);
+        self.costs[millisecond(time) % SLOTS] += cost;
         self.waiting += 1;
     }
 
@@ -85,7 +91,7 @@ impl<T> Timetable<T> {
             let slot = &mut self.slots[at % SLOTS];
             self.waiting -= slot.len();
             slot.drain(..).for_each(&mut send);
-            slot.shrink_to(SLOT_CAPACITY);
+            self.costs[at % SLOTS] = Duration::ZERO;
         }
     }
 }
@@ -102,7 +108,7 @@ mod tests {
     fn departures(runs: impl Iterator<Item = u64>) -> Vec<u64> {
         let mut timetable = Timetable::new(Time::ZERO);
         for at in [20, 40, 60] {
-            timetable.add(Duration::from_millis(at), ());
+            timetable.add(Duration::from_millis(at), (), Duration::ZERO);
         }
         let mut left = Vec::new();
         for at in runs {
@@ -117,5 +123,18 @@ mod tests {
         assert_eq!(departures([21, 42, 61].into_iter()), [21, 42, 61]);
         assert_eq!(departures(35..100), [35, 40, 60]);
         assert_eq!(departures(500..600), [500, 500, 515]);
+    }
+
+    #[test]
+    fn a_millisecond_takes_no_more_than_can_be_sent_in_it() {
+        let mut timetable = Timetable::new(Time::ZERO);
+        let time = Duration::from_millis(20);
+        for _ in 0..10 {
+            assert!(timetable.has_room(time));
+            timetable.add(time, (), TIMETABLE_SLOT_COST_MAX / 10);
+        }
+        assert!(!timetable.has_room(time) && timetable.has_room(2 * time));
+        timetable.advance(Time::ZERO + time, drop);
+        assert!(timetable.has_room(time + Duration::from_millis(SLOTS as u64)));
     }
 }

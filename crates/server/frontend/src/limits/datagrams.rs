@@ -10,7 +10,7 @@ pub const BATCH: usize = 64;
 /// The most frames in one send: what fits the largest IP packet.
 pub const BURST_FRAMES_MAX: u16 = ((u16::MAX as usize - 48) / FRAME_BYTES) as u16;
 
-/// The datagrams that a worker reads before its other tasks run.
+/// The datagrams that a worker reads before its other tasks run, unless those have just taken longer.
 pub const ROUND_DATAGRAMS_MAX: usize = 8 * BATCH;
 
 /// From this many active sessions on, a worker reads its socket each millisecond, and is not woken for
@@ -20,12 +20,30 @@ pub const CROWD_SESSIONS: usize = 32;
 /// Reading this many datagrams a second takes about half of a worker. Past it, XDP limits each source.
 pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 
-/// The answers that a worker sends each second to those who have no session. The rest get none.
-pub const STATELESS_ANSWERS_PER_SECOND: u32 = 20_000;
+/// The welcomes that a worker sends each second. Further hellos get none.
+pub const WELCOMES_PER_SECOND: u32 = 20_000;
 
-/// The datagrams that a debtor's session may send each second, and twice as many at once. Reading them
-/// takes no turn, so past this the session is muted.
-pub const DEBTOR_DATAGRAMS_PER_SECOND: u32 = 32;
+/// How often a second a worker says that a session is not open, and how often at once, as after a
+/// hand-over. Past that, the tokens are muted instead.
+pub const DISMISSALS: (u32, u32) = (4000, super::CONNECTIONS_MAX as u32);
+
+/// What the kernel takes to hand a worker one datagram.
+pub const DATAGRAM_COST: Duration = Duration::from_micros(1);
+
+/// The part of a turn that reading a datagram uses up. The worker's own work on it costs as much again.
+pub const DATAGRAM_BYTES: usize = 2 * turn_bytes(DATAGRAM_COST);
+
+/// The most of a turn that one burst uses up, since its cost is read off the wall.
+pub const BURST_BYTES_MAX: usize = 16 * DATAGRAM_BYTES;
+
+/// A datagram cannot be left unread until its session's turn. So a session that is this far past its
+/// last turn is muted: after 48 to 64 datagrams.
+pub const OVERDRAFT_BYTES_MAX: usize = 64 * DATAGRAM_BYTES;
+
+/// The part of a turn that so much of the worker's time uses up.
+pub const fn turn_bytes(time: Duration) -> usize {
+    time.as_nanos() as usize * super::BYTES_PER_NANOSECOND
+}
 
 /// How long XDP drops the datagrams of a session that is muted, or was refused a place.
 pub const MUTED_FOR: Duration = Duration::from_millis(500);
@@ -52,8 +70,9 @@ pub const CHALLENGE_EVERY: Duration = Duration::from_secs(4);
 /// A session that just downloads is charged once it has cost this much, and at least once a lap.
 pub const UNCHARGED_TIME_MAX: Duration = super::CONNECTION_COST.saturating_mul(2);
 
-/// A session that waits this long for its payer's turn is told so.
-pub const IN_LINE_AFTER: Duration = Duration::from_millis(10);
+/// A session that waits this long for its payer's turn is told so. Our client takes an answer that is
+/// twice as late for lost.
+pub const IN_LINE_AFTER: Duration = Duration::from_millis(5);
 
 /// A paced session that is served late makes up for this much: a few steps of the worker's clock.
 pub const PACING_SLACK: Duration = Duration::from_millis(3);
@@ -66,8 +85,13 @@ pub const TIMETABLE_REACH: Duration = Duration::from_millis(500);
 /// half of a usual line's queue. journal/datagram-edge.md has what a smaller figure cost.
 pub const TIMETABLE_CATCH_UP: Duration = Duration::from_millis(25);
 
-/// The most such bursts: about what a worker can send in that time. Further ones wait in their sessions.
-pub const TIMETABLE_BURSTS_MAX: usize = 1 << 17;
+/// A session pays for no more than this many frames ahead, at its own pace. Otherwise bots could use
+/// the turns of an idle half second to order work that all falls due at once.
+pub const TIMETABLE_FRAMES_MAX: usize = 256;
+
+/// The sending that may be paid for in one millisecond of the timetable. Further bursts wait in their
+/// sessions, and need a turn when they are due.
+pub const TIMETABLE_SLOT_COST_MAX: Duration = Duration::from_micros(900);
 
 /// A miss fetches at least this many segments, so that a slow reader's fetches stay few.
 pub const MISS_SEGMENTS_MIN: u32 = 8;
