@@ -100,7 +100,8 @@ fn forged_datagrams_open_no_session_and_bots_with_true_tokens_keep_no_player_out
     });
     assert_eq!((work(), metrics().sum("udp_sessions")), (before, 0.0));
 
-    for kind in [Kind::TokenJunk, Kind::TokenUnread, Kind::TokenGreed] {
+    use Kind::{TokenChatter, TokenCrumbs, TokenGreed, TokenJunk, TokenStrays, TokenUnread};
+    for kind in [TokenJunk, TokenUnread, TokenGreed, TokenCrumbs, TokenChatter, TokenStrays] {
         let _bots = flood(&overlay, "edge-0", &[kind]);
         if kind == Kind::TokenJunk {
             eventually("the bots are in debt", || metrics().sum("serve_debtors") > 100.0);

@@ -28,7 +28,7 @@ const HTTP: &str = "--via plain-http";
 pub(super) fn rows() -> Vec<Row> {
     let whole = Scale { group: "target", divisor: 1, cores: FOUR_CORES };
     let half = Scale { group: "half", divisor: 2, cores: TWO_CORES };
-    let groups = [whole.rows(), half.rows(), cost(), flood(), region()];
+    let groups = [whole.rows(), half.rows(), cost(), flood(), tokens(), region()];
     groups.into_iter().flatten().collect()
 }
 
@@ -70,15 +70,20 @@ impl Scale {
         let fast = [(FLOOD_GBIT, gbit(20.0)), (KEPT, AtLeast(90.0))];
         let megabits = 25_000 / self.divisor;
         let uplink = format!("--uplink {megabits} --set serve.uplink_mbit={megabits}");
+        let on_uplink = format!("--line-rate 5-100 {uplink}");
+        let tenth_cold = "--line-rate 1-5 --cold-tenth";
         let full_uplink = [(PEACE_GBIT, gbit(22.5)), (FLOOD_GBIT, gbit(22.5))];
         let slow_http = [(PEACE_GBIT, gbit(20.0)), (FLOOD_GBIT, gbit(17.5))];
         let fast_http = [(FLOOD_GBIT, gbit(19.0)), (KEPT, AtLeast(90.0))];
         vec![
             self.row(10_000, "", "--line-rate 1-5", &slow),
             self.under(UDP_FLOOD, 10_000, "-udp-flood", "--line-rate 1-5", &slow),
-            self.row(10_000, "-tenth-cold", "--line-rate 1-5 --cold-tenth", &partly_cold),
+            self.row(10_000, "-tenth-cold", tenth_cold, &partly_cold),
+            self.under(UDP_FLOOD, 10_000, "-tenth-cold-udp-flood", tenth_cold, &partly_cold),
             self.row(800, "", "--line-rate 5-100", &fast),
-            self.row(2500, "-uplink", &format!("--line-rate 5-100 {uplink}"), &full_uplink),
+            self.under(UDP_FLOOD, 800, "-udp-flood", "--line-rate 5-100", &fast),
+            self.row(2500, "-uplink", &on_uplink, &full_uplink),
+            self.under(UDP_FLOOD, 2500, "-uplink-udp-flood", &on_uplink, &full_uplink),
             self.row(10_000, "-http", &format!("--line-rate 1-5 {HTTP}"), &slow_http),
             self.row(800, "-http", &format!("--line-rate 5-100 {HTTP}"), &fast_http),
         ]
@@ -189,6 +194,28 @@ fn flood() -> Vec<Row> {
         keeps("scattered", format!("{small} {WARM} --attack scattered=20000"), 70.0, 30.0),
         keeps("three-workers", format!("{three} {WARM}"), 70.0, 44.0),
         keeps("three-workers-cold", format!("{three} {COLD}"), 70.0, 3.7),
+    ]
+}
+
+/// Slow players on one worker, beside attackers who use the datagram protocol as it is meant.
+fn tokens() -> Vec<Row> {
+    let edge = format!("--rig nic {TWO_CORES} --attack-cores 6 --players 2500 --line-rate 1-5");
+    let figures = [(PEACE_LINES, AtLeast(95.0)), (FLOOD_LINES, AtLeast(80.0))];
+    let beside = |kind: &str, rate: u32| {
+        let options = format!("{edge} {PATCH} --attack token-{kind}={rate}");
+        attacked(&format!("tokens/{kind}"), &options, &figures)
+    };
+    // In so short a file, a blind forger soon hits every player.
+    let forged =
+        "--real-players --late 100 --files 1 --file-size 4MiB --attack forged-frames=200000";
+    vec![
+        beside("junk", 500_000),
+        beside("chatter", 500_000),
+        beside("strays", 500_000),
+        beside("unread", 60_000),
+        beside("greed", 60_000),
+        beside("crumbs", 60_000),
+        attacked("tokens/forged-frames", &format!("{edge} {forged}"), &figures),
     ]
 }
 

@@ -4,6 +4,7 @@ mod blind;
 mod bot;
 mod bots;
 mod connections;
+mod forged_frames;
 pub mod inject;
 mod packets;
 mod scout;
@@ -29,6 +30,7 @@ use serde::Serialize;
 use self::blind::Blind;
 use self::bots::Squad;
 use self::connections::Connections;
+use self::forged_frames::FrameForger;
 use self::inject::Injector;
 use self::scout::Intel;
 use self::token_bots::TokenBots;
@@ -105,6 +107,8 @@ pub enum Kind {
     TokenChatter,
     /// Bots with true tokens that send requests in sessions that were never opened.
     TokenStrays,
+    /// Forged frames of the first name, sent to the target's players from its address; needs a rig.
+    ForgedFrames,
 }
 
 impl Kind {
@@ -115,7 +119,7 @@ impl Kind {
 
     /// Whether its senders need no answer, so that the target cannot slow them.
     fn is_blind(self) -> bool {
-        !self.is_tcp() && !self.has_bots() && !self.has_tokens()
+        !self.is_tcp() && !self.has_bots() && !self.has_sockets()
     }
 
     /// Whether its senders ask by datagram, from real addresses.
@@ -127,9 +131,14 @@ impl Kind {
         )
     }
 
+    /// Whether its senders have UDP sockets of their own.
+    fn has_sockets(self) -> bool {
+        self.has_tokens() || self == Self::ForgedFrames
+    }
+
     /// Whether its senders hold real connections.
     fn has_bots(self) -> bool {
-        self == Self::Nonces || self.needs_content() && self != Self::Replays && !self.has_tokens()
+        self == Self::Nonces || self.needs_content() && self != Self::Replays && !self.has_sockets()
     }
 
     /// Whether it imitates real content.
@@ -234,6 +243,7 @@ pub struct Aimed {
     blind: Option<(Blind, Vec<Option<Injector>>)>,
     squads: Vec<Squad>,
     token_bots: Vec<TokenBots>,
+    frame_forgers: Vec<FrameForger>,
 }
 
 impl Aimed {
@@ -268,6 +278,9 @@ impl Aimed {
                 bots.run(plan, intel, progress);
                 Ok(())
             })?;
+        }
+        for forger in self.frame_forgers {
+            flood.spawn(move |(plan, intel, progress)| forger.run(plan, intel, progress))?;
         }
         Ok(flood)
     }
@@ -333,6 +346,7 @@ impl Flood {
             let data_port = || own(node.udp.context("it has no data port")?);
             let (mut connections, mut squads) = (Vec::new(), Vec::new());
             let mut token_bots = Vec::new();
+            let mut frame_forgers = Vec::new();
             for &stream in plan.streams.iter().filter(|stream| stream.rate > 0) {
                 if stream.kind.is_tcp() {
                     connections.push((
@@ -344,6 +358,11 @@ impl Flood {
                     squads.extend(bots::recruit(stream, plan, &intel, (&cluster, node), ends)?);
                 } else if stream.kind.has_tokens() {
                     token_bots.extend(token_bots::recruit(stream, plan, (sources, data_port()?))?);
+                } else if stream.kind == Kind::ForgedFrames {
+                    let rate = stream.rate as f64 / plan.threads as f64;
+                    for _ in 0..plan.threads {
+                        frame_forgers.push(FrameForger::aim(data_port()?, rate)?);
+                    }
                 } else {
                     blind.push(stream);
                 }
@@ -366,7 +385,15 @@ impl Flood {
                 let injectors = injectors.collect::<Result<_, _>>()?;
                 Some((blind, injectors))
             };
-            anyhow::Ok(Aimed { plan: plan.clone(), intel, connections, blind, squads, token_bots })
+            anyhow::Ok(Aimed {
+                plan: plan.clone(),
+                intel,
+                connections,
+                blind,
+                squads,
+                token_bots,
+                frame_forgers,
+            })
         };
         aim().with_context(|| format!("cannot attack {id}"))
     }
