@@ -49,6 +49,11 @@ impl Tokens {
         tokens::make(self.key.0, words(peer.ip()), peer.port(), Grade::Session, self.now)
     }
 
+    /// Whether a true token is of that kind.
+    pub fn is_for_session(token: u64) -> bool {
+        token & Grade::Session as u64 != 0
+    }
+
     /// Whether the player was lately given `token`.
     pub fn check(&self, peer: SocketAddr, token: u64) -> bool {
         tokens::check(self.key.0, words(peer.ip()), peer.port(), token, self.now)

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::task::Context;
 use std::time::Duration;
 
+use ridgeline_filter::Tokens;
 use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
@@ -53,6 +54,8 @@ pub(super) struct Player {
     in_line_notice_at: Option<Time>,
     /// Whether a datagram of its has come since it was last sent notices.
     is_owed_notices: bool,
+    /// Whether that had only a welcome's token, which the filter rations.
+    lacks_token: bool,
     /// Whether it has been told of a refusal or a fetch since the last sweep, or was in debt then.
     has_had_news: bool,
     /// When it was last sent content, or began.
@@ -91,6 +94,7 @@ impl Player {
             pause: Pause::Done,
             in_line_notice_at: None,
             is_owed_notices: true,
+            lacks_token: true,
             has_had_news: false,
             sent_content_at: now,
             unconfirmed_from: None,
@@ -109,7 +113,7 @@ impl Player {
         &mut self,
         cx: &Context,
         now: Time,
-        (challenge, body): (u32, &[u8]),
+        (header, body): (Header, &[u8]),
         asks_max: usize,
     ) -> Next {
         self.heard_at = now;
@@ -121,7 +125,8 @@ impl Player {
         }
         let is_debtor = asker.is_debtor();
         self.is_owed_notices = true;
-        let is_proved = self.challenges.take(challenge);
+        self.lacks_token = !Tokens::is_for_session(header.token);
+        let is_proved = self.challenges.take(header.challenge);
         // A player needs only a few records before its first content.
         let has_only_wasted = is_debtor && self.session.asker.content() == 0;
         let asks_max = if has_only_wasted { LOOKUPS_OPEN_MAX } else { asks_max };
@@ -192,7 +197,8 @@ impl Player {
             _ => {}
         }
         let is_active = self.is_owed_notices || self.challenges.sent() > sent;
-        if !self.asks.notices.is_empty() || (is_active && self.challenges.is_due(now)) {
+        let needs_header = self.lacks_token || (is_active && self.challenges.is_due(now));
+        if needs_header || !self.asks.notices.is_empty() {
             self.send_notices(now, output);
         }
         output.clock = Time::now();
@@ -222,12 +228,13 @@ impl Player {
 
     fn send_notices(&mut self, now: Time, output: &mut Output) {
         self.is_owed_notices = false;
+        self.lacks_token = false;
         // Closer accounts would give a full worker more to do.
         let is_news = |notice: &Notice| !matches!(notice, Notice::InLine { .. });
         self.has_had_news |= self.asks.notices.iter().any(is_news);
         let draw = || output.secret.hash_one((self.id, self.route.peer, now)) as u32;
         let challenge = self.challenges.current(now, draw);
-        let token = output.tokens.make(self.route.peer);
+        let token = output.tokens.make_for_session(self.route.peer);
         let header = Header { kind: Kind::Notices, challenge, session: self.id, token };
         let mut parts = self.asks.notices.chunks(NOTICES_PER_DATAGRAM);
         let first = parts.next().unwrap_or_default();

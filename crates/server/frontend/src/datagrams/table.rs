@@ -99,7 +99,7 @@ impl Table {
         };
         let Entry { player, waker, .. } = &mut self.entries[key];
         let cx = Context::from_waker(waker);
-        match player.take(&cx, now, (header.challenge, body), self.asks_max) {
+        match player.take(&cx, now, (header, body), self.asks_max) {
             Next::Serve => self.serve(key, output),
             Next::Mute if !player.is_in_line() => {
                 self.mute_for_excess(header);
