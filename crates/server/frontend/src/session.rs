@@ -95,7 +95,7 @@ impl Session {
         span: Span,
         recourse: Recourse,
     ) -> Result<(), Refusal> {
-        let Local { reader, shared, .. } = &*self.local;
+        let reader = &self.local.reader;
         let (patience, is_miss_too_slow) = match recourse {
             Recourse::None => (PATIENCE, reader.backlog() > PATIENCE),
             Recourse::OtherEdge => (IN_LINE_FOR, reader.is_overloaded()),
@@ -103,7 +103,7 @@ impl Session {
         let must_wait = self.asker.expected_wait() > patience
             || (is_miss_too_slow && !reader.has(&listed.file, span));
         if must_wait && !self.asker.is_member() {
-            shared.metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
+            self.note_turned_away();
             return Err(Refusal::Busy);
         }
         Ok(())
@@ -125,6 +125,11 @@ impl Session {
     pub fn note_content(&self, bytes: usize) {
         self.asker.note_content(bytes);
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
+    }
+
+    /// Records that a download could not begin.
+    pub fn note_turned_away(&self) {
+        self.shared().metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
     }
 
     /// Records that an ask is refused.

@@ -130,6 +130,11 @@ impl Outbox {
         self.push(to, run.frames(frames.clone()).len(), Content::Ready(run, frames))
     }
 
+    /// What a slow player's burst costs to send, in the dearer manner.
+    pub fn short_burst_cost(&self) -> Duration {
+        self.frame_times[0].max(self.frame_times[1]) * 2 * SEND_COST_FRAMES as u32
+    }
+
     /// What sending will cost for all that was added since [`Outbox::cost_of`].
     pub fn cost(&self) -> Duration {
         self.cost

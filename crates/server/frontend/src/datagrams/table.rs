@@ -92,7 +92,7 @@ impl Table {
             _ if header.challenge != NO_CHALLENGE => {
                 return self.dismiss(route, header, Notice::Closed, output);
             }
-            earlier => match self.open(now, (route, header.session), body, earlier) {
+            earlier => match self.open(output, (route, header.session), body, earlier) {
                 Ok(key) => key,
                 Err(why) => return self.dismiss(route, header, Notice::TurnedAway(why), output),
             },
@@ -134,11 +134,12 @@ impl Table {
     /// Opens a session, in place of the `earlier` one at its address.
     fn open(
         &mut self,
-        now: Time,
+        output: &Output,
         (route, id): (Route, u64),
         body: &[u8],
         earlier: Option<usize>,
     ) -> Result<usize, Refusal> {
+        let now = output.clock;
         let peer = route.peer.ip().to_canonical();
         let admitted = door::admit(&self.local, now, peer).and_then(|()| match earlier {
             Some(_) => Ok(()),
@@ -148,7 +149,8 @@ impl Table {
             self.local.shared.metrics.data_port.cut(reason);
             return Err(Refusal::Busy);
         }
-        let mut player = Player::open(self.local.clone(), now, (route, id), body)?;
+        let burst_cost = output.outbox.short_burst_cost();
+        let mut player = Player::open(self.local.clone(), now, (route, id), body, burst_cost)?;
         if let Some(key) = earlier {
             player.challenges = self.entries[key].player.challenges.for_next_session();
             self.remove(now, key, None);
