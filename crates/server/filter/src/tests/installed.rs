@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use nix::sys::socket::{setsockopt, sockopt};
+
 use super::frames::Segment;
 use super::link::{Veth, address};
 use super::model::NODE;
@@ -31,6 +33,10 @@ const LAYOUT: &str = r#"nodes = [
 fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     std::env::set_current_dir(ARCHIVE).expect("this is not the virtual machine");
     let link = Veth::to(Namespace::current());
+    // Otherwise each player that wants timestamps has the kernel patch its receive path. Under qemu
+    // 7.2, that can crash a processor that is receiving the flood.
+    let stamped = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    setsockopt(&stamped, sockopt::ReceiveTimestamp, &true).unwrap();
     link.lose_replies();
     install(&link);
     println!("400 ms from its core, with 2% loss: {}", download_from_afar(&link));
