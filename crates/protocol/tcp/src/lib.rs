@@ -47,6 +47,20 @@ pub fn retransmit_every_second(socket: &impl AsFd) {
     let _ = set(socket, TCP_RTO_MAX_MS, 1000);
 }
 
+/// The same for an open connection, whose peer is given up only after `patience`.
+pub fn retransmit_every_second_for(socket: &impl AsFd, patience: Duration) {
+    let millis = patience.as_millis().try_into().unwrap_or(c_int::MAX);
+    if set(socket, libc::TCP_USER_TIMEOUT, millis).is_ok() {
+        retransmit_every_second(socket);
+    }
+}
+
+/// Undoes that: time-outs double up to Linux's default of two minutes.
+pub fn retransmit_as_usual(socket: &impl AsFd) {
+    let _ = set(socket, TCP_RTO_MAX_MS, 120_000);
+    let _ = set(socket, libc::TCP_USER_TIMEOUT, 0);
+}
+
 /// Sets the largest receive window (`TCP_WINDOW_CLAMP` in tcp(7)).
 pub fn set_window_clamp(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
     set(socket, libc::TCP_WINDOW_CLAMP, bytes.try_into().unwrap_or(c_int::MAX))
@@ -151,6 +165,40 @@ mod tests {
         // SAFETY: the kernel writes at most `length` bytes, which is the size of `most`.
         unsafe { libc::getsockopt(socket, IPPROTO_TCP, TCP_RTO_MAX_MS, into, &raw mut length) };
         assert_eq!(most, if is_known { 1000 } else { 0 });
+    }
+
+    #[test]
+    fn a_silent_peer_is_tried_every_second_and_outlasts_the_kernel_s_count_of_tries() {
+        const TRIES_BY_DEFAULT: u8 = 15;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        if set(&listener, TCP_RTO_MAX_MS, 120_000).is_err() {
+            return;
+        }
+        set_retransmit_floor(&listener, RetransmitFloor::Short);
+        let player = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut edge = listener.accept().unwrap().0;
+        // The player's kernel now drops all that it is sent.
+        let (hops, level) = (255 as c_int, libc::IPPROTO_IP);
+        // SAFETY: the kernel reads four bytes, which is the size of `hops`.
+        unsafe {
+            libc::setsockopt(
+                player.as_raw_fd(),
+                level,
+                libc::IP_MINTTL,
+                (&raw const hops).cast(),
+                4,
+            )
+        };
+        retransmit_every_second_for(&edge, Duration::from_secs(600));
+        edge.write_all(b"content").unwrap();
+        loop {
+            std::thread::sleep(Duration::from_millis(100));
+            let info = info(&edge).unwrap();
+            assert!(info.tcpi_state == TCP_ESTABLISHED && info.tcpi_rto <= 1_000_000);
+            if info.tcpi_retransmits > TRIES_BY_DEFAULT + 8 {
+                break;
+            }
+        }
     }
 
     #[test]

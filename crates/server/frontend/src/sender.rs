@@ -21,7 +21,7 @@ use tokio::net::TcpStream;
 use crate::connection::Connection;
 use crate::frontend::Protocol;
 use crate::limits::{
-    LAP_TIME, LONG_PATH, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES,
+    LAP_TIME, LONG_PATH, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES, VERY_LONG_PATH,
 };
 use crate::metrics::Cut;
 use crate::pace::Pace;
@@ -39,6 +39,8 @@ pub(crate) struct Sender {
     /// After a SYN cookie it is not known until the connection is established.
     round_trip: Cell<Option<Duration>>,
     stream: RefCell<TcpStream>,
+    /// Whether its time-outs are kept from doubling.
+    expects_loss: Cell<bool>,
     unsent_max: Cell<usize>,
     /// What the kernel was last told of that. It is raised while a piece is written.
     kernel_bound: Cell<usize>,
@@ -69,6 +71,7 @@ impl Sender {
         Self {
             round_trip: fit_to_path(&stream, local.shared.relay.member().role == Role::Edge).into(),
             stream: stream.into(),
+            expects_loss: false.into(),
             unsent_max: Pace::NEW.unsent_bytes().into(),
             kernel_bound: Pace::NEW.unsent_bytes().into(),
             pace: Pace::NEW.into(),
@@ -143,6 +146,20 @@ impl Sender {
             widen_window(&*self.stream.borrow())?;
         }
         Ok(())
+    }
+
+    /// Says whether this host may be losing the peer's acknowledgements. A few such losses in a row
+    /// would otherwise stall a download for longer than its player waits.
+    pub fn expect_loss(&self, expects_loss: bool) {
+        if self.expects_loss.replace(expects_loss) == expects_loss {
+            return;
+        }
+        let stream = &*self.stream.borrow();
+        if expects_loss && self.round_trip.get().is_none_or(|time| time < VERY_LONG_PATH) {
+            ridgeline_tcp::retransmit_every_second_for(stream, 2 * QUIET_MAX);
+        } else {
+            ridgeline_tcp::retransmit_as_usual(stream);
+        }
     }
 
     /// How much to write at once.

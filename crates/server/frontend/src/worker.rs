@@ -83,6 +83,12 @@ impl Local {
         }
     }
 
+    fn may_lose_players_packets(&self) -> bool {
+        let Shared { filter, relay, .. } = &*self.shared;
+        let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
+        is_edge && (filter.is_flooded() || filter.is_receiving_short())
+    }
+
     pub fn terms(&self, now: Time, payer: Payer, own: Standing) -> Terms {
         self.shared.ledger.lock().terms(now, payer, own, self.number)
     }
@@ -282,7 +288,12 @@ impl Worker {
             sleep(SWEEP_EVERY).await;
             let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
             turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
-            self.retain(|connection| connection.sweep(now));
+            let expects_loss = self.local.may_lose_players_packets();
+            self.retain(|connection| {
+                // A reader who has stopped is probed as often, which a bot's is not worth.
+                connection.sender.expect_loss(expects_loss && !connection.asker.is_debtor());
+                connection.sweep(now)
+            });
             self.local.fit_cache(now);
             crate::congestion::set_frugal(self.local.shared.filter.is_receiving_short());
             self.local.report_served();

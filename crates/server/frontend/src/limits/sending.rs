@@ -16,6 +16,9 @@ pub const LONG_PATH: Duration = Duration::from_millis(8);
 /// several round trips of data. [`UNSENT_BYTES`] keeps it from holding more than is in flight.
 pub const LONG_PATH_SEND_BYTES: usize = 4 << 20;
 
+/// From this round trip on, a time-out of a second would often be too early, so it may always double.
+pub const VERY_LONG_PATH: Duration = Duration::from_millis(500);
+
 /// The kernel holds about what a reader takes in this time, beyond what is in flight.
 pub const UNSENT_TIME: Duration = Duration::from_millis(100);
 
