@@ -108,6 +108,10 @@ pub const HELLOS: Rate = Rate::new(5000, 5000);
 /// Requests with a false token that the edge gets to answer with a true one. The rest are dropped.
 pub const FALSE_TOKENS: Rate = Rate::new(200, 200);
 
+/// Requests under a welcome's token, from all sources together. The rest are dropped, so that strangers
+/// cannot crowd out open sessions. A player who finds none left turns to TCP.
+pub const OPENINGS: Rate = Rate::new(20_000, 20_000);
+
 /// Datagrams that are remembered, so that their copies can be dropped. The edge drops any that pass.
 pub const PASSED_DATAGRAMS: usize = 512;
 

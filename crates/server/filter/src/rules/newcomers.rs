@@ -118,7 +118,7 @@ impl Case<'_> {
             // Every protocol here begins with a request, which will complete the handshake as well.
             _ if !packet.has_data => return Verdict::Deferred,
             Standing::OverRation => return Verdict::Rationed,
-            Standing::WithinRation => tables.rations.take(slot, packet, now),
+            Standing::WithinRation => _ = tables.rations.take(slot, packet, now),
         }
         let is_own_cookie = matches!(socket, State::Listening | State::Crowded);
         if is_own_cookie {

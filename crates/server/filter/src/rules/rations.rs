@@ -1,6 +1,6 @@
 //! Rations of new connections, for the networks that the node says are in debt.
 //!
-//! Only a completed handshake takes from a ration, so a forged source cannot use one up.
+//! Only a completed handshake or a true token takes from a ration, so a forged source cannot use one up.
 
 use super::limits::{DEBTS, PREFIXES_V4, PREFIXES_V6, SECOND};
 use super::packet::{Address, Packet};
@@ -58,10 +58,14 @@ impl Rations {
         }
     }
 
-    /// Takes one connection from each of those networks' rations.
+    /// Takes one connection from each of those networks' rations, and says whether all had one.
     #[inline(always)]
-    pub(super) fn take(&self, slot: &Slot, packet: &Packet, now: u64) {
-        self.each_in_force(slot, packet, now, |bucket, rate| _ = bucket.take(rate, now));
+    pub(super) fn take(&self, slot: &Slot, packet: &Packet, now: u64) -> bool {
+        let mut lacking = 0;
+        self.each_in_force(slot, packet, now, |bucket, rate| {
+            lacking = blurred(lacking | usize::from(!bucket.take(rate, now)), 1);
+        });
+        lacking == 0
     }
 
     #[inline(always)]

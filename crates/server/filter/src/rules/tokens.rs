@@ -9,7 +9,7 @@ use core::hash::Hasher;
 use siphasher::sip::SipHasher13;
 
 use super::limits::{
-    COPY_PERIOD, FALSE_TOKENS, HELLOS, MUTED_TOKENS, PASSED_DATAGRAMS, SECOND, SOURCES,
+    COPY_PERIOD, FALSE_TOKENS, HELLOS, MUTED_TOKENS, OPENINGS, PASSED_DATAGRAMS, SECOND, SOURCES,
     TOKEN_PERIOD,
 };
 use super::packet::{Address, Frame};
@@ -45,6 +45,7 @@ pub struct DatagramRules {
     pub muted_until: Word,
     pub(crate) hellos: Bucket,
     false_tokens: Bucket,
+    openings: Bucket,
 }
 
 /// What has lately come with true tokens.
@@ -137,6 +138,8 @@ impl Case<'_> {
                 Verdict::TooManyRequests
             } else if self.is_copy(frame, token) {
                 Verdict::Copy
+            } else if u64::from_be_bytes(token) & Grade::Session as u64 == 0 && !self.may_open() {
+                Verdict::TooManyRequests
             } else {
                 self.with_true_token()
             }
@@ -180,6 +183,13 @@ impl Case<'_> {
         place.set(print);
         // Those that open a session all begin with the same credential.
         was_there && challenge != 0
+    }
+
+    /// A fresh port gets a fresh welcome, so requests under those tokens count as new connections.
+    #[inline(always)]
+    fn may_open(&self) -> bool {
+        let Self { packet, slot, tables, now, .. } = *self;
+        tables.rations.take(slot, packet, now) && slot.datagrams.openings.take(OPENINGS, now)
     }
 
     /// Only a true token takes from a source's rate, so a forger cannot use that up.

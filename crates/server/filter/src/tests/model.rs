@@ -114,6 +114,10 @@ impl Model {
         rules::tokens::make(TOKEN_KEY.0, words(peer.ip()), peer.port(), Grade::Welcome, self.now)
     }
 
+    pub fn session_token(&self, peer: SocketAddr) -> u64 {
+        rules::tokens::make(TOKEN_KEY.0, words(peer.ip()), peer.port(), Grade::Session, self.now)
+    }
+
     pub fn verdict(&self, segment: Segment) -> Verdict {
         self.judge(segment.frame()).0.expect("it is aimed at the node")
     }

@@ -9,6 +9,7 @@ use super::model::{DATA_PORT, Model, in_both_families, node, peer};
 use crate::limits::SOURCE_RATE_MIN;
 use crate::rules::Verdict::{self, *};
 use crate::rules::limits::{SECOND, TOKEN_PERIOD};
+use crate::tenant::words;
 use crate::{Settings, tokens};
 
 fn requests(from: SocketAddr, token: u64) -> Vec<u8> {
@@ -74,6 +75,21 @@ fn a_muted_token_is_dropped_for_its_time_and_its_neighbour_is_not() {
 }
 
 #[test]
+fn requests_under_welcomes_are_rationed_as_new_connections_and_a_session_s_are_not() {
+    in_both_families(&Settings::default(), |model, debtor| {
+        let slot = &model.tables.slots[usize::from(debtor.is_ipv6())];
+        let bits = if debtor.is_ipv6() { 64 } else { 32 };
+        model.tables.rations.set(slot, words(debtor.ip()), bits, 5, model.now + SECOND);
+        let stranger = peer(debtor.is_ipv6(), 1);
+        for (sender, allowed) in [(debtor, 5), (stranger, 20_000 - 5)] {
+            assert_eq!(count(model, &requests(sender, model.token(sender)), Requests), allowed);
+            let of_session = requests(sender, model.session_token(sender));
+            assert_eq!(model.judge(of_session).0, Some(Requests));
+        }
+    });
+}
+
+#[test]
 fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
     in_both_families(&Settings::default(), |model, player| {
         let edge = node(player, DATA_PORT);
@@ -96,7 +112,7 @@ fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
 #[test]
 fn an_overrun_edge_limits_each_address_however_many_ports_it_has_and_then_recovers() {
     in_both_families(&Settings::default(), |model, bot| {
-        let from = |model: &Model, sender| requests(sender, model.token(sender));
+        let from = |model: &Model, sender| requests(sender, model.session_token(sender));
         let slot = usize::from(bot.is_ipv6());
         for _ in 0..10 {
             tokens::tighten(&model.tables.slots[slot].datagrams);
