@@ -59,3 +59,4 @@ These are simulated. Frugal sending was not tried beside a real rival flow.
 - Near HTTP players keep 72%, and 1,901 fail. Their acknowledgements are not handed over.
 - The cold path is unchanged, at 1.4 to 1.7 s/GB.
 - An edge's memory was said to keep rising through bursts of attack. Ten bursts of four floods of connections gave 268, 296, 310 and at last 320 MB, where it stayed.
+  Eight bursts of seven kinds, each of which filled a table of 16,000, left 221, 238, 243, 251 and then 253-254 MiB.

@@ -34,7 +34,7 @@ pub const PROBATION_PARTS: usize = 10;
 /// The reads that are counted for one run. Past it, readers no longer write to its counter.
 pub const READS_MAX: u8 = 15;
 
-/// All counts are halved each time that this many times the cache's size has come in.
+/// All counts are halved each time that this many times the cache's size has come back in.
 pub const AGE_TURNOVERS: usize = 8;
 
 /// Blocks that are touched ahead of need, and never more than a quarter of those in use.

@@ -154,7 +154,10 @@ impl Blocks {
         };
         let run = Run::new(file.clone(), indexes, content, Some(extent)).knowing(proof, reads);
         let run = self.list(index, id, run);
-        self.age(length + overhead(&run));
+        // Only what comes back could become a favourite, so a sweep must not wear the counts down.
+        if reads > 0 {
+            self.age(length + overhead(&run));
+        }
         Ok(run)
     }
 

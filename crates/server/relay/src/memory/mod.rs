@@ -190,7 +190,9 @@ impl Cache {
         Ok(passing.unwrap_or_else(|| {
             indexes.end = indexes.end.min(self.index.next_start(&id, first).unwrap_or(u32::MAX));
             let run = Arc::new(Run::passing(file.clone(), indexes).knowing(proof, 0));
-            self.history.note_missed(run.length());
+            if reads > 0 {
+                self.history.note_missed(run.length());
+            }
             self.passing.insert(key, &run);
             run
         }))

@@ -60,6 +60,22 @@ fn a_sweep_does_not_stop_the_cache_from_learning() {
 }
 
 #[test]
+fn a_long_sweep_does_not_make_the_cache_forget_what_players_have_read() {
+    let (cache, honest) = (cache(16), samples(0..6, MIB));
+    let mut cold = (6..).map(|number| Sample::new(0, number, MIB));
+    let mut hits_after_sweeping = |mebibytes| {
+        for sample in cold.by_ref().take(mebibytes) {
+            read(&cache, &sample);
+        }
+        honest.iter().filter(|sample| read(&cache, sample)).count()
+    };
+    let [first, second, third] =
+        [0, 16 * (crate::limits::AGE_TURNOVERS + 1), 32].map(&mut hits_after_sweeping);
+    // A cold piece may by chance take the slot in which one is remembered.
+    assert!(first + second == 0 && third >= 3, "{first}, {second} and {third} hits");
+}
+
+#[test]
 fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
     let (cache, popular, cold) = (cache(96), samples(0..8, MIB), samples(8..70, MIB));
     let hits = |files: &[Sample]| files.iter().filter(|sample| read(&cache, sample)).count();
