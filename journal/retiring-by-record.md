@@ -105,4 +105,8 @@ The price besides the wait: a revocation that only a core remembers comes back o
 At first a second restore replaced that file. It forgot the first one's retires. Worse, restoring a later backup after the wrong one made the redo
 go back to the wrong one's channels. An origin now lays the changes of the era that ends over what it had kept before.
 
+A restore also lost paid folders and new ticket keys, which are in no catalogue entry. Each origin now keeps the accounts in a file, which it leaves alone
+while delivery waits. `registry redo` signs those folders and keys again. Serials cannot tell a restored account from one that was changed after the restore,
+so `publisher set` changes no paid folder or key meanwhile. Quotas are not put back: they expose nothing, and are not worth stopping all delivery for.
+
 Origins never hear of expiries. One that was lengthened after the backup would retire what its owner meant to keep, so a restore pauses them all.

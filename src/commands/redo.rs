@@ -1,9 +1,9 @@
 //! `ridgeline registry redo`.
 
 use anyhow::{Result, anyhow};
-use ridgeline_proof::Label;
-use ridgeline_publisher::{Fault, discard_lost_changes, lost_changes};
-use ridgeline_registry_client::RegistryClient;
+use ridgeline_proof::{Label, Publisher, SecretKey};
+use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
+use ridgeline_registry_client::{Error, RegistryClient};
 use ridgeline_retiring::Redo;
 use serde_json::json;
 
@@ -28,16 +28,32 @@ pub struct Args {
 
 pub fn run(args: &Args, context: &Context) -> Result<Report> {
     let operator = registry::as_operator(context.config()?)?;
-    context.block_on(redo(args, &operator))
+    context.block_on(redo(args, &operator, &context.config()?.root_key()?))
 }
 
-async fn redo(args: &Args, operator: &RegistryClient) -> Result<Report> {
+async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Result<Report> {
     let seating = operator.seats().await.map_err(failed)?.in_force;
     let Some(era) = seating.and_then(|seating| seating.era) else {
         return Err(Exit::NotFound.because(anyhow!("the registry was not restored or recovered")));
     };
     let tables = operator.tables().await.map_err(failed)?;
+    let is_waiting = !operator.awaited_origins().await.map_err(failed)?.is_empty();
     let mut silent = Vec::new();
+    let mut accounts = Vec::new();
+    // Once delivery has resumed, the accounts are as the operator wants them.
+    if is_waiting && !args.discard {
+        let known = answers(known_accounts(operator.identity(), &tables).await, &mut silent);
+        if let Some(known) = known.into_iter().flatten().max_by_key(|known| known.as_of) {
+            accounts = known.to_redo(&tables, (era.branch.era, era.branch.sequence));
+        }
+    }
+    let mut refusals = Vec::new();
+    for account in accounts.iter().filter(|_| !args.dry_run) {
+        match operator.set_publisher(root.sign(account)).await {
+            Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
+            outcome => outcome.map_err(failed)?,
+        }
+    }
     let mut redo = Redo::default();
     let mut text = if args.discard {
         answers(discard_lost_changes(operator.identity(), &tables).await, &mut silent);
@@ -56,10 +72,14 @@ async fn redo(args: &Args, operator: &RegistryClient) -> Result<Report> {
             }
         }
     };
+    // All of them, since the root key has signed these on an origin's word.
+    text.extend(accounts.iter().map(describe_account));
+    text += &excerpt("The registry refused these accounts:", &refusals);
+    silent.sort();
+    silent.dedup();
     text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
 
-    let is_waiting = !operator.awaited_origins().await.map_err(failed)?.is_empty();
-    let is_whole = silent.is_empty() && redo.obstacles.is_empty();
+    let is_whole = silent.is_empty() && refusals.is_empty() && redo.obstacles.is_empty();
     if !is_whole && !args.force {
         if is_waiting {
             text += "Delivery still waits. Mend that and run this again, or add --force.";
@@ -73,6 +93,7 @@ async fn redo(args: &Args, operator: &RegistryClient) -> Result<Report> {
     }
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
+        "accounts": accounts, "refused_accounts": refusals,
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
@@ -88,6 +109,14 @@ fn answers<T>(all: Vec<(Label, Result<T, Fault>)>, silent: &mut Vec<String>) -> 
         }
     }
     answers
+}
+
+fn describe_account(account: &Publisher) -> String {
+    let mut text = format!("{} gets its account back", account.name);
+    if let Some(paywall) = &account.paywall {
+        text += &format!(", with its last ticket keys for: {}", paywall.folders.join(", "));
+    }
+    text + "\n"
 }
 
 fn describe(redo: &Redo, dry_run: bool) -> String {

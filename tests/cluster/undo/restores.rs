@@ -406,3 +406,36 @@ fn a_purge_that_a_restore_lost_is_made_again_with_the_deltas_from_it() {
     overlay.line("registry redo").succeeds();
     assert_eq!(overlay.names("--all"), left);
 }
+
+#[test]
+fn a_restore_makes_no_paid_folder_free_and_brings_back_no_old_ticket_key() {
+    use crate::paid::{PAID, mint};
+
+    let mut overlay = start();
+    overlay.publish(PAID, b"paid");
+    for step in [
+        "registry backup free",
+        "ticket key leaked.pem --public leaked.pub",
+        "ticket key login.pem --public login.pub",
+        "publisher set studio --ticket-keys leaked.pub --require-ticket /studio/dlc",
+        "registry backup leaked",
+        "publisher set studio --ticket-keys login.pub",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    let good = mint(&overlay, "--names /studio/dlc");
+    let forged = mint(&overlay, "--names /studio/dlc --key leaked.pem");
+    for backup in ["free", "leaked"] {
+        // They have only their disks to go by.
+        ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+        restore(&mut overlay, backup);
+        ORIGINS.iter().for_each(|id| overlay.revive(id));
+        assert_eq!(overlay.get(PAID, &["--ticket", &forged, "--timeout", "10"]).ok(), None);
+        overlay.line("publisher set studio --quota-names 1000").succeeds();
+        let redone = overlay.line("registry redo").succeeds();
+        assert_eq!(redone["accounts"][0]["name"], "studio");
+        eventually("a buyer is served", || overlay.get(PAID, &["--ticket", &good]).is_ok());
+        assert_eq!(overlay.get(PAID, &[]), Err(6));
+        assert_eq!(overlay.get(PAID, &["--ticket", &forged]), Err(6));
+    }
+}

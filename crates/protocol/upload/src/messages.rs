@@ -130,6 +130,11 @@ pub enum Request {
     /// Has the origin forget those lost changes, and gets empty [`Success::Bytes`]. Only the operator
     /// may ask. Since level 3.
     DiscardLostChanges,
+    /// Like [`Request::LostChanges`], for its file of the accounts that it last saw. Since level 3.
+    KnownAccounts {
+        /// Where the piece begins.
+        offset: u64,
+    },
 }
 
 /// Content that the operator has purged.

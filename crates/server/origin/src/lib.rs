@@ -41,7 +41,7 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::ops::Deref;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -79,6 +79,8 @@ struct Parts {
     me: Member,
     group: Label,
     settings: Settings,
+    /// Holds its [`KnownAccounts`](ridgeline_proof::catalogue::lost::KnownAccounts).
+    accounts_file: PathBuf,
     store: Store,
     intake: Intake,
     unsynced: Unsynced,
@@ -115,6 +117,7 @@ impl Origin {
             me,
             group,
             settings,
+            accounts_file: data_dir.join("accounts"),
             store,
             intake,
             unsynced,
@@ -144,6 +147,7 @@ impl Origin {
             never = peers::run(replica) => never,
             never = holds::run(replica) => never,
             never = restores::run(replica) => never,
+            never = restores::remember_accounts(replica) => never,
             never = scrubber::run(replica) => never,
             never = scrubber::check_suspects(replica) => never,
             never = upgrade::run(replica) => never,

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
+use std::path::PathBuf;
 
 use ridgeline_durable::if_present;
 use ridgeline_proof::{Hash, Kind, Label, Name};
@@ -65,6 +66,11 @@ pub async fn lost_changes(replica: &Replica, offset: u64) -> Reply {
         replica.catch_up().await?;
     }
     let path = replica.follower.lost_changes_file().ok_or(Refused::Unavailable)?;
+    piece_of_file(replica, path, offset).await
+}
+
+/// A piece of one of the origin's files, from `offset` on. An absent file is empty.
+pub async fn piece_of_file(replica: &Replica, path: PathBuf, offset: u64) -> Reply {
     let read = move |_: &Replica| {
         let mut piece = Vec::new();
         if let Some(mut file) = if_present(File::open(path))? {

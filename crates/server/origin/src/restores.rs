@@ -1,18 +1,20 @@
 //! An origin's part in a restore or a recovery of the registry.
 //!
 //! Relays get no lease of the new era until each origin has said that it knows of nothing withdrawn
-//! that would come back, or until the operator has settled what they do know of.
+//! that would come back and nothing paid that would be free, or until
+//! the operator has settled what they do know of.
 
 use std::convert::Infallible;
 use std::io;
 
 use ridgeline_durable::state_file;
-use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_follower::View;
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 use ridgeline_upload::{Refused, Reply, Success};
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::INDEX_PAUSE;
+use crate::limits::{INDEX_PAUSE, RETRY_PAUSE};
 use crate::session::disk;
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -39,15 +41,69 @@ async fn judge(replica: &Replica) -> io::Result<u64> {
         return Ok(era);
     }
     let read = move |_: &Replica| state_file::read::<LostChanges>(&path, LostChanges::FORMAT);
-    if replica.blocking(read).await?.is_some_and(|lost| lost.withdraws_from(&view.tables)) {
+    let withdraws =
+        replica.blocking(read).await?.is_some_and(|lost| lost.withdraws_from(&view.tables));
+    if withdraws || has_lost_accounts(replica, &view).await? {
         tracing::warn!(
-            "the restored registry lacks retires or moves of channels, so delivery waits for \
-             `ridgeline registry redo`"
+            "the restored registry lacks retires, moves of channels or changes of accounts, so \
+             delivery waits for `ridgeline registry redo`"
         );
     } else {
         registry.settle_era(era).await.map_err(io::Error::other)?;
     }
     Ok(era)
+}
+
+async fn has_lost_accounts(replica: &Replica, view: &View) -> io::Result<bool> {
+    let known = replica.blocking(known_accounts).await?;
+    let Some((known, branch)) = known.zip(view.branch()) else { return Ok(false) };
+    Ok(!known.to_redo(&view.tables, (branch.era, branch.sequence)).is_empty())
+}
+
+fn known_accounts(replica: &Replica) -> io::Result<Option<KnownAccounts>> {
+    state_file::read(&replica.accounts_file, KnownAccounts::FORMAT)
+}
+
+/// Keeps the latest accounts on disk. Those of a restored registry count only once delivery has resumed.
+pub async fn remember_accounts(replica: &Replica) -> Infallible {
+    let mut saved = None;
+    loop {
+        sleep(INDEX_PAUSE).await;
+        let Some(view) = replica.follower.view() else { continue };
+        let latest = (view.bulletin.era, view.tables.publishers.head());
+        if saved == Some(latest) {
+            continue;
+        }
+        let is_new_era = saved.is_none_or(|(era, _)| era != view.bulletin.era);
+        if is_new_era && view.branch().is_some() && !has_resumed(replica).await {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        }
+        match replica.blocking(move |replica| save_accounts(replica, &view)).await {
+            Ok(()) => saved = Some(latest),
+            Err(error) => {
+                tracing::warn!(%error, "cannot keep the accounts for a restore of the registry");
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn has_resumed(replica: &Replica) -> bool {
+    let Ok(registry) = replica.registry() else { return false };
+    registry.awaited_origins().await.is_ok_and(|awaited| awaited.is_empty())
+}
+
+/// Blocks.
+fn save_accounts(replica: &Replica, view: &View) -> io::Result<()> {
+    let accounts = view.tables.publishers.rows().filter(|account| !account.is_plain());
+    let as_of = (view.bulletin.era, view.bulletin.sequence);
+    let latest = KnownAccounts { as_of, accounts: accounts.cloned().collect() };
+    match known_accounts(replica) {
+        Ok(Some(known)) if known.as_of >= as_of => Ok(()),
+        Ok(None) if latest.accounts.is_empty() => Ok(()),
+        _ => state_file::write(&replica.accounts_file, KnownAccounts::FORMAT, &latest),
+    }
 }
 
 /// Empties the file of lost changes, so that no later restore brings them up again.

@@ -85,6 +85,9 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             },
             Request::LostChanges { offset } => questions::lost_changes(replica, offset).await,
             Request::DiscardLostChanges => crate::restores::discard(replica).await,
+            Request::KnownAccounts { offset } => {
+                questions::piece_of_file(replica, replica.accounts_file.clone(), offset).await
+            }
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -176,6 +179,7 @@ impl Session<'_> {
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
             | Request::DiscardLostChanges
+            | Request::KnownAccounts { .. }
             | Request::LostChanges { .. } => Err(Refused::NotAllowed),
         };
         Ok(ready(reply).boxed())

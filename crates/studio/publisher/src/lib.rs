@@ -51,7 +51,7 @@ pub use error::{Error, Fault};
 pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::{Grounds, Vouched};
-pub use lost::{discard_lost_changes, lost_changes};
+pub use lost::{discard_lost_changes, known_accounts, lost_changes};
 pub use origins::{Origins, files_in};
 pub use parts::PartsError;
 pub use progress::{Progress, Stage};

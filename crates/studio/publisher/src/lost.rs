@@ -3,9 +3,10 @@
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_durable::state_file;
-use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 use ridgeline_proof::{Label, Member, Role, Tables};
 use ridgeline_upload::{ERASING_LEVEL, Request, Success};
+use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Fault;
@@ -18,21 +19,38 @@ pub async fn lost_changes(
     operator: &Identity,
     tables: &Tables,
 ) -> Vec<(Label, Result<Option<LostChanges>, Fault>)> {
-    ask_each(operator, tables, async |line| {
-        let mut bytes = Vec::new();
-        loop {
-            match line.call(&Request::LostChanges { offset: bytes.len() as u64 }, PATIENCE).await? {
-                Success::Bytes(piece) if piece.is_empty() => break,
-                Success::Bytes(piece) => bytes.extend(piece),
-                _ => return Err(LinkError::Malformed.into()),
-            }
+    let request = |offset| Request::LostChanges { offset };
+    ask_each(operator, tables, async |line| read_file(line, request, LostChanges::FORMAT).await)
+        .await
+}
+
+/// The accounts that each origin saw before the restore. It takes the `operator`'s identity.
+pub async fn known_accounts(
+    operator: &Identity,
+    tables: &Tables,
+) -> Vec<(Label, Result<Option<KnownAccounts>, Fault>)> {
+    let request = |offset| Request::KnownAccounts { offset };
+    ask_each(operator, tables, async |line| read_file(line, request, KnownAccounts::FORMAT).await)
+        .await
+}
+
+async fn read_file<T: DeserializeOwned>(
+    line: &mut Line,
+    request: fn(u64) -> Request,
+    format: u8,
+) -> Result<Option<T>, Fault> {
+    let mut bytes = Vec::new();
+    loop {
+        match line.call(&request(bytes.len() as u64), PATIENCE).await? {
+            Success::Bytes(piece) if piece.is_empty() => break,
+            Success::Bytes(piece) => bytes.extend(piece),
+            _ => return Err(LinkError::Malformed.into()),
         }
-        if bytes.is_empty() {
-            return Ok(None);
-        }
-        Ok(Some(state_file::decode(&bytes, LostChanges::FORMAT).map_err(LinkError::from)?))
-    })
-    .await
+    }
+    if bytes.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some(state_file::decode(&bytes, format).map_err(LinkError::from)?))
 }
 
 /// Has each origin forget those changes, since the operator does not want them made again.

@@ -380,6 +380,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Gaps { upload: Some(UPLOAD), roots: vec![root] },
         upload::Request::AbandonSpared(publisher),
         upload::Request::Weight(vec![root]),
+        upload::Request::KnownAccounts { offset: 9 },
         upload::Request::LostChanges { offset: 9 },
         upload::Request::DiscardLostChanges,
     ];

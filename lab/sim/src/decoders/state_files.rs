@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use ridgeline_durable::folder_of;
-use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 use ridgeline_proof::testing::{name, operator};
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
 use ridgeline_release::{Content, STATE_FOLDER};
@@ -16,6 +16,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "seats", samples: || body(SEATS), feed: seats },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
     Decoder { name: "lost-changes", samples: lost, feed: lost_changes },
+    Decoder { name: "known-accounts", samples: accounts, feed: known_accounts },
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
@@ -60,6 +61,16 @@ fn lost() -> Vec<Vec<u8>> {
         has_all_channels: true,
     };
     vec![codec::encode(&(LostChanges::FORMAT, lost))]
+}
+
+fn accounts() -> Vec<Vec<u8>> {
+    let account = codec::decode(&codec::encode(&("a", "main", 9u64, 8u64, 7u64)));
+    let known = KnownAccounts { as_of: (1, 9), accounts: account.into_iter().collect() };
+    vec![codec::encode(&(KnownAccounts::FORMAT, known))]
+}
+
+fn known_accounts(bytes: &[u8]) -> bool {
+    message::<(u8, KnownAccounts)>(bytes).is_some()
 }
 
 fn lost_changes(bytes: &[u8]) -> bool {

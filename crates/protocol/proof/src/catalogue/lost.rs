@@ -1,11 +1,11 @@
-//! The retires and moves of channels that a restore or a recovery of the registry has lost.
+//! The changes that a restore or a recovery of the registry has lost.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::Entry;
-use crate::{Name, Tables};
+use crate::{Name, Publisher, Tables};
 
 /// What one origin had heard beyond the state that the present era began from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,84 @@ impl LostChanges {
                 self.channels.insert(moved.channel, moved.to);
             }
             _ => {}
+        }
+    }
+}
+
+/// The accounts as one origin last saw them while relays were served.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownAccounts {
+    /// The era and the sequence of the state that they are of.
+    pub as_of: (u64, u64),
+    /// Those that are not plain.
+    pub accounts: Vec<Publisher>,
+}
+
+impl KnownAccounts {
+    /// The format of the state file that an origin keeps this in, and sends as it is.
+    pub const FORMAT: u8 = 1;
+
+    /// The records that give back what the accounts in `tables` have lost, if those were restored to
+    /// the era and sequence `restored_to`. None makes a folder free.
+    pub fn to_redo(&self, tables: &Tables, restored_to: (u64, u64)) -> Vec<Publisher> {
+        if self.as_of <= restored_to {
+            return Vec::new();
+        }
+        let redo = |known: &Publisher| mended(tables.publishers.get(&known.name), known);
+        self.accounts.iter().filter_map(redo).collect()
+    }
+}
+
+/// `None` if the `present` account has lost nothing.
+fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
+    let Some(present) = present else {
+        // Its builds will be published again, and must not be free then.
+        return known.paywall.is_some().then(|| known.clone());
+    };
+    let mut mended = present.clone();
+    if let Some(known) = &known.paywall {
+        let mut paywall = present.paywall.as_deref().cloned().unwrap_or_default();
+        paywall.keys = known.keys.clone();
+        for folder in &known.folders {
+            if !paywall.folders.contains(folder) {
+                paywall.folders.push(folder.clone());
+            }
+        }
+        mended.paywall = Some(paywall.into());
+    }
+    if mended == *present {
+        return None;
+    }
+    Some(Publisher { serial: present.serial + 1, ..mended })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Paywall, codec};
+
+    /// Each letter of `folders` is one.
+    fn account(keys: &str, folders: &str) -> Publisher {
+        let folders = folders.chars().map(String::from).collect();
+        let paywall = Paywall { keys: keys.into(), folders, opened: Vec::new() };
+        Publisher {
+            paywall: Some(paywall.into()).filter(|_| !keys.is_empty()),
+            ..codec::decode(&codec::encode(&("studio", "main", 1u64, 2u64, 3u64))).unwrap()
+        }
+    }
+
+    #[test]
+    fn an_account_gets_its_keys_and_paid_folders_back_and_opens_none() {
+        for (present, known, expected) in [
+            (Some(account("", "")), account("k", "a"), Some(account("k", "a"))),
+            (Some(account("leaked", "a")), account("k", "a"), Some(account("k", "a"))),
+            (Some(account("k", "a")), account("k", "b"), Some(account("k", "ab"))),
+            (Some(account("k", "ab")), account("k", "b"), None),
+            (Some(account("k", "a")), account("", ""), None),
+            (None, account("k", "a"), Some(account("k", "a"))),
+        ] {
+            let paywall = mended(present.as_ref(), &known).map(|account| account.paywall);
+            assert_eq!(paywall, expected.map(|account| account.paywall));
         }
     }
 }
