@@ -12,7 +12,6 @@ use ridgeline_proof::{Name, PublicKey};
 use ridgeline_publisher::Publisher;
 use ridgeline_ticket::Keys;
 use serde_json::json;
-use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use super::publish::{failed, until};
@@ -58,8 +57,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     // Each upload has a socket and a file.
     rlimit::increase_nofile_limit(u64::MAX)?;
     let interrupted = context.catch_interrupts()?;
-    let scratch = TempDir::with_prefix("ridgeline-").context("cannot make a temporary folder")?;
-    let _ = tempfile::env::override_temp_dir(scratch.path());
+    tempfile::tempfile().context("cannot make a temporary file")?;
     context.block_on(async {
         let patience = Duration::from_secs(args.timeout);
         let publisher = Publisher::connect_for(context.config()?, &args.folder, patience)

@@ -175,3 +175,21 @@ fn nothing_that_a_gateway_has_acknowledged_is_lost_with_it_and_an_origin() {
         assert!(overlay.get(&format!("/studio/replays/{number}"), &[]).unwrap() == replay(number));
     }
 }
+
+#[test]
+fn a_killed_gateway_leaves_no_body_behind() {
+    let overlay = start(&[]);
+    let gateway = overlay.gateway(&[]);
+    let token = overlay.token("/studio/replays");
+    let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+    let head =
+        format!("PUT /studio/replays/a HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token}");
+    write!(stream, "{head}\r\nContent-Length: 10\r\nExpect: 100-continue\r\n\r\n").unwrap();
+    // It asks for the body once it has a file for it.
+    stream.read_exact(&mut [0; 12]).unwrap();
+    drop(gateway);
+    for file in std::fs::read_dir(overlay.path("")).unwrap() {
+        let name = file.unwrap().file_name().into_string().unwrap();
+        assert!(!name.starts_with("ridgeline-") && !name.starts_with(".tmp"), "{name}");
+    }
+}

@@ -1,7 +1,10 @@
 //! One request: who may make it, its body, and its answer.
 
 use std::fmt::Display;
+use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -15,7 +18,6 @@ use ridgeline_registry_client::Refusal;
 use ridgeline_release::STATE_FOLDER;
 use ridgeline_ticket::upload::{self, Denied};
 use serde_json::json;
-use tempfile::NamedTempFile;
 use tokio::time::{Duration, Instant, timeout_at};
 
 use crate::limits::{BODY_BYTES_PER_SECOND_MIN, BODY_STALL_MAX};
@@ -93,9 +95,10 @@ impl Gateway {
         let _busy = busy.lock().await;
         let (file, length) = self.receive(request.into_body()).await?;
         let publisher = self.publisher.clone();
-        let source = (file.path().to_owned(), length);
+        let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+        let source = (path.clone(), length);
         blocking(move || publisher.check_no_keys(vec![source], &[])).await?;
-        Ok(self.publisher.publish(vec![Item::path(name, file.path())]).await?)
+        Ok(self.publisher.publish(vec![Item::path(name, path)]).await?)
     }
 
     /// Gives the name to publish. No byte of the body is read before this.
@@ -161,9 +164,9 @@ impl Gateway {
         Ok(name)
     }
 
-    /// Gives a file with the whole body, and its length.
-    async fn receive(&self, mut body: Incoming) -> Result<(NamedTempFile, u64), Failure> {
-        let mut file = blocking(|| NamedTempFile::with_prefix("ridgeline-")).await?;
+    /// Gives a file with the whole body, and its length. It has no name, so a gateway that is killed leaves nothing.
+    async fn receive(&self, mut body: Incoming) -> Result<(File, u64), Failure> {
+        let mut file = blocking(tempfile::tempfile).await?;
         let mut length = 0;
         let began = Instant::now();
         loop {
