@@ -44,6 +44,7 @@ mod update;
 mod usage;
 mod verify;
 mod watch;
+mod writers;
 
 use crate::context::Context;
 use crate::output::Report;

@@ -42,8 +42,8 @@ pub struct Args {
     /// Publish each file of the folder by itself, under NAME, and make no release
     #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     each: bool,
-    /// PATH is an HLS playlist that is being written. Publish its stream under NAME until it ends
-    #[arg(long, conflicts_with_all = LOOSE_CONFLICTS, conflicts_with_all = ["each", "exclude"])]
+    /// PATH is an HLS playlist that is being written. Publish its stream under NAME until it ends. With --each, go on publishing files as they appear
+    #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     follow: bool,
     /// The file is a version of a live playlist, so an expiry deletes the channel with the last one
     #[arg(long, requires = "channel")]
@@ -113,14 +113,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     }
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
     if args.each {
-        return publish_loose::each(
-            &publisher,
-            &args.path,
-            &args.name,
-            &args.checks,
-            &args.release,
-        )
-        .await;
+        let Args { path, name: folder, checks, release, .. } = args;
+        let loose = publish_loose::Loose { publisher: &publisher, path, folder, checks, release };
+        return if args.follow { loose.follow().await } else { loose.publish().await };
     }
     if args.follow {
         return publish_loose::follow(publisher, &args.path, &args.name, &args.release).await;

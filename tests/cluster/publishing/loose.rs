@@ -176,3 +176,27 @@ fn a_publish_asks_the_registry_little_and_hears_only_of_its_own_rows() {
     let heads = [tables.keys, tables.channels, tables.members, tables.publishers];
     assert_eq!(heads.map(|head| head.rows), [1, 0, 3, 1]);
 }
+
+#[test]
+fn a_file_that_is_being_written_is_published_only_once_it_is_closed() {
+    use std::io::Write;
+
+    let overlay = start(&[]);
+    overlay.write("replays/over.dem", "a whole match");
+    let mut running = fs::File::create(overlay.path("replays/running.dem")).unwrap();
+    running.write_all(b"the first half").unwrap();
+    let each = overlay.line("publish --each replays /studio/replays").succeeds();
+    assert_eq!([&each["new_names"], &each["being_written"]], [1, 1]);
+
+    let follow = ["publish", "--each", "--follow", "replays", "/studio/replays"];
+    let mut follower =
+        overlay.command().current_dir(overlay.path("")).args(follow).spawn().unwrap();
+    overlay.write("replays/next.dem", "another match");
+    eventually("a new file appears", || overlay.get("/studio/replays/next.dem", &[]).is_ok());
+    running.write_all(b", and the second").unwrap();
+    drop(running);
+    let read = || overlay.get("/studio/replays/running.dem", &[]);
+    eventually("the closed file appears", || read().is_ok());
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert_eq!(read().unwrap(), b"the first half, and the second");
+}
