@@ -56,10 +56,11 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     }
     let mut redo = Redo::default();
     let mut text = if args.discard {
-        answers(discard_lost_changes(operator.identity(), &tables).await, &mut silent);
+        answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         "The origins that answered have discarded the lost retires and moves.\n".to_owned()
     } else {
-        let known = answers(lost_changes(operator.identity(), &tables).await, &mut silent);
+        let known =
+            answers(lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         match known.into_iter().flatten().max_by_key(|lost| (lost.reached, lost.has_all_channels)) {
             Some(lost) => {
                 redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;

@@ -439,3 +439,27 @@ fn a_restore_makes_no_paid_folder_free_and_brings_back_no_old_ticket_key() {
         assert_eq!(overlay.get(PAID, &["--ticket", &forged]), Err(6));
     }
 }
+
+/// With three replicas, origins are witnesses, and keep each other in the old era for a while.
+#[test]
+fn a_redo_straight_after_the_restore_waits_for_origins_to_hear_of_it() {
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let mut overlay = Overlay::start_with(|_| {});
+    overlay.publish("/studio/withdrawn", b"withdrawn");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("retire /studio/withdrawn").succeeds();
+    eventually("an origin has heard", || {
+        overlay.metrics(ORIGINS[0]).unwrap().sum("origin_held_bytes") > 0.0
+    });
+    REPLICAS.iter().for_each(|id| overlay.wipe(id));
+    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    let mut redo = overlay.line("registry redo");
+    eventually("the registry is back", || {
+        if redo.code == 5 {
+            redo = overlay.line("registry redo");
+        }
+        redo.code != 5
+    });
+    assert_eq!(redo.succeeds()["retired"][0], "/studio/withdrawn");
+}

@@ -124,12 +124,17 @@ pub enum Request {
     /// Gets [`Success::Bytes`] of the origin's file of changes that the last restore or recovery has
     /// lost, and none at its end or if there is no file. Only the operator may ask. Since level 3.
     LostChanges {
+        /// The era that began then. An origin that is not in it yet is [`Refused::Unavailable`].
+        era: u64,
         /// Where the piece begins.
         offset: u64,
     },
     /// Has the origin forget those lost changes, and gets empty [`Success::Bytes`]. Only the operator
     /// may ask. Since level 3.
-    DiscardLostChanges,
+    DiscardLostChanges {
+        /// As in [`Request::LostChanges`].
+        era: u64,
+    },
     /// Like [`Request::LostChanges`], for its file of the accounts that it last saw. Since level 3.
     KnownAccounts {
         /// Where the piece begins.

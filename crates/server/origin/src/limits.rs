@@ -108,6 +108,9 @@ pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(30);
 /// The publisher is then told to try again.
 pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
 
+/// How long a question about a restore waits for the origin to hear of it. The operator is then told to try again.
+pub const NEW_ERA_TIME_MAX: Duration = Duration::from_secs(15);
+
 /// The pause between passes of repair, which also lets a slow upload finish by itself.
 pub const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 

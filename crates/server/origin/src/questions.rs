@@ -61,11 +61,8 @@ pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>
 }
 
 /// A piece of the file of lost changes, from `offset` on.
-pub async fn lost_changes(replica: &Replica, offset: u64) -> Reply {
-    if offset == 0 {
-        replica.catch_up().await?;
-    }
-    let path = replica.follower.lost_changes_file().ok_or(Refused::Unavailable)?;
+pub async fn lost_changes(replica: &Replica, era: u64, offset: u64) -> Reply {
+    let path = crate::restores::lost_changes_file(replica, era).await?;
     piece_of_file(replica, path, offset).await
 }
 

@@ -6,15 +6,16 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::path::PathBuf;
 
 use ridgeline_durable::state_file;
 use ridgeline_follower::View;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 use ridgeline_upload::{Refused, Reply, Success};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Replica;
-use crate::limits::{INDEX_PAUSE, RETRY_PAUSE};
+use crate::limits::{INDEX_PAUSE, NEW_ERA_TIME_MAX, RETRY_PAUSE};
 use crate::session::disk;
 
 pub async fn run(replica: &Replica) -> Infallible {
@@ -106,10 +107,26 @@ fn save_accounts(replica: &Replica, view: &View) -> io::Result<()> {
     }
 }
 
+/// The file of what was lost when `era` began. Witnesses may keep an origin in the era before for some
+/// seconds, and it has no such file until then.
+pub async fn lost_changes_file(replica: &Replica, era: u64) -> Result<PathBuf, Refused> {
+    let is_in_era = || replica.follower.view().is_some_and(|view| view.bulletin.era == era);
+    let entered = async {
+        loop {
+            if is_in_era()
+                && let Some(path) = replica.follower.lost_changes_file()
+            {
+                return path;
+            }
+            sleep(INDEX_PAUSE).await;
+        }
+    };
+    timeout(NEW_ERA_TIME_MAX, entered).await.or(Err(Refused::Unavailable))
+}
+
 /// Empties the file of lost changes, so that no later restore brings them up again.
-pub async fn discard(replica: &Replica) -> Reply {
-    replica.catch_up().await?;
-    let path = replica.follower.lost_changes_file().ok_or(Refused::Unavailable)?;
+pub async fn discard(replica: &Replica, era: u64) -> Reply {
+    let path = lost_changes_file(replica, era).await?;
     let empty = move |_: &Replica| {
         let Some(LostChanges { reached, branch, .. }) =
             state_file::read(&path, LostChanges::FORMAT)?

@@ -83,8 +83,10 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),
                 Err(refused) => Err(refused),
             },
-            Request::LostChanges { offset } => questions::lost_changes(replica, offset).await,
-            Request::DiscardLostChanges => crate::restores::discard(replica).await,
+            Request::LostChanges { era, offset } => {
+                questions::lost_changes(replica, era, offset).await
+            }
+            Request::DiscardLostChanges { era } => crate::restores::discard(replica, era).await,
             Request::KnownAccounts { offset } => {
                 questions::piece_of_file(replica, replica.accounts_file.clone(), offset).await
             }
@@ -178,7 +180,7 @@ impl Session<'_> {
             Request::Unfinished { .. }
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
-            | Request::DiscardLostChanges
+            | Request::DiscardLostChanges { .. }
             | Request::KnownAccounts { .. }
             | Request::LostChanges { .. } => Err(Refused::NotAllowed),
         };

@@ -18,8 +18,9 @@ use crate::line::{Line, Lines};
 pub async fn lost_changes(
     operator: &Identity,
     tables: &Tables,
+    era: u64,
 ) -> Vec<(Label, Result<Option<LostChanges>, Fault>)> {
-    let request = |offset| Request::LostChanges { offset };
+    let request = |offset| Request::LostChanges { era, offset };
     ask_each(operator, tables, async |line| read_file(line, request, LostChanges::FORMAT).await)
         .await
 }
@@ -36,7 +37,7 @@ pub async fn known_accounts(
 
 async fn read_file<T: DeserializeOwned>(
     line: &mut Line,
-    request: fn(u64) -> Request,
+    request: impl Fn(u64) -> Request,
     format: u8,
 ) -> Result<Option<T>, Fault> {
     let mut bytes = Vec::new();
@@ -57,9 +58,10 @@ async fn read_file<T: DeserializeOwned>(
 pub async fn discard_lost_changes(
     operator: &Identity,
     tables: &Tables,
+    era: u64,
 ) -> Vec<(Label, Result<(), Fault>)> {
     ask_each(operator, tables, async |line| {
-        line.call(&Request::DiscardLostChanges, PATIENCE).await.map(drop)
+        line.call(&Request::DiscardLostChanges { era }, PATIENCE).await.map(drop)
     })
     .await
 }

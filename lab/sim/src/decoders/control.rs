@@ -381,8 +381,8 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::AbandonSpared(publisher),
         upload::Request::Weight(vec![root]),
         upload::Request::KnownAccounts { offset: 9 },
-        upload::Request::LostChanges { offset: 9 },
-        upload::Request::DiscardLostChanges,
+        upload::Request::LostChanges { era: 2, offset: 9 },
+        upload::Request::DiscardLostChanges { era: 2 },
     ];
     let fetches_of_level_3 = [Fetch::Gaps(vec![root]), Fetch::Hashes(root)];
     [
