@@ -60,9 +60,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     tempfile::tempfile().context("cannot make a temporary file")?;
     context.block_on(async {
         let patience = Duration::from_secs(args.timeout);
-        let publisher = Publisher::connect_for(context.config()?, &args.folder, patience)
-            .await
-            .map_err(failed)?;
+        // The key must be for the names in the folder, and not for its own.
+        let sample = args.folder.join("a")?;
+        let publisher =
+            Publisher::connect_for(context.config()?, &sample, patience).await.map_err(failed)?;
         publisher.registry().check_may_change().map_err(registry::failed)?;
         let listener = TcpListener::bind(args.listen)
             .await

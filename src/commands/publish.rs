@@ -106,7 +106,8 @@ fn interruption(args: &Args) -> anyhow::Error {
 
 async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
-    let publisher = Publisher::connect_for(config, &args.name, patience).await;
+    let sample = if args.each { args.name.join("a")? } else { args.name.clone() };
+    let publisher = Publisher::connect_for(config, &sample, patience).await;
     let publisher = publisher.map_err(failed)?;
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;

@@ -14,6 +14,7 @@ use crate::common::{Overlay, eventually, noise, run, text};
 struct Gateway {
     process: Child,
     url: String,
+    key: Value,
 }
 
 impl Drop for Gateway {
@@ -35,8 +36,12 @@ impl Overlay {
             .env("TMPDIR", self.path(""));
         let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
         let line = BufReader::new(process.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-        let url = serde_json::from_str::<Value>(&line).unwrap()["url"].as_str().unwrap().to_owned();
-        Gateway { process, url }
+        let ready: Value = serde_json::from_str(&line).unwrap();
+        Gateway {
+            process,
+            url: ready["url"].as_str().unwrap().into(),
+            key: ready["key_id"].clone(),
+        }
     }
 
     fn token(&self, folder: &str) -> String {
@@ -192,4 +197,15 @@ fn a_killed_gateway_leaves_no_body_behind() {
         let name = file.unwrap().file_name().into_string().unwrap();
         assert!(!name.starts_with("ridgeline-") && !name.starts_with(".tmp"), "{name}");
     }
+}
+
+#[test]
+fn a_gateway_takes_the_key_for_its_very_folder() {
+    let overlay = start(&[]);
+    let added = overlay.line("key add studio --folder /studio/replays --add-only").succeeds();
+    overlay.revoke_key();
+    let gateway = overlay.gateway(&[]);
+    assert_eq!(gateway.key, added["key_id"]);
+    let url = format!("{}/studio/replays/a", gateway.url);
+    assert_eq!(put(&url, &overlay.token("/studio/replays"), b"a", &[]), 201);
 }
