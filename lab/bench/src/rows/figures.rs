@@ -90,3 +90,8 @@ pub(super) const SMALL_FILES: Figure = figure("files/s", small_files);
 fn small_files(reports: &[Value]) -> f64 {
     number(&reports[0]["small_files"][0]["per_second"])
 }
+
+/// What a crowd gets, of what a smaller one does.
+pub(super) const GOODPUT_KEPT: Figure = figure("% of the smaller crowd's goodput", |reports| {
+    100.0 * quiet(reports, GOODPUT) / quiet(&reports[1..], GOODPUT)
+});

@@ -205,6 +205,11 @@ fn tokens() -> Vec<Row> {
         let options = format!("{edge} {PATCH} --attack token-{kind}={rate}");
         attacked(&format!("tokens/{kind}"), &options, &figures)
     };
+    // With no offload, 2,500 such players fill a worker on a Zen 3.
+    let crowd = |players: u32| {
+        let options = "--wire-cores 2 --no-udp-offload --no-flood --line-rate 1-5";
+        format!("bench --rig nic {TWO_CORES} {PATCH} {options} --players {players}")
+    };
     // In so short a file, a blind forger soon hits every player.
     let forged =
         "--real-players --late 100 --files 1 --file-size 4MiB --attack forged-frames=200000";
@@ -216,6 +221,11 @@ fn tokens() -> Vec<Row> {
         beside("greed", 60_000),
         beside("crumbs", 60_000),
         attacked("tokens/forged-frames", &format!("{edge} {forged}"), &figures),
+        row(
+            "tokens/overload",
+            &[&crowd(10_000), &crowd(2500)],
+            &[(GOODPUT_KEPT, AtLeast(80.0)), (PEACE_GBIT, Free), (PEACE_FAILED, Free)],
+        ),
     ]
 }
 

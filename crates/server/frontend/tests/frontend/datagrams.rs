@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
 
+use ridgeline_filter::Tokens;
 use ridgeline_frontend::ServeSettings;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::testing::name;
@@ -418,6 +419,33 @@ fn players_on_a_full_uplink_are_told_that_they_are_in_line() {
         let in_line = Notice::InLine { first: ask.number, last: ask.number };
         player.get(ask).unwrap().notices.contains(&in_line)
     });
+}
+
+#[test]
+fn a_session_in_good_standing_cannot_have_any_number_of_datagrams_read_out_of_turn() {
+    let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish(PATCH, RUN_BYTES);
+    let mut bot = Player::of(&edge);
+    // It waits half a second for each turn, and one that is kept waiting runs up no debt.
+    let ask = Request::Frames(bot.ask(PATCH, 0, 0..RUN_FRAMES_MAX));
+    bot.send(&[ask]);
+    bot.until(|answer| !answer.frames.is_empty());
+    for _ in 0..200 {
+        bot.send(&[]);
+    }
+    eventually(|| edge.metric("udp_excess_total") > 0);
+}
+
+#[test]
+fn a_session_that_shows_only_a_welcomes_token_is_sent_its_own() {
+    let edge = Edge::start();
+    let player = Player::of(&edge);
+    assert!(!Tokens::is_for_session(player.header.token));
+    for _ in ["the first notices", "those were lost"] {
+        player.send(&[]);
+        assert!(Tokens::is_for_session(player.message().0.token));
+    }
 }
 
 #[test]
