@@ -71,6 +71,9 @@ pub const READ_AHEAD_GROWTH: f64 = 4.0;
 /// What may be read ahead of a new reader on trust.
 pub const TRUSTED_BYTES: usize = OPENING_RUNS as usize * RUN_BYTES;
 
+/// One that states its rate gets no more than it takes in this time: a trip to a far origin.
+pub const TRUSTED_TIME: Duration = Duration::from_millis(250);
+
 /// A reader that has taken nothing for this long, as between two parts of a video, is new again.
 pub const NEW_AGAIN_AFTER: Duration = Duration::from_secs(5);
 

@@ -15,7 +15,7 @@ use tokio::task::{AbortHandle, spawn_local};
 use crate::id::RunId;
 use crate::limits::{
     NEW_AGAIN_AFTER, PIECE_TIME, READ_AHEAD_BYTES_MAX, READ_AHEAD_BYTES_MIN, READ_AHEAD_GROWTH,
-    READ_AHEAD_TIME_MAX, SLOW_PAYLOAD_BYTES, TRUSTED_BYTES,
+    READ_AHEAD_TIME_MAX, SLOW_PAYLOAD_BYTES, TRUSTED_BYTES, TRUSTED_TIME,
 };
 use crate::recent::Recent;
 use crate::{Speed, Worker};
@@ -42,13 +42,23 @@ pub struct Reader {
     pace: Cell<Pace>,
     /// What was missed for it on trust, until it has shown that it is fast.
     trusted: Cell<usize>,
+    /// The most that is read ahead of it on trust.
+    trusted_max: Cell<usize>,
 }
 
 impl Reader {
     /// One that has read nothing.
     pub fn new(worker: Rc<Worker>) -> Rc<Self> {
         let (missed_bytes, proof, guesses, pace, trusted) = Default::default();
-        Rc::new(Self { worker, missed_bytes, proof, guesses, pace, trusted })
+        Rc::new(Self {
+            worker,
+            missed_bytes,
+            proof,
+            guesses,
+            pace,
+            trusted,
+            trusted_max: TRUSTED_BYTES.into(),
+        })
     }
 
     /// The bytes that were asked of a parent or the disk for it since the last call. They have taken
@@ -65,17 +75,23 @@ impl Reader {
         }
     }
 
+    /// Notes that it has asked to be sent no more than this many bytes a second.
+    pub fn note_stated_rate(&self, rate: f64) {
+        self.trusted_max.set(TRUSTED_BYTES.min((rate * TRUSTED_TIME.as_secs_f64()) as usize));
+    }
+
     /// What may be missed for it. A new reader's rate is not known, so it gets a flying start, for as
     /// long as few others have lately had one and not used it.
     pub fn allowance(&self, now: Time) -> Allowance {
         let (cache, pace) = (&self.worker.relay.cache, self.pace.get());
         let earned = pace.allowance(now, cache.read_ahead_time(now).as_secs_f64());
-        if earned.ahead < TRUSTED_BYTES
+        let ahead = self.trusted_max.get();
+        if earned.ahead < ahead
             && pace.is_new(now)
             && self.worker.backlog().is_zero()
             && cache.may_trust(now)
         {
-            return Allowance { ahead: TRUSTED_BYTES, piece: RUN_BYTES, is_on_trust: true };
+            return Allowance { ahead, piece: RUN_BYTES.min(ahead / 2), is_on_trust: true };
         }
         earned
     }

@@ -272,6 +272,7 @@ impl OpenAsks {
                     Ok(job) => {
                         self.has_begun = true;
                         to.session.asker.note_found();
+                        to.session.reader.note_stated_rate(job.bytes_per_second());
                         self.queue.push_back(job);
                     }
                     Err(why) => self.refuse(to.session, ask.number, why),

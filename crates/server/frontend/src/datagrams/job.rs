@@ -54,6 +54,11 @@ impl Job {
         Label::common(self.listed.file.name_id(), self.run)
     }
 
+    /// Its pace, which is infinite if it has none.
+    pub fn bytes_per_second(&self) -> f64 {
+        FRAME_PAYLOAD_BYTES as f64 / self.pacing.pause_after(1).as_secs_f64()
+    }
+
     /// Whether its next frame is one of the proof.
     pub fn wants_proof(&self) -> bool {
         self.frames.start < PROOF_FRAMES
