@@ -171,6 +171,17 @@ impl Blocks {
         }
     }
 
+    /// Forgets the reads of a run that has been framed. It stays only if others still read it unframed.
+    pub fn put_on_probation(&mut self, run: &Run) {
+        run.reads.store(self.bar(), Relaxed);
+        let Some(number) = run.extent.as_ref().map(|at| at.block.number) else { return };
+        let main = &mut self.queues[Queue::Main as usize];
+        if let Some(place) = main.iter().position(|queued| *queued == number) {
+            main.remove(place);
+            self.queues[Queue::Probation as usize].push_back(number);
+        }
+    }
+
     pub fn revoke(&mut self, index: &Index, keys: &HashSet<KeyId>) {
         self.revoked.extend(keys);
         self.purge(index, |file| keys.contains(&file.key));

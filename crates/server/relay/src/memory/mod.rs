@@ -125,7 +125,12 @@ impl Cache {
             }
             fits
         };
-        self.framed.frame((file, number), &self.index, make_room)
+        let framed = self.framed.frame((file, number), &self.index, make_room)?;
+        let pieces = self.index.whole(&RunId::of(file, number), file.run_indexes(number));
+        for piece in pieces.unwrap_or_default() {
+            self.blocks.lock().put_on_probation(&piece);
+        }
+        Some(framed)
     }
 
     /// Lets go of framed runs that are no longer read, and gives the memory that the rest take.
