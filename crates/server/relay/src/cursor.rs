@@ -11,7 +11,7 @@ use bytes::Bytes;
 use ridgeline_proof::BoundFile;
 use ridgeline_proof::limits::RUN_BYTES;
 
-use crate::{FramedRun, Listed, Payload, Reader, Run, Speed};
+use crate::{FramedRun, Listed, Reader, Run};
 
 /// The bursts after which a reader looks again for ready frames that were not there.
 const LOOK_EVERY: u8 = 4;
@@ -74,9 +74,13 @@ impl Cursor {
         self.reader.proof(&self.listed.file, self.number)
     }
 
-    /// The verified segments at the front of `indexes`, if the first is here. `is_repeat` says that this
-    /// reader has had them before, so that it shows no popularity.
-    pub fn take(&mut self, mut indexes: Range<u32>, is_repeat: bool) -> Option<Payload> {
+    /// The verified segments at the front of `indexes` and their piece, if the first is here. `is_repeat`
+    /// says that this reader has had them before, so that it shows no popularity.
+    pub fn take(
+        &mut self,
+        indexes: Range<u32>,
+        is_repeat: bool,
+    ) -> Option<(Weak<Run>, Range<u32>)> {
         let relay = &self.reader.worker.relay;
         let first = indexes.start;
         let known = self.piece.upgrade();
@@ -84,8 +88,7 @@ impl Cursor {
             known.filter(|piece| !piece.is_discarded() && !piece.verified(&indexes).is_empty());
         let is_new = known.is_none();
         let piece = known.or_else(|| relay.cache.get(&self.listed.file, first))?;
-        let payload = piece.take(&mut indexes, usize::MAX, Speed::Fast)?;
-        let taken = first..indexes.start;
+        let taken = Some(piece.verified(&indexes)).filter(|taken| !taken.is_empty())?;
         if is_new {
             self.piece = Arc::downgrade(&piece);
             if !is_repeat {
@@ -96,7 +99,7 @@ impl Cursor {
             }
         }
         self.misses += piece.note_taken(&taken);
-        Some(payload)
+        Some((self.piece.clone(), taken))
     }
 
     /// Counts segments whose first frame has been sent as hits or misses.

@@ -96,6 +96,11 @@ impl Reader {
         earned
     }
 
+    /// Whether the cache turns over so fast that what is here now may be gone within a second.
+    pub fn is_memory_short(&self, now: Time) -> bool {
+        self.worker.relay.cache.read_ahead_time(now) < READ_AHEAD_TIME_MAX
+    }
+
     /// The most that it should be handed at once, which is pinned until it has left, and its speed.
     pub fn appetite(&self, now: Time) -> (usize, Speed) {
         match self.pace.get().allowance(now, 0.0).piece {

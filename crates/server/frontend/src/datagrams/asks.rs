@@ -16,8 +16,8 @@ use ridgeline_proof::{NameId, Time};
 use ridgeline_relay::{Cursor, FramedRun, Listed, Lookup};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
-    FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk, encode_counted,
-    encode_frames,
+    FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk,
+    encode_counted, encode_frames,
 };
 
 use super::challenges::Challenges;
@@ -144,8 +144,11 @@ impl OpenAsks {
         loop {
             self.poll_misses(cx, to);
             let missed = self.misses.len();
+            let sent = to.challenges.sent();
             let sending = self.send_queue(cx, to);
-            if self.misses.len() == missed {
+            // What it has been sent makes room to fetch further ahead.
+            let may_fetch = missed > 0 && to.challenges.sent() > sent;
+            if self.misses.len() == missed && !may_fetch {
                 return if sending == Pause::Done { reading } else { sending };
             }
         }
@@ -336,8 +339,7 @@ impl OpenAsks {
         Pause::Done
     }
 
-    /// How long its next burst must wait for its pace. Ready frames can wait in the timetable instead,
-    /// unless the uplink is full: turns must then be taken when they are given.
+    /// How long its next burst must wait for its pace, unless it can wait in the timetable.
     fn pacing_wait(&self, to: &Answering, job: &Job, is_ready: bool) -> Option<Duration> {
         let timetable = to.outbox.timetable();
         if timetable.is_due(self.next_burst_at) {
@@ -345,15 +347,11 @@ impl OpenAsks {
         }
         let wait = self.next_burst_at - timetable.clock();
         let reach = job.pacing.pause_after(TIMETABLE_FRAMES_MAX).min(TIMETABLE_REACH);
-        if !is_ready || to.session.local.turns.is_uplink_full(to.now) {
-            Some(wait)
-        } else if wait > reach {
-            Some(wait - reach / 4)
-        } else if !timetable.has_room(self.next_burst_at) {
-            Some(wait)
-        } else {
-            None
+        if wait > reach {
+            return Some(wait - reach / 4);
         }
+        let will_stay = is_ready || !to.session.reader.is_memory_short(to.now);
+        if will_stay && timetable.has_room(self.next_burst_at) { None } else { Some(wait) }
     }
 
     fn send_burst(
@@ -367,23 +365,24 @@ impl OpenAsks {
         let cursor = self.cursor.as_mut().expect("it has been moved to the job's run");
         let earliest = to.outbox.timetable().clock().saturating_sub(PACING_SLACK);
         let leaves_at = self.next_burst_at.max(earliest);
-        let ready = ready.map(|run| (run, leaves_at));
-        let cost_before = to.outbox.cost();
-        let Some(burst) = job.send_burst(ready, cursor, most, (to.outbox, to.route)) else {
+        let Some(burst) = job.next_burst(ready, cursor, most) else {
             self.notices.push(Notice::Fetching(job.number));
             return self.misses.wait_for(job);
         };
-        let content = job.file_bytes(burst.frames.clone());
+        let frames = burst.frames.clone();
+        let cost = to.outbox.add_at(leaves_at, to.route, burst);
+        let content = job.file_bytes(frames.clone());
         let content = (content.end - content.start) as usize;
-        to.challenges.note_sent(burst.bytes);
+        let proof_frames = (frames.start..frames.end.min(PROOF_FRAMES)).len();
+        let framing = frames.len() * FRAME_HEADER_BYTES + proof_frames * FRAME_PAYLOAD_BYTES;
+        to.challenges.note_sent(content + framing);
         session.note_content(content);
         // A turn of short or copied bursts must take the worker no longer than any other.
-        let cost = turn_bytes(to.outbox.cost() - cost_before).min(BURST_BYTES_MAX);
-        session.asker.spend(cost.saturating_sub(content));
+        session.asker.spend(turn_bytes(cost).min(BURST_BYTES_MAX).saturating_sub(content));
         session.reader.note_taken(now, content);
         self.misses.note_sent(content);
-        self.next_burst_at = leaves_at + job.pacing.pause_after(burst.frames.len());
-        self.usage.note_sent(session, &job, burst.frames);
+        self.next_burst_at = leaves_at + job.pacing.pause_after(frames.len());
+        self.usage.note_sent(session, &job, frames);
         if !job.frames.is_empty() {
             self.queue.push_front(job);
         }

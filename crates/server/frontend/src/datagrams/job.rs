@@ -3,18 +3,16 @@
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_relay::{Cursor, Fate, FramedRun, Listed};
 use ridgeline_wire::datagram::{
-    FramesAsk, Label, PROOF_FRAMES, Pacing, RunLayout, SEGMENT_FRAMES, encode_frames,
+    FRAME_PAYLOAD_BYTES, FramesAsk, Label, PROOF_FRAMES, Pacing, RunLayout, SEGMENT_FRAMES,
 };
 use ridgeline_wire::{Refusal, Span};
 
-use super::outbox::Outbox;
-use super::socket::Route;
+use super::burst::{Burst, Source, Unframed};
 use crate::asks::dishonest;
 use crate::limits::BURST_FRAMES_MAX;
 use crate::session::Session;
@@ -29,13 +27,6 @@ pub(super) struct Job {
     pub is_repair: bool,
     label: Label,
     layout: RunLayout,
-}
-
-/// Frames that have been put in the outbox.
-pub(super) struct Burst {
-    pub frames: Range<u16>,
-    /// Their length, with headers and padding.
-    pub bytes: usize,
 }
 
 impl Job {
@@ -95,60 +86,43 @@ impl Job {
         if will_do { cursor.framed() } else { None }
     }
 
-    /// Puts up to `most` of its next frames in the outbox: the `ready` ones, for their time of the pacing
-    /// clock, or else copies. `None` if memory lacks the first.
-    pub fn send_burst(
+    /// Takes up to `most` of its next frames: the `ready` ones, or else as many as memory has unframed.
+    /// `None` if it lacks the first.
+    pub fn next_burst(
         &mut self,
-        ready: Option<(Arc<FramedRun>, Duration)>,
+        ready: Option<Arc<FramedRun>>,
         cursor: &mut Cursor,
         most: usize,
-        (outbox, to): (&mut Outbox, Route),
     ) -> Option<Burst> {
         let paced = if self.pacing.burst == 0 { u16::MAX } else { self.pacing.burst.into() };
         let count = self.frames.len().min(most).min(paced.min(BURST_FRAMES_MAX).into());
-        let frames = self.frames.start..self.frames.start + count as u16;
-        let burst = match ready {
-            Some((run, time)) => {
-                Burst { bytes: outbox.add_ready_at(time, to, run, frames.clone()), frames }
-            }
-            None => self.copy(cursor, frames, (outbox, to))?,
+        let mut frames = self.frames.start..self.frames.start + count as u16;
+        let source = match ready {
+            Some(run) => Source::Ready(Arc::downgrade(&run)),
+            None => Source::Unframed(Box::new(self.find_unframed(cursor, &mut frames)?)),
         };
         let begun = |frame: u16| frame.saturating_sub(PROOF_FRAMES).div_ceil(SEGMENT_FRAMES);
-        cursor.count((begun(burst.frames.end) - begun(burst.frames.start)).into());
-        self.frames.start = burst.frames.end;
-        Some(burst)
+        cursor.count((begun(frames.end) - begun(frames.start)).into());
+        self.frames.start = frames.end;
+        Some(Burst { frames, source })
     }
 
-    /// Frames as many of `frames` as lie together in memory.
-    fn copy(
-        &self,
-        cursor: &mut Cursor,
-        mut frames: Range<u16>,
-        (outbox, to): (&mut Outbox, Route),
-    ) -> Option<Burst> {
+    /// Cuts `frames` down to those that memory has, if it has the first.
+    fn find_unframed(&self, cursor: &mut Cursor, frames: &mut Range<u16>) -> Option<Unframed> {
+        let Self { label, layout, .. } = *self;
         let proof = if self.wants_proof() { Some(cursor.proof()?) } else { None };
-        let segments = self.layout.segments_of(frames.clone());
-        let payload = cursor.take(segments.clone(), self.is_repair);
-        let honest = payload.as_deref().unwrap_or_default();
-        let altered = dishonest::payload(honest);
-        let content = altered.as_deref().unwrap_or(honest);
-        let count = content.len().div_ceil(SEGMENT_BYTES) as u32;
-        let here = self.layout.frames_of(segments.start..segments.start + count);
-        frames.end = frames.end.min(here.end);
-        if frames.is_empty() {
+        let mut segments = layout.segments_of(frames.clone());
+        let mut pieces = Vec::new();
+        while !segments.is_empty()
+            && let Some((piece, taken)) = cursor.take(segments.clone(), self.is_repair)
+        {
+            segments.start = taken.end;
+            pieces.push((piece, taken));
+        }
+        frames.end = frames.end.min(layout.frames_of(segments).start);
+        if frames.start >= frames.end {
             return None;
         }
-        let bytes = outbox.add(to, |buffer| {
-            let start = buffer.len();
-            if let Some(proof) = proof {
-                let counted = self.layout.counted_proof(&dishonest::proof(proof));
-                let first = self.layout.proof_frames().start;
-                encode_frames(self.label, (first, &counted), &frames, (buffer, start));
-            }
-            for segment in here.step_by(SEGMENT_FRAMES.into()).zip(content.chunks(SEGMENT_BYTES)) {
-                encode_frames(self.label, segment, &frames, (buffer, start));
-            }
-        });
-        Some(Burst { frames, bytes })
+        Some(Unframed { key: self.listed.file.key, label, layout, proof, pieces })
     }
 }

@@ -9,9 +9,10 @@
 //! | `socket`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
 //! | `table` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
-//! | `asks`, `job`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
+//! | `asks`, `job`, `burst`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
 
 mod asks;
+mod burst;
 mod challenges;
 mod job;
 mod misses;

@@ -14,12 +14,13 @@ use nix::errno::Errno;
 use nix::sys::socket::{
     ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
 };
-use ridgeline_proof::Time;
+use ridgeline_proof::{KeyId, Time};
 use ridgeline_relay::FramedRun;
 use ridgeline_wire::datagram::FRAME_BYTES;
 
+use super::burst::{Burst, Source};
 use super::socket::{Route, batch_headers, set_option};
-use super::timetable::{ReadyBurst, Timetable};
+use super::timetable::Timetable;
 use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT};
 use crate::worker::Local;
 
@@ -48,6 +49,8 @@ pub(super) struct Outbox {
     local: Rc<Local>,
     socket: SendingSocket,
     timetable: Timetable,
+    /// Empty between calls.
+    due: Vec<(Route, Burst)>,
     manner: Manner,
     peers: Vec<Option<SockaddrStorage>>,
     contents: Vec<Content>,
@@ -66,6 +69,7 @@ impl Outbox {
             local,
             socket: SendingSocket::new(socket),
             timetable: Timetable::new(Time::now()),
+            due: Vec::new(),
             manner: Manner::default(),
             peers: Vec::new(),
             contents: Vec::new(),
@@ -78,66 +82,77 @@ impl Outbox {
 
     /// Adds what `write` appends to a buffer, and gives its length. Past a frame's length it is a burst.
     pub fn add(&mut self, to: Route, write: impl FnOnce(&mut Vec<u8>)) -> usize {
-        self.make_room(Manner { own_address: to.own, is_zero_copy: false });
-        let start = self.copied.len();
-        write(&mut self.copied);
-        let bytes = start..self.copied.len();
-        self.push(to, bytes.len(), Content::Copied(bytes))
+        let bytes = self.add_copy(to, write);
+        self.add_cost(bytes.div_ceil(FRAME_BYTES), false);
+        bytes
     }
 
     pub fn timetable(&self) -> &Timetable {
         &self.timetable
     }
 
-    /// Takes ready frames that are to leave at `time` of the pacing clock, and gives their length.
-    pub fn add_ready_at(
-        &mut self,
-        time: Duration,
-        to: Route,
-        run: Arc<FramedRun>,
-        frames: Range<u16>,
-    ) -> usize {
+    /// Takes a burst that is to leave at `time` of the pacing clock, and gives what sending it costs.
+    /// The caller has just checked its key.
+    pub fn add_at(&mut self, time: Duration, to: Route, burst: Burst) -> Duration {
+        let is_zero_copy = matches!(burst.source, Source::Ready(_)) && self.has_zero_copy(to);
+        let cost = self.add_cost(burst.frames.len(), is_zero_copy);
         if self.timetable.is_due(time) {
-            return self.add_ready(to, run, frames);
+            self.add_burst(to, burst, |_, _| true);
+        } else {
+            self.timetable.add(time, (to, burst), cost);
         }
-        let bytes = run.frames(frames.clone()).len();
-        let cost = self.add_cost(bytes, self.has_zero_copy(to));
-        self.timetable.add(time, ReadyBurst { to, run: Arc::downgrade(&run), frames }, cost);
-        bytes
+        cost
     }
 
     /// Moves the pacing clock on, and adds the bursts that are due and may still be sent.
     pub fn add_due(&mut self, now: Time) {
-        let mut due = Vec::new();
+        let mut due = std::mem::take(&mut self.due);
         self.timetable.advance(now, |burst| due.push(burst));
         let mut allowed = None;
-        for ReadyBurst { to, run, frames } in due {
-            let Some(run) = run.upgrade() else { continue };
-            // A key is checked once for each system call.
-            if allowed != Some(run.key()) || self.contents.len() == BATCH {
-                let directory = self.local.shared.relay.directory();
-                allowed = directory.may_use(Time::now(), run.key()).ok().map(|()| run.key());
+        for (to, burst) in due.drain(..) {
+            self.add_burst(to, burst, |outbox, key| {
+                // A key is checked once for each system call.
+                if allowed != Some(key) || outbox.contents.is_empty() {
+                    let directory = outbox.local.shared.relay.directory();
+                    allowed = directory.may_use(Time::now(), key).ok().map(|()| key);
+                }
+                allowed.is_some()
+            });
+        }
+        self.due = due;
+    }
+
+    fn add_burst(&mut self, to: Route, burst: Burst, may_use: impl FnOnce(&Self, KeyId) -> bool) {
+        let Burst { frames, source } = burst;
+        let is_zero_copy = matches!(source, Source::Ready(_)) && self.has_zero_copy(to);
+        self.make_room(Manner { own_address: to.own, is_zero_copy });
+        match source {
+            Source::Ready(run) => {
+                if let Some(run) = run.upgrade().filter(|run| may_use(self, run.key())) {
+                    self.push(to, Content::Ready(run, frames));
+                }
             }
-            if allowed.is_some() {
-                self.add_ready(to, run, frames);
+            Source::Unframed(content) if may_use(self, content.key) => {
+                self.add_copy(to, |buffer| content.encode(&frames, buffer));
             }
+            Source::Unframed(_) => {}
         }
     }
 
-    fn add_ready(&mut self, to: Route, run: Arc<FramedRun>, frames: Range<u16>) -> usize {
-        let is_zero_copy = self.has_zero_copy(to);
-        self.make_room(Manner { own_address: to.own, is_zero_copy });
-        self.push(to, run.frames(frames.clone()).len(), Content::Ready(run, frames))
+    fn add_copy(&mut self, to: Route, write: impl FnOnce(&mut Vec<u8>)) -> usize {
+        self.make_room(Manner { own_address: to.own, is_zero_copy: false });
+        let start = self.copied.len();
+        write(&mut self.copied);
+        let end = self.copied.len();
+        if end > start {
+            self.push(to, Content::Copied(start..end));
+        }
+        end - start
     }
 
     /// What a slow player's burst costs to send, in the dearer manner.
     pub fn short_burst_cost(&self) -> Duration {
         self.frame_times[0].max(self.frame_times[1]) * 2 * SEND_COST_FRAMES as u32
-    }
-
-    /// What sending will cost for all that was added since [`Outbox::cost_of`].
-    pub fn cost(&self) -> Duration {
-        self.cost
     }
 
     /// What the work since the last call has cost, if it took `elapsed`. It pays for sending what it
@@ -155,16 +170,13 @@ impl Outbox {
         }
     }
 
-    fn push(&mut self, to: Route, bytes: usize, content: Content) -> usize {
+    fn push(&mut self, to: Route, content: Content) {
         self.peers.push(Some(to.peer.into()));
         self.contents.push(content);
-        self.add_cost(bytes, self.manner.is_zero_copy);
-        bytes
     }
 
-    fn add_cost(&mut self, bytes: usize, is_zero_copy: bool) -> Duration {
-        let frames = bytes.div_ceil(FRAME_BYTES) + SEND_COST_FRAMES;
-        let cost = self.frame_times[usize::from(is_zero_copy)] * frames as u32;
+    fn add_cost(&mut self, frames: usize, is_zero_copy: bool) -> Duration {
+        let cost = self.frame_times[usize::from(is_zero_copy)] * (frames + SEND_COST_FRAMES) as u32;
         self.cost += cost;
         cost
     }

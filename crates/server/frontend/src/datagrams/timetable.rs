@@ -1,4 +1,4 @@
-//! Bursts of ready frames that are paid for, and wait only for the time that their player has set.
+//! Bursts that are paid for, and wait only for the time that their player has set.
 //!
 //! Visiting a session costs more than a send, since little of it is in the processor's caches. So one
 //! visit accounts for all the bursts of the next half second, and leaves them here, in a slot for each
@@ -7,13 +7,11 @@
 //! Pacing goes by the timetable's own clock, which stands still while the worker is held up for long.
 //! Otherwise all of a player's bursts would then leave together, and overflow that player's queue.
 
-use std::ops::Range;
-use std::sync::Weak;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
-use ridgeline_relay::FramedRun;
 
+use super::burst::Burst;
 use super::socket::Route;
 use crate::limits::{TIMETABLE_CATCH_UP, TIMETABLE_REACH, TIMETABLE_SLOT_COST_MAX};
 
@@ -22,14 +20,7 @@ const SLOTS: usize = TIMETABLE_REACH.as_millis() as usize + 2;
 /// It bounds the memory, however cheap sends seem to be.
 const SLOT_BURSTS_MAX: usize = 512;
 
-pub(super) struct ReadyBurst {
-    pub to: Route,
-    /// A run that is purged meanwhile is not sent.
-    pub run: Weak<FramedRun>,
-    pub frames: Range<u16>,
-}
-
-pub(super) struct Timetable<T = ReadyBurst> {
+pub(super) struct Timetable<T = (Route, Burst)> {
     slots: Vec<Vec<T>>,
     /// What the bursts of each slot will cost to send.
     costs: Vec<Duration>,
