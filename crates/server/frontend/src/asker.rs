@@ -127,9 +127,9 @@ impl Asker {
         self.credit.spend(bytes);
     }
 
-    /// What it has spent beyond its last turn.
-    pub fn overdraft(&self) -> usize {
-        self.credit.overdraft()
+    /// What is left of its turn.
+    pub fn credit(&self) -> &Credit {
+        &self.credit
     }
 
     pub fn note_request(&self) {

@@ -86,6 +86,19 @@ impl Credit {
         self.largest.update(|largest| largest.max(bytes));
     }
 
+    /// Adds bytes that no turn has given.
+    pub fn lend(&self, bytes: usize) {
+        self.bytes.update(|left| left + bytes as isize);
+        self.step.set(TURN_BYTES_MIN);
+    }
+
+    /// Takes back as many of the `lent` bytes as are left, and gives how many were spent.
+    pub fn take_back(&self, lent: usize) -> usize {
+        let left = self.bytes.get().clamp(0, lent as isize);
+        self.bytes.update(|bytes| bytes - left);
+        lent - left as usize
+    }
+
     pub fn forfeit(&self) {
         self.bytes.update(|left| left.min(0));
     }
@@ -161,6 +174,11 @@ impl Turns {
     /// Whether turns have lately had to wait for the uplink.
     pub fn is_uplink_full(&self, now: Time) -> bool {
         now < self.uplink_full_until.get()
+    }
+
+    /// Whether anyone but a debtor would get a turn at once.
+    pub fn is_line_empty(&self, now: Time) -> bool {
+        !self.scheduler().has_waiting() && self.uplink.backlog(now).is_zero()
     }
 
     /// Deals out turns for ever.

@@ -42,7 +42,7 @@ pub(crate) use self::socket::bind;
 use self::socket::{Inbox, Route};
 use self::table::Table;
 use crate::limits::{
-    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX, SWEEP_EVERY,
+    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX, SPARE_BYTES, SWEEP_EVERY,
     WELCOMES_PER_SECOND,
 };
 use crate::worker::Local;
@@ -56,6 +56,8 @@ struct Output {
     /// The key from which challenges are drawn.
     secret: RandomState,
     welcomes: Budget,
+    /// What this round may still give out without the line.
+    spare_bytes: usize,
 }
 
 impl Output {
@@ -129,6 +131,7 @@ impl Port {
                 outbox: Outbox::new(local.clone(), socket.clone()),
                 tokens: token_key.now(),
                 clock: now,
+                spare_bytes: 0,
                 secret: RandomState::new(),
                 welcomes: Budget::new(WELCOMES_PER_SECOND, WELCOMES_PER_SECOND),
             },
@@ -192,6 +195,7 @@ impl Port {
 
     fn round(&mut self, reading_time: Duration) -> Received {
         self.output.tokens = self.token_key.now();
+        self.output.spare_bytes = SPARE_BYTES;
         let mut received = Received::default();
         let read_until = Time::now() + reading_time;
         while self.receive(&mut received) == BATCH {

@@ -20,7 +20,8 @@ use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
 use crate::limits::{
     BURST_WAIT_MAX, DATAGRAM_BYTES, DATAGRAM_COST, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX,
-    OVERDRAFT_BYTES_MAX, QUIET_MAX, TURN_BYTES_MIN, UNCHARGED_TIME_MAX, turn_bytes,
+    OVERDRAFT_BYTES_MAX, QUIET_MAX, SPARE_TURN_BYTES, TURN_BYTES_MIN, UNCHARGED_TIME_MAX,
+    turn_bytes,
 };
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
@@ -125,7 +126,7 @@ impl Player {
         self.uncharged.0 += DATAGRAM_COST;
         let asker = &self.session.asker;
         asker.spend(DATAGRAM_BYTES);
-        if !asker.may_ask(cx, now) && asker.overdraft() > OVERDRAFT_BYTES_MAX {
+        if !asker.may_ask(cx, now) && asker.credit().overdraft() > OVERDRAFT_BYTES_MAX {
             return Next::Ignore;
         }
         let is_debtor = asker.is_debtor();
@@ -178,10 +179,7 @@ impl Player {
         let now = began;
         let sent = self.challenges.sent();
         let content = self.session.asker.content();
-        let Self { session, route, challenges, .. } = self;
-        let outbox = &mut output.outbox;
-        let mut answering = Answering { now, session, route: *route, outbox, challenges };
-        let pause = self.asks.answer(cx, &mut answering);
+        let pause = self.answer(cx, now, output);
         let has_stopped = std::mem::replace(&mut self.pause, pause) != pause;
         if self.session.asker.content() > content {
             self.sent_content_at = now;
@@ -219,6 +217,21 @@ impl Player {
             Pause::Until(time) => Some(time),
             _ => self.in_line_notice_at,
         }
+    }
+
+    /// While nobody waits, it does not go through the line, which costs as much as a send.
+    fn answer(&mut self, cx: &mut Context, now: Time, output: &mut Output) -> Pause {
+        let Self { session, route, challenges, .. } = self;
+        let mut lent = 0;
+        if !session.asker.is_debtor() && session.local.turns.is_line_empty(now) {
+            lent = output.spare_bytes.min(SPARE_TURN_BYTES);
+            session.asker.credit().lend(lent);
+        }
+        let outbox = &mut output.outbox;
+        let mut answering = Answering { now, session, route: *route, outbox, challenges };
+        let pause = self.asks.answer(cx, &mut answering);
+        output.spare_bytes -= session.asker.credit().take_back(lent);
+        pause
     }
 
     /// Whether its account can be kept less closely, which saves much of what a request costs.

@@ -40,6 +40,12 @@ pub const BURST_BYTES_MAX: usize = 16 * DATAGRAM_BYTES;
 /// last turn is muted: after 48 to 64 datagrams.
 pub const OVERDRAFT_BYTES_MAX: usize = 64 * DATAGRAM_BYTES;
 
+/// What one round may give out without the line, while nobody waits in it.
+pub const SPARE_BYTES: usize = turn_bytes(super::BURST);
+
+/// The most of that which a session gets at once.
+pub const SPARE_TURN_BYTES: usize = super::TURN_BYTES_MAX / 2;
+
 /// The part of a turn that so much of the worker's time uses up.
 pub const fn turn_bytes(time: Duration) -> usize {
     time.as_nanos() as usize * super::BYTES_PER_NANOSECOND
