@@ -69,6 +69,11 @@ impl Cursor {
         Some(framed)
     }
 
+    /// Where those were last found, for a prefetch.
+    pub fn framed_address(&self) -> *const FramedRun {
+        self.framed.as_ptr()
+    }
+
     /// The run's encoded proof, if it is here.
     pub fn proof(&self) -> Option<Bytes> {
         self.reader.proof(&self.listed.file, self.number)

@@ -24,6 +24,7 @@ use super::challenges::Challenges;
 use super::job::Job;
 use super::misses::Misses;
 use super::outbox::Outbox;
+use super::prefetch::prefetch;
 use super::socket::Route;
 use super::usage::Usage;
 use crate::asks::dishonest;
@@ -93,6 +94,18 @@ impl OpenAsks {
     pub fn len(&self) -> usize {
         let looked_up = self.records.len() + self.files.len();
         self.unread.len() + looked_up + self.queue.len() + self.misses.len()
+    }
+
+    pub fn prefetch_parts(&self) {
+        prefetch(self.unread.as_slices().0.as_ptr());
+        prefetch(self.queue.as_slices().0.as_ptr());
+        if let Some(listed) = &self.last_file {
+            prefetch(Rc::as_ptr(listed));
+        }
+        if let Some(cursor) = &self.cursor {
+            prefetch(cursor.framed_address());
+        }
+        self.usage.prefetch_parts();
     }
 
     pub fn push(&mut self, request: Numbered) {

@@ -7,7 +7,7 @@
 //! |---|---|
 //! | this one | Rounds, tokens, and answers to those who have no session |
 //! | `socket`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
-//! | `table` | Who has a session, and when it is served |
+//! | `table`, `prefetch` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
 //! | `asks`, `job`, `burst`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
 
@@ -19,6 +19,7 @@ mod misses;
 mod numbers;
 mod outbox;
 mod player;
+mod prefetch;
 mod socket;
 mod table;
 mod timetable;
@@ -220,6 +221,7 @@ impl Port {
         let mut dropped = 0;
         let batch = inbox.receive(socket);
         output.outbox.add_due(Time::now());
+        table.prefetch(batch.clone().flatten().map(|(route, _)| route.peer));
         output.charge_nobody();
         for datagram in batch {
             count += 1;

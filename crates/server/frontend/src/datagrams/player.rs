@@ -16,6 +16,7 @@ use super::Output;
 use super::asks::{Answering, Numbered, OpenAsks, Pause};
 use super::challenges::Challenges;
 use super::numbers::SeenNumbers;
+use super::prefetch::prefetch;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
 use crate::limits::{
@@ -108,6 +109,13 @@ impl Player {
             reported_at: now,
             uncharged: Default::default(),
         })
+    }
+
+    /// Prefetches what it points to, and a request needs.
+    pub fn prefetch_parts(&self) {
+        prefetch(self.session.asker.credit());
+        prefetch(Rc::as_ptr(&self.session.reader));
+        self.asks.prefetch_parts();
     }
 
     pub fn open_asks(&self) -> usize {

@@ -108,7 +108,10 @@ impl Inbox {
     }
 
     /// Reads what has come, up to [`BATCH`] datagrams. One that is too long to be true is `None`.
-    pub fn receive(&mut self, socket: &UdpSocket) -> impl Iterator<Item = Option<(Route, &[u8])>> {
+    pub fn receive(
+        &mut self,
+        socket: &UdpSocket,
+    ) -> impl Iterator<Item = Option<(Route, &[u8])>> + Clone {
         self.received.clear();
         let mut slices = self.buffers.each_mut().map(|buffer| [IoSliceMut::new(buffer)]);
         let flags = MsgFlags::empty();

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use super::Output;
 use super::player::{Next, Player};
+use super::prefetch::prefetch;
 use super::socket::Route;
 use crate::door;
 use crate::eviction::{self, Holder, Room};
@@ -82,6 +83,17 @@ impl Table {
 
     pub fn next_timer(&self) -> Option<Time> {
         self.timers.peek().map(|Reverse((time, _))| *time)
+    }
+
+    /// Readies the sessions of these peers, which are about to be served.
+    pub fn prefetch(&self, peers: impl Iterator<Item = SocketAddr>) {
+        let keys = Vec::from_iter(peers.filter_map(|peer| self.keys.get(&peer).copied()));
+        for &key in &keys {
+            prefetch(&raw const self.entries[key]);
+        }
+        for &key in &keys {
+            self.entries[key].player.prefetch_parts();
+        }
     }
 
     /// Takes requests whose token is true, and answers them.

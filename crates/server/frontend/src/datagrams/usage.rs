@@ -12,6 +12,7 @@ use ridgeline_relay::Listed;
 use ridgeline_wire::datagram::Label;
 
 use super::job::Job;
+use super::prefetch::prefetch;
 use crate::limits::SENT_STRETCHES_MAX;
 use crate::session::Session;
 
@@ -45,6 +46,12 @@ pub(super) struct Usage {
 }
 
 impl Usage {
+    pub fn prefetch_parts(&self) {
+        if let Some(latest) = self.sent.0.back() {
+            prefetch(latest);
+        }
+    }
+
     /// Counts `frames` of `job`, which are being sent.
     pub fn note_sent(&mut self, session: &Session, job: &Job, frames: Range<u16>) {
         let run = job.common_label();
