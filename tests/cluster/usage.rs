@@ -131,12 +131,26 @@ fn the_access_log_has_a_line_for_each_request_and_counts_what_it_drops() {
     );
     assert_eq!(fields(2, ["protocol", "name", "length"]), json!(["asks", "/studio/file", 5]));
 
+    assert_eq!(lines[0]["sent"], 5);
+
     for count in 4..8 {
         overlay.curl("edge-0", "/studio/file", &[]);
         overlay.stop("edge-0").unwrap();
         assert_eq!(fs::read_to_string(&log).unwrap().lines().count(), count, "the last is lost");
         overlay.revive("edge-0");
     }
+
+    overlay.publish("/studio/long", &noise(1, 40 << 20));
+    let edge = overlay.nodes().iter().find_map(|node| node.http).unwrap();
+    let mut viewer = TcpStream::connect(edge).unwrap();
+    viewer.write_all(b"GET /studio/long?ticket=hidden HTTP/1.0\r\n\r\n").unwrap();
+    viewer.read_exact(&mut [0; 1000]).unwrap();
+    drop(viewer);
+    let last = || fs::read_to_string(&log).unwrap().lines().last().unwrap().to_owned();
+    eventually("a response that was cut short is logged", || last().contains("\"/studio/long\""));
+    let cut: Value = serde_json::from_str(&last()).unwrap();
+    assert!((1..40 << 20).contains(&cut["sent"].as_u64().unwrap()), "{cut}");
+    assert!(cut["duration_ms"].as_f64() >= cut["first_byte_ms"].as_f64());
 
     drop(folder);
     assert_eq!(overlay.curl("edge-0", "/studio/file", &[]).0, 200);

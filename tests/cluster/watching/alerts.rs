@@ -100,3 +100,31 @@ fn a_drained_edge_does_not_hide_that_no_other_serves() {
     overlay.line("overlay resume edge-0").succeeds();
     eventually("the alert ends", || !prometheus.fires("NoEdgeServes"));
 }
+
+#[test]
+fn every_query_of_the_dashboard_finds_a_number_while_players_download() {
+    let mut overlay = Overlay::start_with(|it| (it.registries, it.origins, it.cores) = (1, 1, 1));
+    overlay.publish("/studio/patch", &crate::common::noise(1, 4 << 20));
+    let prometheus = Prometheus::start(&mut overlay);
+    let dashboard = include_str!("../../../packaging/ridgeline-grafana.json");
+    let dashboard = dashboard.replace("$region", ".*").replace("$__rate_interval", "1m");
+    let dashboard: Value = serde_json::from_str(&dashboard).unwrap();
+    let panels = dashboard["panels"].as_array().unwrap();
+    let targets = panels.iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let mut queries =
+        Vec::from_iter(targets.map(|it| format!("({}) >= 0", it["expr"].as_str().unwrap())));
+    for histogram in ["first_byte_seconds", "rate_bytes_per_second"] {
+        let counts = format!("ridgeline_serve_{histogram}_count");
+        queries.push(format!("count(sum by (transport) ({counts}) > 0) == 3"));
+        queries.push(format!("sum({counts}{{role!=\"edge\"}}) == 0"));
+    }
+    for query in queries {
+        eventually(&query, || {
+            overlay.curl("edge-0", "/studio/patch", &[]);
+            for via in ["direct", "tcp"] {
+                overlay.get("/studio/patch", &["--via", via]).unwrap();
+            }
+            prometheus.finds(&query)
+        });
+    }
+}

@@ -26,7 +26,7 @@ const LAST_WRITE_WITHIN: Duration = Duration::from_secs(2);
 /// A longer path is cut, since it is no name.
 pub(crate) const PATH_BYTES_MAX: usize = 3 * ridgeline_proof::limits::NAME_BYTES_MAX;
 
-/// What was asked for, and the answer as it began.
+/// What was asked for, and the answer.
 #[derive(Serialize)]
 #[serde(tag = "protocol", rename_all = "snake_case")]
 pub(crate) enum Access {
@@ -35,13 +35,12 @@ pub(crate) enum Access {
         path: String,
         status: u16,
         length: u64,
+        sent: u64,
+        first_byte_ms: f64,
+        duration_ms: f64,
     },
     /// An ask for content that was taken up.
-    Asks {
-        name: Name,
-        offset: u64,
-        length: u64,
-    },
+    Asks { name: Name, offset: u64, length: u64 },
 }
 
 #[derive(Serialize)]
@@ -134,7 +133,15 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let line = |unix_ms| {
             let (method, path) = ("GET".into(), "/studio/\"patch\"\n".into());
-            let access = Access::Http { method, path, status: 200, length: 1 };
+            let access = Access::Http {
+                method,
+                path,
+                status: 200,
+                length: 1,
+                sent: 1,
+                first_byte_ms: 0.1,
+                duration_ms: 0.2,
+            };
             Line { unix_ms, address: [192, 0, 2, 1].into(), access }
         };
         let batch = Vec::from_iter((0..QUEUE_LINES as u64).map(line));

@@ -20,6 +20,7 @@ mod datagrams;
 mod door;
 mod entitlement;
 mod eviction;
+mod experience;
 mod frontend;
 mod http;
 pub mod limits;

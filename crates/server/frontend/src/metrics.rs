@@ -5,6 +5,7 @@ use ridgeline_metrics::{Counter, Family, Gauge, Labelled, Registry, count_reason
 use ridgeline_relay::HotCounter;
 use ridgeline_wire::Refusal;
 
+use crate::experience::Histograms;
 use crate::frontend::Protocol;
 
 /// Why the node ended a connection that its peer had not.
@@ -130,6 +131,7 @@ pub(crate) struct Metrics {
     http_ports: PortMetrics,
     pub http: HttpMetrics,
     pub serve: ServeMetrics,
+    pub experience: Histograms,
     refusals: Labelled<HotCounter>,
 }
 
@@ -143,6 +145,7 @@ impl Metrics {
             http_ports: PortMetrics::register(registry.sub_registry_with_prefix("http")),
             http: HttpMetrics::register(registry.sub_registry_with_prefix("http")),
             serve: ServeMetrics::register(registry.sub_registry_with_prefix("serve")),
+            experience: Histograms::register(registry.sub_registry_with_prefix("serve")),
             refusals,
         }
     }

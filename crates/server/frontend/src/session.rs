@@ -23,6 +23,7 @@ use ridgeline_wire::{Ask, Refusal, Span};
 use crate::access_log::Access;
 use crate::asker::Asker;
 use crate::entitlement::Entitlement;
+use crate::experience::{Download, Sample, Transport};
 use crate::frontend::Shared;
 use crate::limits::{PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
 use crate::scheduler::Cost;
@@ -43,6 +44,7 @@ pub(crate) struct Session {
     pub asker: Asker,
     pub entitlement: RefCell<Entitlement>,
     pub reader: Rc<Reader>,
+    download: Download,
 }
 
 impl Session {
@@ -52,6 +54,7 @@ impl Session {
             asker: Asker::new(local.clone(), now, peer),
             entitlement: RefCell::default(),
             reader: Reader::new(local.reader.clone()),
+            download: Download::default(),
             local,
         }
     }
@@ -124,12 +127,32 @@ impl Session {
     /// Records content that is handed to the transport.
     pub fn note_content(&self, bytes: usize) {
         self.asker.note_content(bytes);
+        self.observe(self.download.note_content(bytes, Time::now));
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
     }
 
     /// Records that a download could not begin.
     pub fn note_turned_away(&self) {
         self.shared().metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
+    }
+
+    /// Records an ask for content, which may begin a download.
+    pub fn note_ask(&self, now: Time, transport: Transport) {
+        self.observe(self.download.note_ask(now, transport));
+    }
+
+    /// Records that the next ask is of another download.
+    pub fn end_download(&self) {
+        self.observe(self.download.end());
+    }
+
+    fn observe(&self, sample: Option<Sample>) {
+        if let Some(sample) = sample
+            && !self.asker.is_member()
+            && !self.asker.is_debtor()
+        {
+            self.shared().metrics.experience.observe(sample);
+        }
     }
 
     /// Records that an ask is refused.
@@ -184,5 +207,11 @@ impl Session {
             }
             _ => up_to(READ_AHEAD_BYTES_MAX / self.asker.neighbours()),
         }
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.end_download();
     }
 }

@@ -35,7 +35,8 @@ function scaled(value, unit) {
   return `${digits} ${["", "k", "M", "G", "T"][step]}${unit}`;
 }
 
-const bitRate = (bytes) => scaled(bytes * 8, "bit/s");
+const bitRate = (bytes) => (bytes === null ? "–" : scaled(bytes * 8, "bit/s"));
+const wait = (seconds) => (seconds === null ? "–" : `${(seconds * 1000).toLocaleString("en", { maximumSignificantDigits: 2 })} ms`);
 const perSecond = (count) => scaled(count, "/s");
 const percent = (share) => (share === null ? "–" : `${(share * 100).toFixed(1)}%`);
 const span = (seconds) => (seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} min`);
@@ -213,6 +214,11 @@ function draw() {
   find("#summary").textContent = `${healthy.length} of ${state.nodes.length} nodes are healthy`;
   drawTroubles();
   drawTile("goodput", bitRate, 125_000);
+  drawTile("first_byte", wait, 0.01);
+  drawTile("rate", bitRate, 125_000);
+  const latest = state.history.at(-1);
+  find("#first_byte p").textContent = `at edges, for 95% of downloads; median ${wait(latest.first_byte_median)}`;
+  find("#rate p").textContent = `median; the slowest 5% get under ${bitRate(latest.rate_slowest)}`;
   drawTile("failed", perSecond, 10);
   drawTile("attack", perSecond, 100);
   drawTile("hit_ratio", percent, 1);

@@ -5,6 +5,7 @@
 
 mod dashboard;
 mod discovery;
+mod experience;
 mod limits;
 mod metrics;
 mod overview;

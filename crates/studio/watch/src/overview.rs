@@ -8,6 +8,7 @@ use std::time::Instant;
 use ridgeline_proof::{Member, Role};
 use serde::Serialize;
 
+use crate::experience::Buckets;
 use crate::limits::{
     FAILURES_SHOWN_FOR, GLANCE_TIME, HARMLESS_HELD_BACK_MAX, HELD_BACK_MIN, HELD_BACK_SHARE_MIN,
     HISTORY_POINTS_MAX,
@@ -28,6 +29,10 @@ pub struct Overview {
     revocation_is_current: bool,
     #[serde(skip)]
     began: Option<Instant>,
+    #[serde(skip)]
+    first_bytes: Buckets,
+    #[serde(skip)]
+    download_rates: Buckets,
 }
 
 #[derive(Debug, Serialize)]
@@ -57,6 +62,12 @@ struct Point {
     hit_ratio: Option<f64>,
     /// Junk a second, at every node.
     attack: f64,
+    /// The seconds within which 95% of recent downloads began, and half of them.
+    first_byte: Option<f64>,
+    first_byte_median: Option<f64>,
+    /// The bytes a second of the median download, and that which the slowest 5% stay under.
+    rate: Option<f64>,
+    rate_slowest: Option<f64>,
 }
 
 /// How far the latest revocation has come.
@@ -171,6 +182,9 @@ impl Overview {
             Node::new(reading, before, for_host)
         }));
         self.junk = self.nodes.iter().flat_map(|node| node.rates.junk.kinds()).collect();
+        let edges = || self.nodes.iter().filter(|node| node.reading.role == Role::Edge);
+        self.first_bytes.update(edges().map(|edge| &edge.rates.first_bytes));
+        self.download_rates.update(edges().map(|edge| &edge.rates.download_rates));
         self.verdict = self.verdict.next(now, &self.nodes);
         if self.history.len() == HISTORY_POINTS_MAX {
             self.history.pop_front();
@@ -190,6 +204,10 @@ impl Overview {
             failed: at_edges(|rates| rates.failed),
             hit_ratio: (hits + misses > 0.0).then(|| hits / (hits + misses)),
             attack: self.junk.total(),
+            first_byte: self.first_bytes.quantile(0.95),
+            first_byte_median: self.first_bytes.quantile(0.5),
+            rate: self.download_rates.quantile(0.5),
+            rate_slowest: self.download_rates.quantile(0.05),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::Metrics;
+use crate::experience::Buckets;
 use crate::limits::{FLOOD_RATE_MIN, HARMLESS_RATE_MAX};
 
 /// Counts since a node started, or rates, as the metrics that they were read from are.
@@ -22,6 +23,10 @@ pub(crate) struct Traffic {
     /// The part of the junk that players who are starting can account for.
     #[serde(skip)]
     pub harmless_junk: f64,
+    #[serde(skip)]
+    pub first_bytes: Buckets,
+    #[serde(skip)]
+    pub download_rates: Buckets,
 }
 
 /// What floods are made of, by the name that an operator is shown. Absent kinds are left out.
@@ -69,6 +74,8 @@ impl Traffic {
             failed: (unserved - to_debtors).max(turned_away)
                 + cuts(&["no_content", "no_lease", "no_room"]),
             turned_away,
+            first_bytes: Buckets::of(metrics, "serve_first_byte_seconds_bucket"),
+            download_rates: Buckets::of(metrics, "serve_rate_bytes_per_second_bucket"),
             junk: junk.into_iter().collect(),
             harmless_junk: (asks - metrics.sum("serve_bot_asks")).max(0.0),
         }

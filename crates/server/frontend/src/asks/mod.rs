@@ -26,6 +26,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 
 use self::output::Output;
 use crate::connection::Connection;
+use crate::experience::Transport;
 use crate::limits::{INPUT_BYTES, LAP_TIME, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
 use crate::metrics::Cut;
 use crate::readings::{Readings, is_short};
@@ -288,6 +289,7 @@ impl<'a> Exchange<'a> {
             Err(why) => return refuse(connection, &mut self.output, id, why),
         };
         self.has_begun = true;
+        connection.note_ask(now, Transport::Tcp);
         connection.asker.note_found();
         self.asked.open(id, listed.file.clone());
         let indexes = span.indexes();

@@ -287,6 +287,7 @@ impl OpenAsks {
                 match job.and_then(|job| may_begin(&job.listed, job.span()).map(|()| job)) {
                     Ok(job) => {
                         self.has_begun = true;
+                        to.session.note_ask(to.now, crate::experience::Transport::Udp);
                         to.session.asker.note_found();
                         to.session.reader.note_stated_rate(job.bytes_per_second());
                         self.queue.push_back(job);

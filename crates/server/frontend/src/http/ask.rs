@@ -16,6 +16,7 @@ use super::body::{Body, Piece};
 use super::routes::{Response, bare, set};
 use crate::asks::Wanted;
 use crate::connection::Connection;
+use crate::experience::Transport;
 use crate::limits::QUIET_MAX;
 
 pub(super) async fn respond(
@@ -61,7 +62,9 @@ async fn run(
     name: NameId,
     wanted: Wanted,
 ) -> Result<Body, Refusal> {
-    let listed = connection.directory().file(Time::now(), name).await?;
+    let now = Time::now();
+    let listed = connection.directory().file(now, name).await?;
+    connection.note_ask(now, Transport::Http);
     let span = wanted.span_of(&listed.file)?;
     let offset = |index| (u64::from(index) * SEGMENT_BYTES as u64).min(listed.file.length);
     let range = offset(span.indexes().start)..offset(span.indexes().end);

@@ -17,6 +17,7 @@ use ridgeline_relay::{Directory, Fate, Listed, Payload};
 use ridgeline_wire::{Refusal, Span};
 use tokio::time::{sleep, timeout};
 
+use super::log_line::LogLine;
 use crate::connection::Connection;
 use crate::limits::{LAP_TIME, QUIET_MAX, ROUND_WAIT_MAX, SWEEP_EVERY};
 use crate::metrics::Cut;
@@ -41,11 +42,20 @@ impl Piece {
 pub(crate) struct Body {
     pieces: VecDeque<Piece>,
     runs: Option<Runs>,
+    log_line: Option<Box<LogLine>>,
+}
+
+impl Drop for Body {
+    fn drop(&mut self) {
+        if let Some(line) = self.log_line.take() {
+            line.write(self.pieces.iter().map(Piece::len).sum());
+        }
+    }
 }
 
 impl From<Bytes> for Body {
     fn from(text: Bytes) -> Self {
-        Self { pieces: [Piece::Text(text)].into(), runs: None }
+        Self { pieces: [Piece::Text(text)].into(), runs: None, log_line: None }
     }
 }
 
@@ -93,7 +103,11 @@ impl Body {
 
     fn of(mut pieces: Vec<Piece>, runs: Runs) -> Self {
         pieces.retain(|piece| piece.len() > 0);
-        Self { pieces: pieces.into(), runs: Some(runs) }
+        Self { pieces: pieces.into(), runs: Some(runs), log_line: None }
+    }
+
+    pub(super) fn log_at_end(&mut self, line: LogLine) {
+        self.log_line = Some(line.into());
     }
 }
 
@@ -105,7 +119,7 @@ impl hyper::body::Body for Body {
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Refusal>>> {
-        let Self { pieces, runs } = self.get_mut();
+        let Self { pieces, runs, .. } = self.get_mut();
         let Some(piece) = pieces.front_mut() else { return Poll::Ready(None) };
         let bytes = match piece {
             Piece::Text(text) => std::mem::take(text),

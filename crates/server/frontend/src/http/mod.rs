@@ -5,6 +5,7 @@ mod ask;
 mod body;
 mod content_type;
 mod file;
+mod log_line;
 mod range;
 mod resolve;
 mod routes;

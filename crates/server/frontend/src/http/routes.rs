@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::http::uri::Authority;
 use hyper::{Method, Request, StatusCode, Version};
@@ -14,9 +14,10 @@ use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
 use ridgeline_wire::{ASK_PATH, Refusal, level_in_query};
 
 use super::body::Body;
+use super::log_line::LogLine;
 use super::{ask, file, resolve, ticket};
-use crate::access_log::{Access, PATH_BYTES_MAX};
 use crate::connection::Connection;
+use crate::experience::Transport;
 
 /// No publisher's name starts with a dot, so this path hides no file.
 const CHANNELS_PATH: &str = "/.ridgeline/channels";
@@ -26,6 +27,7 @@ const METHODS: &str = "GET, HEAD, OPTIONS";
 pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
+    let came = Time::now();
     connection.note_heard();
     connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
@@ -40,7 +42,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
         }
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
             Some(path) => channel(connection, path).await,
-            None => named_file(connection, &request).await,
+            None => named_file(connection, came, &request).await,
         },
         (&Method::OPTIONS, _) => Ok(preflight()),
         _ => Err(StatusCode::METHOD_NOT_ALLOWED),
@@ -53,11 +55,8 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     }
     let mut response = outcome.unwrap_or_else(failure);
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
-    if let Some(log) = &connection.shared().access_log {
-        let cut = |text: &str| text[..text.floor_char_boundary(PATH_BYTES_MAX)].to_owned();
-        let (method, path) = (cut(request.method().as_str()), cut(request.uri().path()));
-        let (status, length) = (response.status().as_u16(), response.body().size_hint().lower());
-        log.note(connection.peer, Access::Http { method, path, status, length });
+    if let Some(line) = LogLine::begin(connection, came, &request, &response) {
+        response.body_mut().log_at_end(line);
     }
     response
 }
@@ -82,9 +81,12 @@ fn is_host_and_port(value: &HeaderValue) -> bool {
 
 async fn named_file(
     connection: &Rc<Connection>,
+    came: Time,
     request: &Request<Incoming>,
 ) -> Result<Response, StatusCode> {
     let name = name_in(request.uri().path())?;
+    connection.end_download();
+    connection.note_ask(came, Transport::Http);
     connection.meter.set_level(0);
     for _ in 0..2 {
         let found = resolve::file(connection, &name).await?;
