@@ -55,19 +55,24 @@ pub struct PlayerArgs {
     /// Take the ticket from this file instead, and read that again when edges refuse it
     #[arg(long, value_name = "FILE")]
     ticket_file: Option<PathBuf>,
-    /// Open secret releases with the secret in this file
+    /// Open secret releases with the secret in this file. May be repeated
     #[arg(long, value_name = "FILE")]
-    secret: Option<PathBuf>,
+    secret: Vec<PathBuf>,
 }
 
 impl PlayerArgs {
-    /// The secret, if one was given.
-    pub fn secret(&self) -> Result<Option<Secret>> {
-        super::secret::load(self.secret.as_deref())
+    /// The secrets that were given.
+    pub fn secrets(&self) -> Result<Vec<Secret>> {
+        self.secret.iter().map(|file| Ok(Secret::load(file)?)).collect()
     }
 
     /// A client with these options, for the overlay in the config file.
     pub fn client(&self, context: &Context) -> Result<Client> {
+        Client::new(self.config(context)?).map_err(failed)
+    }
+
+    /// That client's settings.
+    pub fn config(&self, context: &Context) -> Result<Config> {
         let mut config = Config::of(context.config()?)?;
         (config.via, config.timeout) = (self.via, self.timeout.unwrap_or(TIMEOUT));
         if let Some(id) = &self.edge {
@@ -82,7 +87,7 @@ impl PlayerArgs {
         }
         config.ticket = self.ticket.clone().unwrap_or_default().into();
         config.ticket_file = self.ticket_file.clone();
-        Client::new(config).map_err(failed)
+        Ok(config)
     }
 }
 
@@ -100,9 +105,9 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         return Err(Exit::Usage.because(anyhow!("--json and `-o -` both need stdout")));
     }
     let (client, began) = (args.player.client(context)?, Instant::now());
-    let secret = args.player.secret()?;
+    let secrets = args.player.secrets()?;
     context.block_on(async {
-        let finder = Finder::new(client.clone(), secret.clone());
+        let finder = Finder::new(client.clone(), None).with_secrets(secrets.clone());
         let address = address(&finder, &args).await?;
         let found = finder.find(&address).await;
         let is_about_name = matches!(found, Err(ridgeline_install::Error::Download(_)));
@@ -115,7 +120,7 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         let get_release = async |name: &Name, manifest| {
             let download = async |install: Install| {
                 install
-                    .with_secret(secret.clone())
+                    .with_secrets(secrets.clone())
                     .with_manifest(manifest)
                     .download(name)
                     .await
@@ -209,9 +214,18 @@ pub fn travel_report(client: &Client) -> Value {
         .map(|edge| json!({"id": edge.id, "transport": edge.transport, "bytes": edge.bytes}));
     json!({
         "wire_bytes": report.wire_bytes,
-        "first_byte_ms": report.first_byte.map(|time| time.as_secs_f64() * 1e3),
+        "first_byte_ms": report.first_byte.map(milliseconds),
+        "stalls": report.stalls,
+        "stalled_ms": milliseconds(report.stalled),
+        "network_ms": milliseconds(report.network_time),
+        "disk_ms": milliseconds(report.disk_time),
         "edges": Vec::from_iter(edges),
     })
+}
+
+/// A time as JSON gives it.
+pub fn milliseconds(time: Duration) -> f64 {
+    time.as_secs_f64() * 1e3
 }
 
 async fn start(client: &Client, name: &Name, args: &Args) -> Result<Reader> {

@@ -8,6 +8,7 @@ mod completions;
 #[cfg(unix)]
 #[cfg_attr(not(feature = "demo"), path = "demo_beside.rs")]
 mod demo;
+mod diagnose;
 mod expire;
 mod get;
 #[cfg(unix)]
@@ -67,6 +68,8 @@ pub enum Command {
     Installed(installed::Args),
     /// List or bring back files of an install that an update replaced, and that may have been yours
     Restore(restore::Args),
+    /// Find out why downloads are slow on this machine
+    Diagnose(diagnose::Args),
     /// Publish a file, or a folder as a release
     Publish(publish::Args),
     /// Publish what game servers upload over HTTP
@@ -125,6 +128,7 @@ impl Command {
             Self::Demo(args) => demo::run(args, context),
             Self::Get(args) => get::run(args, context),
             Self::Update(args) => update::run(args, context),
+            Self::Diagnose(args) => diagnose::run(args, context),
             Self::Parts(args) => parts::run(args, context),
             Self::Verify(args) => verify::run(args, context),
             Self::Installed(args) => installed::run(&args),

@@ -24,7 +24,7 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let install = Install::new(args.player.client(context)?, args.dir.unwrap_or_default());
-    let install = install.with_secret(args.player.secret()?);
+    let install = install.with_secrets(args.player.secrets()?);
     let list =
         context.block_on(async { install.parts(&args.channel).await.map_err(update::failed) })?;
     let mut text = format!(

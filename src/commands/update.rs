@@ -56,6 +56,11 @@ pub struct Args {
     /// Download at most this many bytes a second, such as 5MB
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| parse_size::parse_size(text))]
     limit_rate: Option<u64>,
+    /// Give way to a running game's traffic, as --complete does
+    // A game's reads then wait little longer than on an idle line. Off, because it is slower from a far
+    // or cold edge. Turn it on while a game runs. See journal/parts.md.
+    #[arg(long)]
+    background: bool,
     #[command(flatten)]
     player: PlayerArgs,
 }
@@ -64,11 +69,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     if let Some(part) = args.with.iter().find(|part| args.without.contains(part)) {
         return Err(Exit::Usage.because(anyhow!("{part} is in both --with and --without")));
     }
-    let (client, secret) = (args.player.client(context)?, args.player.secret()?);
+    let (client, secrets) = (args.player.client(context)?, args.player.secrets()?);
     let update = async |install: Install| {
         let install = install.replacing(args.replace).with_launcher(args.launcher);
-        let install = install.with_secret(secret).with_rate_limit(args.limit_rate.unwrap_or(0));
-        let install = install.with_rollout_id(args.rollout_id);
+        let install = install.with_secrets(secrets).with_rate_limit(args.limit_rate.unwrap_or(0));
+        let install = install.with_rollout_id(args.rollout_id).in_background(args.background);
         let mut install = install.first_parts_only(args.first_parts);
         for part in args.with.iter().chain(&args.without) {
             install = install.with_part(part.clone(), args.with.contains(part));

@@ -25,10 +25,10 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let (client, secret) = (args.player.client(context)?, args.player.secret()?);
+    let (client, secrets) = (args.player.client(context)?, args.player.secrets()?);
     let verify = async |install: Install| match args.dry_run {
-        true => install.with_secret(secret).inspect().await.map_err(failed),
-        false => install.with_secret(secret).repair().await.map_err(failed),
+        true => install.with_secrets(secrets).inspect().await.map_err(failed),
+        false => install.with_secrets(secrets).repair().await.map_err(failed),
     };
     let done = context.block_on(carry_out(&client, &args.dir, verify))?;
     let wrong: Vec<_> = done.outcome.changed.iter().chain(&done.outcome.removed).collect();

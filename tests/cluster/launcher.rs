@@ -139,6 +139,51 @@ fn a_c_program_preloads_a_secret_game_and_opens_it_with_the_secret() {
 }
 
 #[test]
+fn the_command_and_a_c_program_open_each_release_with_its_own_of_several_secrets() {
+    let launcher = Launcher::build();
+    let overlay = &launcher.overlay;
+    fs::create_dir(overlay.path("build")).unwrap();
+    for game in ["a", "b", "c"] {
+        fs::write(overlay.path("build/data"), game).unwrap();
+        overlay.line(&format!("secret new {game}")).succeeds();
+        let channel = format!("--channel /studio/{game} --secret {game}");
+        overlay.line(&format!("publish build /studio/{game}-1 {channel}")).succeeds();
+    }
+    let read = |path: &str| fs::read_to_string(overlay.path(path)).unwrap();
+    let command = |line: &str| overlay.line(&format!("{line} --secret a --secret b"));
+    let in_c = |words: &[&str]| {
+        let mut program = launcher.command(words);
+        program.env("SECRET", read("a")).env("OTHER_SECRET", read("b"));
+        program.env("FILE_IN_RELEASE", "data").output().unwrap()
+    };
+    for game in ["a", "b"] {
+        command(&format!("update /studio/{game} {game}.1")).succeeds();
+        command(&format!("verify {game}.1")).succeeds();
+        command(&format!("parts /studio/{game}")).succeeds();
+        command(&format!("get /studio/{game}-1 -o {game}.2")).succeeds();
+        in_c(&["update", &format!("/studio/{game}"), &format!("{game}.3")]);
+        for copy in 1..=3 {
+            assert_eq!(read(&format!("{game}.{copy}/data")), game);
+        }
+        assert_eq!(in_c(&["read", &format!("/studio/{game}-1"), "0", "1"]).stdout, game.as_bytes());
+    }
+    assert!(command("update /studio/c c.1").fails_with(1).contains("secret"));
+    assert!(!overlay.path("c.1").exists());
+}
+
+#[test]
+fn a_c_program_gets_a_report_of_its_download() {
+    let launcher = Launcher::build();
+    launcher.overlay.publish("/studio/patch", &noise(1, 3_000_000));
+    let mut get = launcher.command(&["get", "/studio/patch", "copy"]);
+    let printed = String::from_utf8(get.env("REPORT", "1").output().unwrap().stdout).unwrap();
+    assert!(printed.starts_with("edge-"), "{printed}");
+    let words = printed.lines().last().unwrap().split(' ');
+    let figures = Vec::from_iter(words.filter_map(|word| word.parse::<u64>().ok()));
+    assert!(matches!(figures[..], [(3_000_000..), (1..), (1..), (1..)]), "{printed}");
+}
+
+#[test]
 fn a_c_program_gets_a_paid_file_through_a_cache_once_it_has_a_ticket() {
     let launcher = Launcher::build();
     let overlay = &launcher.overlay;

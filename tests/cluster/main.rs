@@ -9,6 +9,7 @@ mod caches;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;
+mod diagnose;
 mod end_to_end;
 mod failing_syncs;
 mod get;

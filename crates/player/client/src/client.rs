@@ -1,8 +1,9 @@
 //! The entry point, and the state that its calls share.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
 
+use parking_lot::Mutex;
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::{Ask, Span};
 
@@ -13,7 +14,9 @@ use crate::effort::Effort;
 use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
+use crate::reader::Background;
 use crate::ticket::{self, CurrentTicket};
+use crate::timing::Timesheet;
 use crate::withdrawals::Withdrawals;
 use crate::{Config, Error, File, Reader, Report};
 
@@ -34,9 +37,10 @@ pub(crate) struct Shared {
     pub members: tokio::sync::Mutex<Table<Member>>,
     /// The readers that share the read-ahead.
     pub readers: AtomicUsize,
-    /// When the first call began, and when the first segment was verified.
-    pub first_call: OnceLock<Time>,
-    first_segment: OnceLock<Time>,
+    pub background: Background,
+    pub timesheet: Arc<Mutex<Timesheet>>,
+    /// All bytes up to the last [`Client::take_report`].
+    reported: Mutex<Report>,
     progressed: AtomicU64,
     bytes_received: AtomicU64,
     payload_verified: AtomicU64,
@@ -67,7 +71,6 @@ impl Shared {
     }
 
     pub fn count_payload(&self, bytes: usize) {
-        self.first_segment.get_or_init(Time::now);
         self.payload_verified.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
@@ -103,8 +106,9 @@ impl Client {
             withdrawals: Withdrawals::default(),
             members: tokio::sync::Mutex::default(),
             readers: AtomicUsize::new(0),
-            first_call: OnceLock::new(),
-            first_segment: OnceLock::new(),
+            background: Background::default(),
+            timesheet: Arc::default(),
+            reported: Mutex::default(),
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             payload_verified: AtomicU64::new(0),
@@ -232,6 +236,7 @@ impl Client {
             Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)
         });
         let found = found.await;
+        self.0.timesheet.lock().note_answer(Time::now());
         self.0.learn_edges().finish().await;
         found
     }
@@ -279,11 +284,25 @@ impl Client {
         Usage { by_edge, fetched_twice, connections }
     }
 
-    /// How its downloads have travelled so far.
+    /// How its downloads have travelled since it was made, or since [`Client::take_report`].
     pub fn report(&self) -> Report {
-        let times = self.0.first_call.get().zip(self.0.first_segment.get());
-        let first_byte = times.map(|(&called, &verified)| verified - called);
-        let mut report = Report { first_byte, ..Report::default() };
+        let mut report = self.whole_report();
+        report.subtract_bytes(&self.0.reported.lock());
+        report
+    }
+
+    /// The same, and begins a new report. Call it after each download to get one for each.
+    pub fn take_report(&self) -> Report {
+        let mut reported = self.0.reported.lock();
+        let mut report = self.whole_report();
+        self.0.timesheet.lock().clear(Time::now());
+        let earlier = std::mem::replace(&mut *reported, report.clone());
+        report.subtract_bytes(&earlier);
+        report
+    }
+
+    fn whole_report(&self) -> Report {
+        let mut report = self.0.timesheet.lock().read(Time::now());
         self.0.edges.add_to(&mut report);
         self.0.caches.add_to(&mut report);
         report

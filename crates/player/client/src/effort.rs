@@ -20,6 +20,7 @@ use crate::limits::{
     PAUSE_FIRST, PAUSE_MAX, RECOVERED_AFTER, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD,
 };
 use crate::link::{Asked, EdgeLink};
+use crate::timing::{Activity, Timer};
 
 #[derive(Debug)]
 pub(crate) struct Effort<'a> {
@@ -47,6 +48,7 @@ pub(crate) struct Effort<'a> {
     is_crowded: bool,
     /// An ask that was sent before it was needed, to save a round trip.
     pub early: Option<(Ask, Asked)>,
+    _timer: Timer,
 }
 
 /// When a race takes in another edge.
@@ -73,7 +75,6 @@ impl Pause {
 impl<'a> Effort<'a> {
     pub fn new(shared: &'a Arc<Shared>) -> Self {
         let began = Time::now();
-        shared.first_call.get_or_init(|| began);
         Self {
             shared,
             want: Want::Record(None),
@@ -89,6 +90,7 @@ impl<'a> Effort<'a> {
             setbacks: None,
             is_crowded: false,
             early: None,
+            _timer: Timer::start(&shared.timesheet, began, Activity::Waiting),
         }
     }
 

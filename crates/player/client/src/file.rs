@@ -108,7 +108,9 @@ impl File {
             shared.progress(Time::now(), bytes.len());
             Ok(file)
         });
-        let found = found.await?;
+        let found = found.await;
+        shared.timesheet.lock().note_answer(Time::now());
+        let found = found?;
         Ok(Self { voucher: effort.answered_by, ..found })
     }
 

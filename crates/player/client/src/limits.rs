@@ -336,6 +336,16 @@ pub const LOAN_TIME: Duration = Duration::from_secs(300);
 /// How long a relay may take over the two asks that prove a ticket.
 pub const PROOF_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// A wait for the network that lasts this long is reported as a stall.
+pub const REPORTED_STALL: Duration = Duration::from_secs(1);
+
+/// Readers in the background together ask for what arrives in a round trip and this long. So any other
+/// traffic waits about this long behind theirs. journal/parts.md has the measurements.
+pub const BACKGROUND_QUEUE: Duration = Duration::from_millis(20);
+
+/// The same on the slowest line, in bytes.
+pub const BACKGROUND_AHEAD_MIN: usize = 128 << 10;
+
 /// What readers ask a cache for ahead. It covers the cache's own trip to an edge.
 pub const CACHE_READ_AHEAD: usize = 16 << 20;
 

@@ -1,5 +1,6 @@
 //! Ranges of a file as a stream of verified bytes, with runs asked for well ahead.
 
+mod background;
 mod cached;
 mod paid;
 
@@ -18,6 +19,7 @@ use ridgeline_proof::{Invalid, ProvenRun, Stretch, Time, VerifiedSegments};
 use ridgeline_wire::{Refusal, STRIPE_RUNS, Span};
 use tokio::time::{Instant, Sleep, sleep};
 
+pub(crate) use self::background::Background;
 use self::cached::FromCache;
 use self::paid::{Attempts, NOT_ENTITLED};
 use crate::choice::{ReadAhead, Stripe, Want};
@@ -61,6 +63,8 @@ pub struct Reader {
     /// How many segments the window holds, and how many it should.
     ahead: usize,
     ahead_wanted: usize,
+    /// In the background, the segments that it has counted against the shared budget.
+    in_budget: Option<usize>,
     last_want: Option<Want>,
     /// Whether it has ever been fast enough for wide stripes.
     is_fast: bool,
@@ -89,6 +93,7 @@ impl Reader {
             review: None,
             ahead: 0,
             ahead_wanted: 1,
+            in_budget: None,
             last_want: None,
             is_fast: false,
             released: None,
@@ -189,7 +194,8 @@ impl Reader {
         let changed = !Arc::ptr_eq(&file.bound, &self.file.bound) && file.bound != self.file.bound;
         if changed {
             self.file.successor.get_or_init(|| file.clone());
-            *self = Self::new(file, std::mem::take(&mut self.wanted));
+            let next = Self::new(file, std::mem::take(&mut self.wanted));
+            *self = if self.in_budget.is_some() { next.in_background() } else { next };
         }
         changed
     }
@@ -218,9 +224,13 @@ impl Reader {
         loop {
             let leased = self.file.key.is_leased(now, &shared);
             if leased && self.holds(index) {
+                shared.timesheet.lock().note_segment(Time::now());
                 return Ok(self.current.as_ref().expect("just seen"));
             }
             if self.is_running_low() {
+                if self.in_budget.is_some() {
+                    Box::pin(self.wait_for_budget()).await;
+                }
                 self.ask_ahead();
             }
             if !leased {
@@ -313,6 +323,7 @@ impl Reader {
         first.segments.start += 1;
         self.window.pending.pop_front_if(|first| first.segments.is_empty());
         (self.current, self.ahead) = (Some(segment), self.ahead - 1);
+        self.update_budget();
         Ok(now)
     }
 
@@ -363,6 +374,7 @@ impl Reader {
         self.ahead < self.ahead_wanted
             && self.window.pending.len() < READER_ASKS_MAX
             && !self.unasked.is_empty()
+            && self.budget_allows_more()
     }
 
     /// Asks for this reader's share of what keeps the line busy.
@@ -419,11 +431,12 @@ impl Reader {
     /// Takes up to `most` segments of one run, which the caller puts in the window.
     fn next_unasked(&mut self, most: u32) -> Option<(Want, Range<u32>)> {
         let range = self.unasked.front()?;
-        let span = Span::starting(range.start..range.end.min(range.start + most));
+        let span = Span::starting(range.start..range.end.min(range.start + self.ask_size(most)));
         let (want, segments) = (self.want(span.run()), span.indexes());
         self.unasked[0].start = segments.end;
         self.unasked.pop_front_if(|range| Range::is_empty(range));
         self.ahead += segments.len();
+        self.update_budget();
         Some((want, segments))
     }
 
@@ -446,7 +459,11 @@ impl Reader {
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        self.file.shared.readers.fetch_sub(1, Ordering::Relaxed);
+        self.ahead = 0;
+        self.update_budget();
+        if self.in_budget.is_none() {
+            self.file.shared.readers.fetch_sub(1, Ordering::Relaxed);
+        }
     }
 }
 

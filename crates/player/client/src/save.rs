@@ -12,6 +12,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use crate::effort::Effort;
 use crate::limits::{WRITE_AFTER, WRITE_BYTES};
 use crate::resume::{self, Kept};
+use crate::timing::{Activity, Timer};
 use crate::{Chunk, Client, Error, File, Name, Part, Reader};
 
 impl Client {
@@ -35,6 +36,7 @@ impl Reader {
     /// attempt keeps each 16 MiB of the hidden file that still matches the publisher's signature.
     pub async fn save(self, path: &Path, progress: impl FnMut(u64, u64)) -> Result<(), Error> {
         let disk = |cause| Error::Disk { path: path.to_owned(), cause };
+        let _timer = Timer::start(&self.file().shared.timesheet, Time::now(), Activity::Storing);
         let (resume, total) = (self.is_whole(), self.remaining());
         let (part, _call) = Part::open(path).await.map_err(disk)?;
         match self.fill(&part, total, progress).await {

@@ -5,7 +5,8 @@
  *
  * It reads these environment variables: SECRET opens secret releases, RATE_LIMIT is in bytes a
  * second, REGION is tried first, REPLACE allows another game, and STOP_AFTER_BYTES makes it cancel
- * itself. FILE_IN_RELEASE makes stat, read and get take that file of the release NAME. */
+ * itself. FILE_IN_RELEASE makes stat, read and get take that file of the release NAME.
+ * OTHER_SECRET is a second secret, BACKGROUND gives way to a game, and REPORT prints how it went. */
 
 #include <inttypes.h>
 #include <stdio.h>
@@ -103,7 +104,22 @@ static ridgeline_status configure(ridgeline_client *client) {
     ridgeline_set_rate_limit(client, rate ? strtoull(rate, NULL, 10) : 0);
     ridgeline_set_rollout_id(client, getenv("ROLLOUT_ID"));
     ridgeline_set_replacing(client, getenv("REPLACE") != NULL);
-    return ridgeline_set_secret(client, getenv("SECRET"));
+    ridgeline_set_background(client, getenv("BACKGROUND") != NULL);
+    ridgeline_status status = ridgeline_set_secret(client, getenv("SECRET"));
+    const char *other = getenv("OTHER_SECRET");
+    return status == RIDGELINE_OK && other ? ridgeline_add_secret(client, other) : status;
+}
+
+static void print_edge(void *user, const char *id, const char *transport, uint64_t bytes) {
+    (void)user;
+    printf("%s sent %" PRIu64 " bytes by %s\n", id, bytes, transport);
+}
+
+static void print_report(ridgeline_client *client) {
+    ridgeline_report report;
+    if (ridgeline_take_report(client, &report, print_edge, NULL) != RIDGELINE_OK) return;
+    printf("wire %" PRIu64 " first %" PRIu64 " network %" PRIu64 " disk %" PRIu64 "\n",
+           report.wire_bytes, report.first_byte_us, report.network_us, report.disk_us);
 }
 
 static ridgeline_status run(ridgeline_client *client, const char *verb, int count, char **words) {
@@ -145,5 +161,6 @@ int main(int argc, char **argv) {
     if (status == RIDGELINE_OK) status = configure(opened);
     if (status == RIDGELINE_OK) status = run(opened, argv[2], argc - 3, argv + 3);
     if (status != RIDGELINE_OK) fprintf(stderr, "%s\n", ridgeline_last_error());
+    if (opened && getenv("REPORT")) print_report(opened);
     return status;
 }

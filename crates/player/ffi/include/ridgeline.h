@@ -81,6 +81,10 @@ void ridgeline_close(ridgeline_client *client);
  * content of a file made by `ridgeline secret new`, or its 64 hex digits. NULL forgets it. */
 ridgeline_status ridgeline_set_secret(const ridgeline_client *client, const char *secret);
 
+/* Adds one more secret. Each release is opened with whichever is its own. ridgeline_set_secret
+ * replaces them all. */
+ridgeline_status ridgeline_add_secret(const ridgeline_client *client, const char *secret);
+
 /* Replaces the ticket, also for calls that other threads are running. Call it before the old one
  * expires. NULL means none. */
 ridgeline_status ridgeline_set_ticket(const ridgeline_client *client, const char *ticket);
@@ -93,6 +97,10 @@ ridgeline_status ridgeline_set_region(const ridgeline_client *client, const char
  * running. 0 lifts the limit. */
 ridgeline_status ridgeline_set_rate_limit(const ridgeline_client *client,
                                           uint64_t bytes_per_second);
+
+/* Unless is_on is 0, later updates, preloads and repairs give way to a running game's traffic, as
+ * RIDGELINE_COMPLETE always does. They are then slower from a far edge. */
+ridgeline_status ridgeline_set_background(const ridgeline_client *client, int32_t is_on);
 
 /* Unless allowed is 0, later updates may put another game in the installed one's place, which
  * deletes it. By default they refuse. */
@@ -209,6 +217,25 @@ ridgeline_status ridgeline_installed(const char *folder, char *release, int32_t 
  * still made. It needs no network. */
 ridgeline_status ridgeline_restore(const ridgeline_client *client, const char *folder,
                                    const char *path);
+
+/* Times are in microseconds. */
+typedef struct ridgeline_report {
+    uint64_t wire_bytes;    /* all that edges sent, with proofs and what came twice */
+    uint64_t first_byte_us; /* 0 if no content was needed */
+    uint64_t stalls;        /* later waits of a second or more with nothing arriving */
+    uint64_t stalled_us;    /* their total */
+    uint64_t network_us;    /* in which some call waited for an edge or a cache */
+    uint64_t disk_us;       /* the rest of gets and updates: reading, checking and writing files */
+} ridgeline_report;
+
+/* transport is "udp", "tcp", "http" or "https". */
+typedef void (*ridgeline_edge_visitor)(void *user, const char *id, const char *transport,
+                                       uint64_t bytes);
+
+/* Says how all calls on this client have gone since the last report was taken. Unless visit is NULL,
+ * it is called for each edge or cache that sent content. */
+ridgeline_status ridgeline_take_report(const ridgeline_client *client, ridgeline_report *report,
+                                       ridgeline_edge_visitor visit, void *user);
 
 #ifdef __cplusplus
 }

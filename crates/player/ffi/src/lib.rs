@@ -10,6 +10,7 @@
 #![expect(clippy::missing_safety_doc, reason = "the header states what each call requires")]
 
 mod parts;
+mod report;
 mod rollout;
 mod session;
 mod status;
@@ -96,6 +97,31 @@ pub unsafe extern "C" fn ridgeline_set_secret(
             .map_err(|why| Failure::new(Status::BadArgument, why))?;
         let session = client.ok_or_else(null)?;
         session.settings.lock().finder = Finder::new(session.client.clone(), secret);
+        Ok(())
+    })
+}
+
+/// Adds to the secrets.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_add_secret(
+    client: Option<&Session>,
+    secret: *const c_char,
+) -> Status {
+    guard(|| {
+        // SAFETY: the caller passes a string.
+        let secret = unsafe { text(secret)? }.parse();
+        let secret = secret.map_err(|why| Failure::new(Status::BadArgument, why))?;
+        let finder = &mut client.ok_or_else(null)?.settings.lock().finder;
+        *finder = finder.clone().with_secrets([secret]);
+        Ok(())
+    })
+}
+
+/// Says whether later updates give way to a running game.
+#[unsafe(no_mangle)]
+pub extern "C" fn ridgeline_set_background(client: Option<&Session>, is_on: i32) -> Status {
+    guard(|| {
+        client.ok_or_else(null)?.settings.lock().is_background = is_on != 0;
         Ok(())
     })
 }

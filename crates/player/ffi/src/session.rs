@@ -55,11 +55,12 @@ pub(crate) enum Target {
 
 #[derive(Clone)]
 pub(crate) struct Settings {
-    /// It has the secret, and the manifests that were opened with it.
+    /// It has the secrets, and the manifests that were opened with them.
     pub finder: Finder,
     /// Calls that are running share it too.
     pub rate_limit: RateLimit,
     pub replacing: bool,
+    pub is_background: bool,
     pub launcher: Vec<PathBuf>,
     pub rollout_id: Option<String>,
 }
@@ -98,6 +99,7 @@ impl Session {
             finder: Finder::new(client.clone(), None),
             rate_limit: RateLimit::default(),
             replacing: false,
+            is_background: false,
             launcher: Vec::new(),
             rollout_id: None,
         };
@@ -238,10 +240,11 @@ impl Session {
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {
-        let Settings { finder, rate_limit, replacing, launcher, rollout_id } =
+        let Settings { finder, rate_limit, replacing, launcher, rollout_id, is_background } =
             self.settings.lock().clone();
-        let secret = finder.secret().cloned();
-        let install = Install::new(self.client.clone(), folder).with_secret(secret);
+        let install = Install::new(self.client.clone(), folder)
+            .with_secrets(finder.secrets().to_vec())
+            .in_background(is_background);
         let install =
             install.replacing(replacing).with_launcher(launcher).with_rollout_id(rollout_id);
         let Gauge { progress, is_committing } = gauge;

@@ -81,7 +81,9 @@ pub(crate) struct Options {
     pub before_commit: Arc<dyn Fn() + Send + Sync>,
     pub replacing: bool,
     pub launcher: Vec<PathBuf>,
-    pub secret: Option<Secret>,
+    /// A call keeps only its release's.
+    pub secrets: Vec<Secret>,
+    pub is_background: bool,
     pub rate: RateLimit,
     pub manifest: Option<Arc<[u8]>>,
     pub parts: Wish,
@@ -162,9 +164,15 @@ struct State {
 }
 
 impl Call {
-    pub async fn run(self, watcher: Watcher) -> Result<Outcome, Error> {
-        let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
-        match fetcher.open(&self.release).await {
+    pub async fn run(mut self, watcher: Watcher) -> Result<Outcome, Error> {
+        let mut fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
+        fetcher.is_background = self.options.is_background;
+        let opened = fetcher.open(&self.release).await;
+        if let Ok(file) = &opened {
+            let chosen = crate::secrets::choose(&self.options.secrets, &fetcher, file).await?;
+            self.options.secrets = Vec::from_iter(chosen);
+        }
+        match opened {
             Err(Error::Download(ridgeline_client::Error::NotFound(_))) if self.mode.verifies() => {
                 self.verify_retired(watcher).await
             }
@@ -362,8 +370,8 @@ impl Call {
         Ok(())
     }
 
-    fn secret(&self) -> Option<&Secret> {
-        self.options.secret.as_ref()
+    pub fn secret(&self) -> Option<&Secret> {
+        self.options.secrets.first()
     }
 
     /// `None` if the release is secret, and no secret was given.
@@ -390,7 +398,7 @@ impl Call {
 
     /// Fails if a secret was given, and `release` has another.
     async fn check_secret(&self, fetcher: &Fetcher, release: &File) -> Result<(), Error> {
-        if let Some(secret) = &self.options.secret {
+        if let Some(secret) = self.secret() {
             Manifest::check_length(release.len())?;
             let start = fetcher.read_header(release, release.len()).await?;
             Header::decode(&start)?.admit(Some(secret))?;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
-use ridgeline_client::{Chunk, Client, File, Reader};
+use ridgeline_client::{Activity, Chunk, Client, File, Reader};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{Binding, Hash, Name};
 use ridgeline_release::limits::LOOK_UP_BYTES;
@@ -45,6 +45,8 @@ pub(crate) struct Fetcher {
     pub preload: Option<Arc<Preload>>,
     /// Whether what is downloaded is added to `preload`.
     pub preloading: bool,
+    /// Whether its reads give way to a running game.
+    pub is_background: bool,
     spent: Arc<AtomicU64>,
     /// Edges count downloads by the bytes of manifests and deltas, so these are not asked for again.
     heads: Arc<Mutex<Vec<Head>>>,
@@ -54,7 +56,7 @@ impl Fetcher {
     pub fn new(client: Client, limit: RateLimit) -> Self {
         let pacer = Pacer::new(limit);
         let (spent, heads) = Default::default();
-        Self { client, pacer, preload: None, preloading: false, spent, heads }
+        Self { client, pacer, preload: None, preloading: false, is_background: false, spent, heads }
     }
 
     /// About how many bytes this call has downloaded, counted as [`read_cost`] does.
@@ -182,7 +184,8 @@ impl Fetcher {
             () = self.pay(cost.saturating_sub(LOOK_UP_BYTES)) => {}
         }
         let reader = file.read_ranges(ranges.iter().cloned());
-        reader.map(Some).map_err(|_| Error::Inconsistent(file.binding().name.clone()))
+        let reader = reader.map_err(|_| Error::Inconsistent(file.binding().name.clone()))?;
+        Ok(Some(if self.is_background { reader.in_background() } else { reader }))
     }
 
     /// The same with its first piece, since a reader asks for nothing until it is read.
@@ -195,8 +198,15 @@ impl Fetcher {
 
     /// Waits until the rate limit allows `bytes` more.
     async fn pay(&self, bytes: u64) {
-        self.pacer.pay(bytes).await;
+        self.wait_for_limit(bytes).await;
         self.spent.fetch_add(bytes, Ordering::Relaxed);
+    }
+
+    async fn wait_for_limit(&self, bytes: u64) {
+        if self.pacer.rate().is_some() {
+            let _timer = self.client.time(Activity::Limited);
+            self.pacer.pay(bytes).await;
+        }
     }
 }
 
@@ -281,7 +291,7 @@ impl Stream<'_> {
                 first_new.get_or_insert((bytes.len(), piece.offset));
                 bytes.extend_from_slice(&piece.bytes);
                 if !self.is_paid_for {
-                    self.fetcher.pacer.pay(piece.bytes.len() as u64).await;
+                    self.fetcher.wait_for_limit(piece.bytes.len() as u64).await;
                 }
             } else if !self.take_from_head(bytes).await? && !self.take_preloaded(bytes).await {
                 match self.origin.clone() {

@@ -53,11 +53,11 @@ pub enum Found {
     Name(Name),
 }
 
-/// Finds files with one secret, or with none. Clones share the manifests that it has downloaded.
+/// Finds files with the secrets that a player holds. Clones share the manifests that it has downloaded.
 #[derive(Clone)]
 pub struct Finder {
     client: Client,
-    secret: Option<Secret>,
+    secrets: Arc<[Secret]>,
     /// The latest first.
     kept: Arc<Mutex<VecDeque<Release>>>,
 }
@@ -65,18 +65,30 @@ pub struct Finder {
 impl Finder {
     /// Asks for nothing yet.
     pub fn new(client: Client, secret: Option<Secret>) -> Self {
-        Self { client, secret, kept: Arc::default() }
+        Self { client, secrets: Arc::from_iter(secret), kept: Arc::default() }
     }
 
-    /// The secret that it was made with.
+    /// Adds to its secrets. Each release is opened with whichever is its own.
+    pub fn with_secrets(self, more: impl IntoIterator<Item = Secret>) -> Self {
+        let new = more.into_iter().filter(|secret| !self.secrets.contains(secret));
+        let secrets = self.secrets.iter().cloned().chain(new).collect();
+        Self { secrets, ..self }
+    }
+
+    /// All its secrets.
+    pub fn secrets(&self) -> &[Secret] {
+        &self.secrets
+    }
+
+    /// The first of those.
     pub fn secret(&self) -> Option<&Secret> {
-        self.secret.as_ref()
+        self.secrets.first()
     }
 
     /// Finds `address`. Whatever happens, no edge hears of its path unless the release is public.
     pub async fn find(&self, address: &Address) -> Result<Found, Error> {
         let Address { name, path } = address;
-        if path.is_none() && self.secret.is_none() {
+        if path.is_none() && self.secrets.is_empty() {
             return Ok(Found::Name(name.clone()));
         }
         let fetcher = Fetcher::new(self.client.clone(), Default::default());
@@ -107,7 +119,7 @@ impl Finder {
     /// this name. And while edges do not serve the release, nothing shows where its name ends, so a
     /// program that relied on this form would then send them the path's hash.
     pub async fn address_of(&self, name: &Name) -> Result<Address, Error> {
-        if self.secret.is_some() {
+        if !self.secrets.is_empty() {
             for folder in Vec::from_iter(name.folders()).into_iter().rev() {
                 if self.is_secret_release(&folder).await? {
                     let path = name.as_str()[folder.as_str().len() + 1..].to_owned();
@@ -147,10 +159,11 @@ impl Finder {
             return Ok(Some(release));
         }
         let start = fetcher.read_header(&file, file.len().min(MANIFEST_BYTES_MAX)).await?;
-        if Header::decode(&start)?.admit(self.secret())?.is_none() {
+        let secret = crate::secrets::choose(&self.secrets, &fetcher, &file).await?;
+        if Header::decode(&start)?.admit(secret.as_ref())?.is_none() {
             return Ok(None);
         }
-        let release = Release::fetch(fetcher, file, self.secret(), &Arc::default()).await?;
+        let release = Release::fetch(fetcher, file, secret.as_ref(), &Arc::default()).await?;
         if release.secret().is_none() {
             return Err(ManifestError::Malformed.into());
         }

@@ -33,7 +33,8 @@ impl Install {
             listener: Arc::new(|_| {}),
             replacing: false,
             launcher: Vec::new(),
-            secret: None,
+            secrets: Vec::new(),
+            is_background: false,
             rate: RateLimit::default(),
             manifest: None,
             parts: Wish::default(),
@@ -56,7 +57,20 @@ impl Install {
 
     /// Opens secret releases with `secret`. Other releases ignore it.
     pub fn with_secret(self, secret: Option<Secret>) -> Self {
-        Self { options: Options { secret, ..self.options } }
+        self.with_secrets(secret)
+    }
+
+    /// Opens each secret release with whichever of these is its own.
+    pub fn with_secrets(mut self, secrets: impl IntoIterator<Item = Secret>) -> Self {
+        self.options.secrets = Vec::from_iter(secrets);
+        self
+    }
+
+    /// Makes its downloads [give way](ridgeline_client::Reader::in_background) to a running game.
+    /// [`Install::complete`] always does.
+    pub fn in_background(mut self, is_background: bool) -> Self {
+        self.options.is_background = is_background;
+        self
     }
 
     /// Asks for one of the release's optional parts, or against it. An update that succeeds remembers the choice.
@@ -120,16 +134,20 @@ impl Install {
     /// Gives the installed release the parts that are chosen, wherever its channel has moved. Unless a part
     /// is dropped or a file is damaged, it only adds files, so the game may be running.
     pub async fn complete(&self) -> Result<Outcome, Error> {
-        self.clone().first_parts_only(false).run(Target::Installed, Mode::Update).await
+        self.clone()
+            .first_parts_only(false)
+            .in_background(true)
+            .run(Target::Installed, Mode::Update)
+            .await
     }
 
     /// Lists the optional parts of the release that an update would bring. It downloads only the manifest,
     /// and writes nothing. With an empty path as the folder, the answer is for a new install.
     pub async fn parts(&self, channel: &Name) -> Result<PartList, Error> {
-        let Options { client, folder, secret, parts, .. } =
+        let Options { client, folder, secrets, parts, .. } =
             self.clone().first_parts_only(false).options;
         let name = self.release_for(channel).await?;
-        let release = Release::open(&client, &name, secret.as_ref()).await?;
+        let release = Release::open_with_any(&client, &name, &secrets).await?;
         blocking(move || {
             let record = if folder.is_dir() { Record::read(&folder)? } else { Record::default() };
             record.parts.describe(name, release.manifest(), &parts, &folder)

@@ -72,6 +72,7 @@ mod resemblance;
 mod rollout;
 mod running;
 mod secret_file;
+mod secrets;
 mod sections;
 mod site;
 mod sorted;

@@ -38,9 +38,19 @@ impl Release {
         name: &Name,
         secret: Option<&Secret>,
     ) -> Result<Self, Error> {
+        Self::open_with_any(client, name, secret.cloned().as_slice()).await
+    }
+
+    /// The same, with whichever of `secrets` is the release's.
+    pub async fn open_with_any(
+        client: &Client,
+        name: &Name,
+        secrets: &[Secret],
+    ) -> Result<Self, Error> {
         let fetcher = Fetcher::new(client.clone(), Default::default());
         let file = fetcher.open(name).await?;
-        Self::fetch(fetcher, file, secret, &Arc::default()).await
+        let secret = crate::secrets::choose(secrets, &fetcher, &file).await?;
+        Self::fetch(fetcher, file, secret.as_ref(), &Arc::default()).await
     }
 
     /// Its name.

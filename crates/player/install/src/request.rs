@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ridgeline_client::Turn;
+use ridgeline_client::{Activity, Turn};
 use ridgeline_durable::blocking;
 use ridgeline_proof::Name;
 use tokio_util::sync::CancellationToken;
@@ -44,6 +44,7 @@ impl Request {
         if self.options.folder.as_os_str().is_empty() {
             return Err(Error::EmptyPath);
         }
+        let _timer = self.options.client.time(Activity::Storing);
         let began = Instant::now();
         for _ in 0..MOVES_FOLLOWED_MAX {
             let mut release = None;

@@ -21,7 +21,7 @@ use crate::survey::inspect;
 pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
     let site = call.site.as_ref().filter(|site| site.has_nothing_pending())?;
     let manifest = fs::read(site.old_manifest()).ok()?;
-    Checked::kept(release, manifest.into(), call.options.secret.as_ref())?;
+    Checked::kept(release, manifest.into(), call.secret())?;
     let bytes = fs::read(site.record_path()).ok()?;
     let mut record: Record<Vec<(&str, Row)>> = state_file::decode(&bytes, record::FORMAT).ok()?;
     let is_same_call = record.release.as_ref() == Some(&call.release)

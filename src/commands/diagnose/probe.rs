@@ -1,0 +1,145 @@
+//! The measurements of `diagnose`. Each is bounded in time and in bytes.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::time::{Duration, Instant};
+
+use ridgeline_client::{Client, Config, Error, Via};
+use ridgeline_proof::{Label, Name};
+use serde::Serialize;
+use tokio::time::timeout;
+
+use crate::commands::get::milliseconds;
+
+/// How long a rate is measured for.
+const MEASURE_FOR: Duration = Duration::from_secs(2);
+
+/// How long a route may take to give anything.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+const DOWNLOAD_BYTES_MAX: u64 = 64 << 20;
+
+/// A shorter file would show only the round trip.
+const SAMPLE_BYTES_MIN: u64 = 256 << 10;
+
+const DISK_BYTES_MAX: usize = 256 << 20;
+
+/// Whom a probe asks, and how.
+pub(super) enum Route {
+    /// Any edges and caches, as a launcher would.
+    AsConfigured,
+    Edge(Label, Option<Via>),
+}
+
+impl Route {
+    fn client(&self, config: &Config) -> Result<Client, Error> {
+        let mut config = config.clone();
+        config.timeout = config.timeout.min(PATIENCE);
+        config.outage_wait = Duration::ZERO;
+        if let Self::Edge(id, via) = self {
+            config.edges.retain(|edge| edge.id == *id);
+            config.via = *via;
+            config.learn_edges = false;
+            config.find_caches = false;
+            config.caches.clear();
+            // What one route shows must not steer the launcher's later downloads.
+            config.memory = Default::default();
+        }
+        Client::new(config)
+    }
+}
+
+/// What one route gave.
+#[derive(Default, Serialize)]
+pub(super) struct Probe {
+    /// `None` for the launcher's own choice.
+    pub edge: Option<Label>,
+    pub via: &'static str,
+    /// How most content came.
+    pub transport: Option<&'static str>,
+    /// Until the answer, or the first byte.
+    pub wait_ms: Option<f64>,
+    pub bytes_per_second: Option<f64>,
+    /// Whether caches are configured, and none sent anything.
+    pub missed_caches: bool,
+    pub error: Option<String>,
+}
+
+impl Probe {
+    fn new(config: &Config, route: &Route) -> Self {
+        let (edge, via) = match route {
+            Route::AsConfigured => (None, config.via),
+            Route::Edge(id, via) => (Some(id.clone()), *via),
+        };
+        let via = match via {
+            None => "any",
+            Some(Via::Direct) => "direct",
+            Some(Via::Tcp) => "tcp",
+            Some(Via::Http) => "http",
+        };
+        Self { edge, via, ..Self::default() }
+    }
+
+    pub fn source(&self) -> String {
+        self.edge.as_ref().map_or("any".into(), Label::to_string)
+    }
+
+    /// Times a connection and a first proven answer.
+    pub async fn greet(config: &Config, route: Route) -> Self {
+        let mut probe = Self::new(config, &route);
+        let began = Instant::now();
+        match async { route.client(config)?.members().await }.await {
+            Ok(_) => probe.wait_ms = Some(milliseconds(began.elapsed())),
+            Err(error) => probe.error = Some(error.to_string()),
+        }
+        probe
+    }
+
+    pub async fn download(config: &Config, route: Route, sample: &Name) -> Self {
+        let mut probe = Self::new(config, &route);
+        let outcome = async { probe.read(config, &route.client(config)?, sample).await }.await;
+        probe.error = outcome.err().map(|error| error.to_string());
+        probe
+    }
+
+    /// A short file is read again and again, as one stream.
+    async fn read(&mut self, config: &Config, client: &Client, sample: &Name) -> Result<(), Error> {
+        let file = client.open(sample).await?;
+        let length = file.len().min(DOWNLOAD_BYTES_MAX);
+        let is_long_enough = length >= SAMPLE_BYTES_MIN;
+        let repeats = if is_long_enough { DOWNLOAD_BYTES_MAX / length } else { 1 };
+        let mut reader = file.read_ranges((0..repeats).map(|_| 0..length))?;
+        reader.next().await?;
+        self.wait_ms = client.report().first_byte.map(milliseconds);
+
+        let wanted = reader.remaining();
+        let began = Instant::now();
+        let all = async {
+            while reader.next().await?.is_some() {}
+            Ok::<_, Error>(())
+        };
+        timeout(MEASURE_FOR, all).await.unwrap_or(Ok(()))?;
+        let rate = (wanted - reader.remaining()) as f64 / began.elapsed().as_secs_f64();
+        self.bytes_per_second = is_long_enough.then_some(rate);
+
+        let senders = client.report().edges;
+        self.transport = senders.iter().max_by_key(|it| it.bytes).map(|it| it.transport);
+        let has_cache = senders.iter().any(|sender| sender.id.starts_with("cache "));
+        self.missed_caches = self.edge.is_none() && !config.caches.is_empty() && !has_cache;
+        Ok(())
+    }
+}
+
+/// The bytes a second that reach the disk. They are random, since some file systems compress.
+pub(super) fn disk(mut scratch: File) -> io::Result<f64> {
+    let pattern = Vec::from_iter((0..1024).flat_map(|_| ridgeline_proof::random_bytes::<1024>()));
+    let block = pattern.repeat(16);
+    let began = Instant::now();
+    let mut written = 0;
+    while written < DISK_BYTES_MAX && began.elapsed() < MEASURE_FOR {
+        scratch.write_all(&block)?;
+        scratch.sync_data()?;
+        written += block.len();
+    }
+    Ok(written as f64 / began.elapsed().as_secs_f64())
+}
