@@ -177,6 +177,36 @@ fn nothing_that_a_launcher_sends_opens_the_folder_to_someone_who_sees_it() {
 }
 
 #[test]
+fn an_ordinary_request_that_is_overheard_opens_nothing_else() {
+    let (overlay, bytes, ticket) = start(100_000);
+    let heard = Arc::new(Mutex::new(Vec::<u8>::new()));
+    let listener = heard.clone();
+    let proxy = crate::proxies::start_proxy(false).replace("http://", "").parse().unwrap();
+    let tapped = tap(proxy, move |sent| listener.lock().unwrap().extend(sent));
+    let mut config = launcher(&overlay, &ticket);
+    config.edges.retain(|edge| edge.id.as_str() == "edge-0");
+    config.via = Some(Via::Http);
+    config.proxy = Some(format!("http://{tapped}"));
+    assert!(download(config).unwrap() == bytes);
+
+    let heard = String::from_utf8_lossy(&heard.lock().unwrap()).into_owned();
+    let last = |name: &str| heard.lines().rfind(|line| line.starts_with(name)).unwrap();
+    let (token, proof) = (last("ridgeline-ticket"), last("ridgeline-proof"));
+    let all = ["-H", token, "-H", proof, "-H", last("ridgeline-seal")];
+    for headers in [&all[..4], &all] {
+        assert_eq!(overlay.curl("edge-0", PAID, headers).0, 403);
+    }
+
+    let mut stream = TcpStream::connect(overlay.node("edge-0").unwrap().http.unwrap()).unwrap();
+    let proving = proof.split_once(' ').unwrap().1;
+    write!(stream, "GET {proving} HTTP/1.1\r\nhost: e\r\n{token}\r\n\r\n").unwrap();
+    write!(stream, "HEAD {PAID} HTTP/1.0\r\n{token}\r\n\r\n").unwrap();
+    let mut answers = Vec::new();
+    stream.read_to_end(&mut answers).unwrap();
+    assert!(String::from_utf8_lossy(&answers).contains("403 Forbidden"));
+}
+
+#[test]
 fn a_download_stops_when_its_ticket_expires_and_goes_on_with_a_new_one() {
     use ed25519_dalek::pkcs8::DecodePrivateKey;
     let (overlay, bytes, lasting) = start(50_000_000);

@@ -71,6 +71,11 @@ impl Held {
         let signature = key.sign_detached(&Answer { token: shown.token.clone(), challenge, loan });
         Some(TicketProof { loan, signature })
     }
+
+    /// Signs the path of one ordinary HTTP request. `None` if the ticket has no key.
+    pub fn seal(&self, path: &str) -> Option<String> {
+        self.paid.as_ref().map(|(_, key)| crate::shown::seal(key, path))
+    }
 }
 
 /// A ticket that opens `folders` for `player` until `expires`, followed by a new key for its holder.

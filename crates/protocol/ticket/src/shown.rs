@@ -48,6 +48,18 @@ pub(crate) fn key_bytes(text: &str) -> Option<[u8; 32]> {
     BASE64.decode(text.trim_end_matches('=')).ok()?.try_into().ok()
 }
 
+/// All who use one proxy get the same challenge, so a proof alone would serve any of them.
+#[derive(Serialize, Deserialize)]
+struct Sealed(String);
+
+impl Record for Sealed {
+    const DOMAIN: &'static str = "ridgeline/1 sealed request";
+}
+
+pub(crate) fn seal(holder: &SecretKey, path: &str) -> String {
+    BASE64.encode(codec::encode(&holder.sign_detached(&Sealed(path.to_owned()))))
+}
+
 impl Shown {
     /// Reads any of the forms, and checks a key or a loan that comes with the token.
     pub fn parse(text: &[u8]) -> Result<Self, TicketError> {
@@ -153,6 +165,13 @@ impl Shown {
         let answer = Answer { token: self.token.clone(), challenge: *challenge, loan: proof.loan };
         let has_signed = |key: PublicKey| key.verify_detached(&answer, &proof.signature).is_ok();
         !(self.is_lent && proof.loan.is_some()) && self.holder.is_some_and(has_signed)
+    }
+
+    /// Whether its holder made `seal` for a request with this path.
+    pub fn has_sealed(&self, path: &str, seal: &[u8]) -> bool {
+        let signature = BASE64.decode(seal).ok().and_then(|bytes| codec::decode(&bytes).ok());
+        let Some((key, signature)) = self.holder.zip(signature) else { return false };
+        key.verify_detached(&Sealed(path.to_owned()), &signature).is_ok()
     }
 
     /// The ticket that a proof with a loan gives the cache that drew `challenge`.

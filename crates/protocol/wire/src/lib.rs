@@ -17,4 +17,6 @@ pub use ask::{
     STRIPE_RUNS, Span, TicketProof,
 };
 pub use asker::{Answer, Priority, Waiter};
-pub use path::{ASK_PATH, PROOF_HEADER, Splitter, TICKET_HEADER, level_in_query, level_query};
+pub use path::{
+    ASK_PATH, PROOF_HEADER, SEAL_HEADER, Splitter, TICKET_HEADER, level_in_query, level_query,
+};

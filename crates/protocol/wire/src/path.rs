@@ -18,6 +18,9 @@ pub const TICKET_HEADER: &str = "ridgeline-ticket";
 /// The header in which it repeats the path of the request that proved that ticket.
 pub const PROOF_HEADER: &str = "ridgeline-proof";
 
+/// The header in which the ticket's key signs the request's own path. Without it the proof does not count.
+pub const SEAL_HEADER: &str = "ridgeline-seal";
+
 /// The query by which such a request states its asker's level, since it has no connection of its own
 /// to state it on. A relay of level 1 ignores it.
 pub fn level_query(level: u8) -> String {

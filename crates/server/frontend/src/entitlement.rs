@@ -91,9 +91,12 @@ impl Session {
 
     /// Answers `Ask::Prove`.
     pub fn prove(&self, now: Time, proof: &TicketProof) -> Result<Bytes, Refusal> {
-        let is_request = self.entitlement.borrow().request.is_some();
-        let challenge = if is_request { Some(self.challenge_for_requests()) } else { None };
-        self.prove_to(now, challenge, proof).map(|()| Bytes::new())
+        if self.entitlement.borrow().request.is_none() {
+            return self.prove_to(now, None, proof).map(|()| Bytes::new());
+        }
+        // An ordinary request is proved only by its headers, or the next on its connection would need no seal.
+        let is_proved = self.entitlement.borrow().ticket.as_ref().is_some_and(|it| it.is_proved);
+        if is_proved { Ok(Bytes::new()) } else { Err(Refusal::NotEntitled) }
     }
 
     /// Without a `challenge`, it is the session's own.

@@ -32,6 +32,8 @@ pub(super) struct Exchange {
     pub writer: Option<Waker>,
     pub traffic: Traffic,
     pub ticket: Bytes,
+    /// The same with its key, which seals ordinary requests.
+    pub held: Arc<ridgeline_ticket::Held>,
     /// The way that got through last, and how many have.
     pub transport: Option<Transport>,
     pub sessions: watch::Sender<u32>,
@@ -118,6 +120,7 @@ impl Exchange {
         Self {
             output: opening_words(ticket),
             ticket: Bytes::copy_from_slice(ticket),
+            held: Arc::default(),
             transport: None,
             sessions: watch::Sender::new(0),
             has_new_lengths: false,

@@ -87,6 +87,7 @@ impl EdgeLink {
         let ticket = config.current_ticket.get();
         let exchange = Exchange::new(ticket.credential(), config.timeout, plan.tally.clone());
         let exchange = Arc::new(Mutex::new(exchange));
+        exchange.lock().held = ticket.clone();
         let obstacle = Arc::new(OnceLock::new());
         let ending = Ending(exchange.clone(), plan.news.clone());
         let failure = obstacle.clone();

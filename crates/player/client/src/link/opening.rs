@@ -180,7 +180,8 @@ impl Opening<'_> {
             }
             Transport::Plain => {
                 let _open = OpenRequest::new(self.exchange);
-                let dialled = Box::pin(plain::open(self.dialler, target, proxy)).await?;
+                let held = self.exchange.lock().held.clone();
+                let dialled = Box::pin(plain::open(self.dialler, target, proxy, held)).await?;
                 *held_for = dialled.round_trip + PLAIN_HELD_MAX;
                 boxed(self.timed(dialled))
             }

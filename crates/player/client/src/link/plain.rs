@@ -18,10 +18,13 @@ use hyper::header::{HOST, HeaderMap, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_ticket::Held;
 use ridgeline_wire::frame::{
     ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
 };
-use ridgeline_wire::{Ask, PROOF_HEADER, Refusal, Span, Splitter, TICKET_HEADER, level_query};
+use ridgeline_wire::{
+    Ask, PROOF_HEADER, Refusal, SEAL_HEADER, Span, Splitter, TICKET_HEADER, level_query,
+};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, interval};
@@ -42,6 +45,7 @@ struct Plain {
     round_trip: Duration,
     piece_size: Mutex<PieceSize>,
     ticket_headers: Mutex<HeaderMap>,
+    held: Arc<Held>,
 }
 
 /// Where one request stands among those that answer an ask for a run.
@@ -57,6 +61,7 @@ pub(super) async fn open(
     dialler: Dialler,
     target: &str,
     proxy: Option<&Proxy>,
+    held: Arc<Held>,
 ) -> io::Result<Dialled<DuplexStream>> {
     let (target, proxy) = (target.to_owned(), proxy.cloned());
     let mut plain = Plain {
@@ -67,6 +72,7 @@ pub(super) async fn open(
         round_trip: Duration::ZERO,
         piece_size: Mutex::default(),
         ticket_headers: Mutex::default(),
+        held,
     };
     let mut sender = plain.connect().await?;
     let began = Instant::now();
@@ -284,6 +290,11 @@ impl Plain {
         let mut get = get.header(HOST, &self.target);
         for (name, value) in self.ticket_headers.lock().iter() {
             get = get.header(name, value);
+            if name == PROOF_HEADER
+                && let Some(seal) = self.held.seal(&request.to_path())
+            {
+                get = get.header(SEAL_HEADER, seal);
+            }
         }
         let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
         let mut send = async |get: hyper::http::request::Builder| {

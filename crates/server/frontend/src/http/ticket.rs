@@ -6,13 +6,21 @@ use hyper::Request;
 use hyper::header::AUTHORIZATION;
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::Time;
-use ridgeline_wire::{Ask, PROOF_HEADER, TICKET_HEADER, TicketProof, frame};
+use ridgeline_ticket::Shown;
+use ridgeline_wire::{Ask, PROOF_HEADER, SEAL_HEADER, TICKET_HEADER, TicketProof, frame};
 
 use crate::connection::Connection;
 
 /// Makes the request's ticket, or its lack of one, that of the connection until the next request.
 pub(super) fn show<B>(connection: &Connection, request: &Request<B>) {
-    connection.show_request(Time::now(), &ticket(request).unwrap_or_default(), proof(request));
+    let ticket = ticket(request).unwrap_or_default();
+    let proof = proof(request).filter(|_| is_sealed(request, &ticket));
+    connection.show_request(Time::now(), &ticket, proof);
+}
+
+fn is_sealed<B>(request: &Request<B>, ticket: &[u8]) -> bool {
+    let Some(seal) = request.headers().get(SEAL_HEADER) else { return false };
+    Shown::parse(ticket).is_ok_and(|shown| shown.has_sealed(request.uri().path(), seal.as_bytes()))
 }
 
 fn ticket<B>(request: &Request<B>) -> Option<Cow<'_, [u8]>> {
