@@ -65,6 +65,7 @@ impl ParentLink {
         if needed || fetcher.member(id).is_none() { Poll::Ready(()) } else { Poll::Pending }
     }
 
+    #[tracing::instrument("fetches", level = "debug", skip_all, fields(parent = %parent.id), err(level = "debug"))]
     async fn converse(
         &self,
         worker: &Rc<Worker>,

@@ -21,6 +21,7 @@ use crate::state::rules::vetting::{self, Search};
 use crate::state::{Action, Encoded, Proposal, Step};
 
 impl Desk {
+    #[tracing::instrument(level = "debug", skip_all, fields(id = u128::from_be_bytes(id.0)), ret)]
     pub(super) async fn change(
         self: &Arc<Self>,
         asker: &Asker,

@@ -30,6 +30,7 @@ use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, v
 use crate::state::{ImageWriter, Ledger, Names};
 
 /// Why a request has no answer.
+#[derive(Debug)]
 pub(super) enum Unanswered {
     Refused(Refusal),
     NotLeading,

@@ -172,7 +172,10 @@ impl Fetcher {
                 parent.silent = false;
             }
             (Kind::Refused(why), _) if header.id == CONNECTION => return Err(Fault::Refused(why)),
-            (Kind::Refused(why), Some(_)) => self.handle_refusal(now, id, header.id, why),
+            (Kind::Refused(why), Some(_)) => {
+                tracing::debug!(ask = header.id, "refused: {why}");
+                self.handle_refusal(now, id, header.id, why);
+            }
             (Kind::Proof, Some(asked)) => {
                 let (Asked::Fetch(Fetch { roots, states_binding, .. })
                 | Asked::Probe(Probe { roots, states_binding, .. })) = &*asked;
