@@ -27,6 +27,10 @@ Pages run one at a time, since runbooks stop nodes and need their ports back. Th
 Turning a paragraph into numbered steps shows what it leaves out. The list of what a restore loses had no line for accounts, and a
 trial showed that a restore served a paid folder for free. Nothing said what to do about a stolen root key or a bad release.
 
+Running the steps exactly as written found two more bugs. `ingest` refused the key for one folder that its guide gave it. And a
+`registry redo` that came at once after the replicas' start exited 0 and resumed delivery without the lost rollback. Both showed only
+once the examples used an exported key and had something to lose, so give each example a check that can fail.
+
 ## What is not tested
 
 No container engine has built the Containerfile. The Rust and Python examples are not compiled, and the figures and time-outs that the
