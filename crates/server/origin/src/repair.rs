@@ -21,8 +21,8 @@ use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, 
 use tokio::time::{Instant, sleep};
 
 use crate::limits::{
-    FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPES_MAX,
-    TWIN_BYTES_MIN, TWIN_PAUSE,
+    FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPE_BYTES_MIN,
+    STRIPES_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
 use crate::store::{Arrival, Borrower, Commit, Flaw, Incoming, TreeRow, hooks, span};
 use crate::stripes::{self, Stripes};
@@ -246,15 +246,14 @@ impl Pass<'_> {
             links_max = 1;
             after_first = wanted.split_off(wanted.len().min(1));
         }
-        let mut links = Stripes(vec![link.split()]);
+        let mut links = Stripes::new(link);
         while !wanted.is_empty() {
             let mut wave = self.next_wave(&mut wanted).await.map_err(Failure::Disk)?;
-            let counts =
-                wave.puts.iter().map(|put| stripes::cut(&put.sent.ranges, links_max).len());
-            let more = (links.0.len()..counts.max().unwrap_or(1)).map(|_| self.dial(peer));
+            let bytes: u64 = wave.puts.iter().map(|put| u64::from(put.sent.ranges.bytes())).sum();
+            let count = links_max.min(bytes.div_ceil(STRIPE_BYTES_MIN.into()) as usize);
+            let more = (links.count()..count).map(|_| self.dial(peer));
             // It goes on with those that open.
-            links.0.extend(join_all(more).await.into_iter().flatten().map(Link::split));
-            let bytes = wave.puts.iter().map(|put| u64::from(put.sent.ranges.bytes())).sum();
+            links.add(join_all(more).await.into_iter().flatten());
             let began = Instant::now();
             links.ask(&wave.puts).await?;
             wanted.extend(self.take(&mut links, std::mem::take(&mut wave.puts), partial).await?);

@@ -3,10 +3,11 @@
 //! Under CUBIC, a connection over 400 ms with 2% loss carries about 40 KB/s however wide the path is.
 //! Each further connection carries as much again.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use ridgeline_control::{LinkError, LinkReader, LinkWriter, within};
+use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter, within};
 use ridgeline_upload::{Fetch, Put, Ranges};
 
 use crate::limits::{FETCH_BYTES_PER_SECOND, PEER_TIME_MAX, STRIPE_BYTES_MIN, STRIPES_MAX};
@@ -14,18 +15,39 @@ use crate::store::Incoming;
 use crate::transfer;
 
 /// Repair links to one peer. There is at least one.
-pub struct Stripes(pub Vec<(LinkReader, LinkWriter)>);
+pub struct Stripes {
+    links: Vec<(LinkReader, LinkWriter)>,
+    /// For each tree that is asked for and not yet received, the links of its stripes in order.
+    dealt: VecDeque<Vec<usize>>,
+}
 
 impl Stripes {
+    pub fn new(link: Link) -> Self {
+        Self { links: vec![link.split()], dealt: VecDeque::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.links.len()
+    }
+
+    /// Call it only while no tree is on its way.
+    pub fn add(&mut self, links: impl IntoIterator<Item = Link>) {
+        self.links.extend(links.into_iter().map(Link::split));
+    }
+
     /// Asks for the bytes that these trees are sent with.
     pub async fn ask(&mut self, puts: &[Put]) -> Result<(), LinkError> {
-        let mut reads = vec![Vec::new(); self.0.len()];
+        let mut reads = vec![Vec::new(); self.count()];
+        let mut loads = vec![0; self.count()];
         for put in puts {
-            for (reads, stripe) in reads.iter_mut().zip(cut(&put.sent.ranges, self.0.len())) {
-                reads.push((put.root, stripe));
+            let stripes = cut(&put.sent.ranges, self.count());
+            let chosen = deal(&stripes, &mut loads);
+            for (&link, stripe) in chosen.iter().zip(stripes) {
+                reads[link].push((put.root, stripe));
             }
+            self.dealt.push_back(chosen);
         }
-        for ((_, writer), reads) in self.0.iter_mut().zip(reads) {
+        for ((_, writer), reads) in self.links.iter_mut().zip(reads) {
             writer.send(&Fetch::Read(reads)).await?;
         }
         Ok(())
@@ -33,17 +55,32 @@ impl Stripes {
 
     /// Receives the next of the trees that were asked for. `None` if the peer cannot send all of it.
     pub async fn receive(&mut self, put: &Put) -> Result<Option<Incoming>, LinkError> {
-        let stripes = cut(&put.sent.ranges, self.0.len());
+        let stripes = cut(&put.sent.ranges, self.count());
+        let chosen = self.dealt.pop_front().expect("it was asked for");
         let mut incoming = Incoming::new(put.clone()).ok_or(LinkError::Malformed)?;
         let mut rest = incoming.fill();
         let receive = |(reader, stripe): (_, &Ranges)| {
             let into = rest.split_off_mut(..stripe.bytes() as usize).expect("the stripes add up");
             receive_stripe(reader, into)
         };
-        let readers = self.0.iter_mut().map(|(reader, _)| reader);
+        let links = self.links.iter_mut().enumerate().filter(|(at, _)| chosen.contains(at));
+        let readers = links.map(|(_, (reader, _))| reader);
         let arrived = try_join_all(readers.zip(&stripes).map(receive)).await?;
         Ok(if arrived.contains(&false) { None } else { Some(incoming) })
     }
+}
+
+/// Gives one tree's stripes to the links that have been asked for the fewest bytes, so that small trees
+/// use all links too.
+fn deal(stripes: &[Ranges], loads: &mut [u64]) -> Vec<usize> {
+    let mut chosen = Vec::from_iter(0..loads.len());
+    chosen.sort_by_key(|&link| loads[link]);
+    chosen.truncate(stripes.len());
+    chosen.sort_unstable();
+    for (&link, stripe) in chosen.iter().zip(stripes) {
+        loads[link] += u64::from(stripe.bytes());
+    }
+    chosen
 }
 
 async fn receive_stripe(reader: &mut LinkReader, mut into: &mut [u8]) -> Result<bool, LinkError> {
@@ -87,6 +124,17 @@ pub fn cut(ranges: &Ranges, links: usize) -> Vec<Ranges> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn trees_of_any_size_load_all_links_alike() {
+        let mut loads = [0; 8];
+        let mut random = fastrand::Rng::with_seed(1);
+        for _ in 0..200 {
+            deal(&cut(&Ranges::whole(random.u32(..3 * STRIPE_BYTES_MIN)), loads.len()), &mut loads);
+        }
+        let spread = loads.iter().max().unwrap() - loads.iter().min().unwrap();
+        assert!(spread <= 2 * u64::from(STRIPE_BYTES_MIN), "{loads:?}");
+    }
 
     #[test]
     fn stripes_hold_each_byte_once_and_in_order() {
