@@ -21,6 +21,7 @@ mod node;
 mod overlay;
 mod parts;
 mod paywall;
+mod pool;
 mod publish;
 mod publish_checks;
 mod publish_loose;

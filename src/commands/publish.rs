@@ -223,8 +223,16 @@ async fn send_or_mend(
         sent = send(Making::WhatIsNew).await?;
     }
     let is_release = build.is_some() || args.release.secret.is_some();
-    if is_release && sent.as_ref().is_err_and(Error::is_for_lack_of_bytes) {
-        tracing::warn!("origins lack some stored bytes, so all of the release is made again");
+    // Copies tie a release to the group that has their originals, and that may be full or down.
+    let may_go_elsewhere =
+        matches!(sent, Err(Error::NoMajority { .. })) && publisher.has_choice_of_groups(&args.name);
+    if is_release && (may_go_elsewhere || sent.as_ref().is_err_and(Error::is_for_lack_of_bytes)) {
+        let why = if may_go_elsewhere {
+            "an origin group has failed"
+        } else {
+            "origins lack some stored bytes"
+        };
+        tracing::warn!("{why}, so all of the release is made again");
         match send(Making::Everything).await? {
             // A delta came out otherwise than the one that has its name.
             Err(error) if matches!(error.refusal(), Some(Refusal::Conflict(_))) => {}

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::key;
 use super::paywall::{PaywallArgs, check_nodes_upgraded};
+use super::pool::PoolArgs;
 use super::spread::SpreadArgs;
 use crate::context::Context;
 use crate::exit::Exit;
@@ -34,7 +35,7 @@ pub struct Args {
 enum Action {
     /// Make a publisher and its first key. Its quota is 10 TB and 10 million names unless given
     Add(Account),
-    /// Change a publisher's quota, its paid folders, or its group while it has no live names
+    /// Change a publisher's quota, its paid folders, or its origin groups
     Set {
         #[command(flatten)]
         account: Account,
@@ -42,6 +43,8 @@ enum Action {
         paywall: PaywallArgs,
         #[command(flatten)]
         spread: SpreadArgs,
+        #[command(flatten)]
+        pool: PoolArgs,
     },
     /// List publishers, with their quotas and how much of them is used
     List,
@@ -74,7 +77,9 @@ struct Account {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     match args.action {
         Action::Add(account) => add(account, context),
-        Action::Set { account, paywall, spread } => set(account, paywall, spread, context),
+        Action::Set { account, paywall, spread, pool } => {
+            set(account, paywall, spread, &pool, context)
+        }
         Action::List => context.block_on(list(context)),
         Action::AbortUploads { name, spared } => {
             context.block_on(abort_uploads(name, spared, context))
@@ -101,6 +106,11 @@ fn add(args: Account, context: &Context) -> Result<Report> {
             .filter_map(|tables| tables.publishers.get(&name))
             .flat_map(|old| old.spread.clone())
             .collect(),
+        pool: tables
+            .as_ref()
+            .and_then(|tables| tables.publishers.get(&name))
+            .map(|old| old.pool.clone())
+            .unwrap_or_default(),
         paywall: tables.as_ref().and_then(|tables| tables.publishers.get(&name)?.paywall.clone()),
         serial: tables
             .and_then(|tables| tables.publishers.get(&name).map(next_serial))
@@ -119,6 +129,7 @@ fn set(
     args: Account,
     paywall: PaywallArgs,
     spread: SpreadArgs,
+    pool: &PoolArgs,
     context: &Context,
 ) -> Result<Report> {
     let Account { name, group, quota_bytes, quota_names } = args;
@@ -143,27 +154,39 @@ fn set(
         choose_group(context, tables.as_ref(), Some(group.clone()))?;
     }
     let spread = spread.apply(&name, old.map(|old| old.spread.clone()).unwrap_or_default())?;
-    let stops_being_plain =
-        old.is_some_and(Publisher::is_plain) && (paywall.is_some() || !spread.is_empty());
-    if let Some(tables) = tables.as_ref().filter(|_| stops_being_plain) {
-        check_nodes_upgraded(tables)?;
-    }
+    let old_pool = old.map(|old| old.pool.clone()).unwrap_or_default();
+    let group = match group.or(old.map(|old| old.group.clone())) {
+        // Its origins may be gone.
+        Some(group) if old_pool.handover_of(&group).is_some() || pool.drains(&group) => group,
+        group => choose_group(context, tables.as_ref(), group)?,
+    };
     let date = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let offline = "with no registry to read, give both --quota-bytes and --quota-names";
-    let account = Publisher {
-        group: choose_group(context, tables.as_ref(), group.or(old.map(|old| old.group.clone())))?,
+    let mut account = Publisher {
+        group,
         quota_bytes: quota_bytes.or(old.map(|old| old.quota_bytes)).context(offline)?,
         quota_names: quota_names.or(old.map(|old| old.quota_names)).context(offline)?,
         paywall: paywall.map(Into::into),
         spread,
+        pool: old_pool,
         // Offline the last serial is unknown. The date is higher, unless it has gone back.
         serial: old
             .map_or(date.max(submit::last_serial(context.config()?, &name)? + 1), next_serial),
         name,
     };
+    for group in pool.apply(&mut account)? {
+        choose_group(context, tables.as_ref(), Some(group))?;
+    }
+    if let Some((old, tables)) = old.zip(tables.as_ref()) {
+        if old.is_plain() && !account.is_plain() {
+            check_nodes_upgraded(tables)?;
+        }
+        pool.check_copied(old, tables, context)?;
+    }
     let signed = context.config()?.root_key()?.sign(&account);
     let delivery = submit::send(context, vec![Change::SetPublisher(signed)])?;
-    let Publisher { name, group, quota_bytes, quota_names, .. } = &account;
+    let Publisher { name, quota_bytes, quota_names, .. } = &account;
+    let groups = super::pool::describe(&account);
     let bytes = DecimalBytes(*quota_bytes);
     if changes_paywall && delivery.parcel.is_none() {
         // Edges hear of it as they do of a channel's move.
@@ -175,7 +198,7 @@ fn set(
     let spread = String::from_iter(account.spread.iter().map(super::spread::describe));
     Ok(Report::new(
         format!(
-            "{name} may keep {bytes} and {quota_names} names in the group {group}.\n{spread}{paid}{delivery}"
+            "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{delivery}"
         ),
         json!({"publisher": account, "parcel": delivery.parcel}),
     ))
@@ -219,7 +242,7 @@ async fn list(context: &Context) -> Result<Report> {
             paid_folders(account).join(" "),
         ]);
         publishers.push(json!({
-            "name": name, "group": group, "spread": account.spread,
+            "name": name, "group": group, "groups": groups, "spread": account.spread,
             "names": live.names, "bytes": bytes,
             "unfinished_bytes": unfinished, "published_bytes": live.bytes,
             "quota_names": quota_names, "quota_bytes": quota_bytes,

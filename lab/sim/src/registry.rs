@@ -69,6 +69,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         tables.publishers = tables.publishers.with(account).expect("a few rows");
         tables.keys = tables.keys.with(first.key.row.clone()).expect("a few rows");

@@ -7,7 +7,7 @@ use super::evidence::TIME_TO_COLLECT;
 use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
 
-fn add_origin(overlay: &mut Overlay, id: &str, group: &str) {
+pub(super) fn add_origin(overlay: &mut Overlay, id: &str, group: &str) {
     overlay.add_node(id, &format!("--role origin --region region-0 --group {group}"));
 }
 

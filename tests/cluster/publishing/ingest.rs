@@ -11,9 +11,9 @@ use serde_json::Value;
 use super::start;
 use crate::common::{Overlay, eventually, noise, run, text};
 
-struct Gateway {
+pub(super) struct Gateway {
     process: Child,
-    url: String,
+    pub(super) url: String,
     key: Value,
 }
 
@@ -25,7 +25,7 @@ impl Drop for Gateway {
 }
 
 impl Overlay {
-    fn gateway(&self, options: &[&str]) -> Gateway {
+    pub(super) fn gateway(&self, options: &[&str]) -> Gateway {
         let key = self.line("ticket key matchmaker.pem").succeeds();
         let mut command = self.command();
         command
@@ -44,7 +44,7 @@ impl Overlay {
         }
     }
 
-    fn token(&self, folder: &str) -> String {
+    pub(super) fn token(&self, folder: &str) -> String {
         let minted =
             self.line(&format!("ticket mint server --key matchmaker.pem --upload {folder}"));
         minted.succeeds()["ticket"].as_str().unwrap().to_owned()
@@ -52,7 +52,7 @@ impl Overlay {
 }
 
 /// Sends a chunked body, and gives the status, or 0 if there was none.
-fn put(url: &str, token: &str, body: &[u8], options: &[&str]) -> u16 {
+pub(super) fn put(url: &str, token: &str, body: &[u8], options: &[&str]) -> u16 {
     let mut curl = Command::new("curl");
     curl.args([
         "-s",

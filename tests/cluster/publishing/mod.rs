@@ -12,6 +12,7 @@ mod loose;
 mod mending;
 mod overload;
 mod piecing;
+mod pools;
 mod protocol;
 mod quotas;
 mod refusals;

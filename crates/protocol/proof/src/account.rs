@@ -1,15 +1,13 @@
 //! A publisher's account, which the operator signs.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::hash::Domain;
 use crate::limits::PUBLISHERS_MAX;
-use crate::{Label, Name, Record, Row};
+use crate::{Label, Name, Pool, Record, Row, SpreadFolder};
 
 /// A publisher's account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,7 +15,7 @@ use crate::{Label, Name, Record, Row};
 pub struct Publisher {
     /// The first part of its names.
     pub name: Label,
-    /// The origin group that stores its trees, but for those of `spread`.
+    /// Its first origin group.
     pub group: Label,
     /// The most bytes that its live names may add up to.
     pub quota_bytes: u64,
@@ -32,25 +30,9 @@ pub struct Publisher {
     /// The folders that other origin groups store. Nor can an older node decode an account that has any.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub spread: Vec<SpreadFolder>,
-}
-
-/// A folder whose names are dealt out over origin groups.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpreadFolder {
-    /// The folder.
-    pub folder: Name,
-    /// Each has an equal share, and one that is listed twice has two.
-    pub groups: Vec<Label>,
-}
-
-impl SpreadFolder {
-    /// For a name under the folder. Only its next part counts, so that a release stays together.
-    fn group_of(&self, name: &Name) -> Option<&Label> {
-        const SPREAD: Domain = Domain::new("ridgeline/1 spread");
-        let part = name.as_str()[self.folder.as_str().len() + 1..].split('/').next()?;
-        let draw = u64::from_le_bytes(*SPREAD.hash(part.as_bytes()).0.first_chunk()?);
-        self.groups.get(draw.checked_rem(self.groups.len() as u64)? as usize)
-    }
+    /// The groups that it has gained and given up. The same goes for this.
+    #[serde(default, skip_serializing_if = "Pool::is_empty")]
+    pub pool: Pool,
 }
 
 /// The folders that need a ticket, and whose tickets count.
@@ -72,21 +54,9 @@ impl Paywall {
 }
 
 impl Publisher {
-    /// The origin group that stores one of its names. That never changes while the name is live or held.
-    pub fn group_of(&self, name: &Name) -> &Label {
-        let above = self.spread.iter().filter(|spread| name.is_under(&spread.folder));
-        let nearest = above.max_by_key(|spread| spread.folder.as_str().len());
-        nearest.and_then(|spread| spread.group_of(name)).unwrap_or(&self.group)
-    }
-
-    /// Every group that may store its names.
-    pub fn groups(&self) -> BTreeSet<&Label> {
-        self.spread.iter().flat_map(|spread| &spread.groups).chain([&self.group]).collect()
-    }
-
     /// Whether version 0.3.1 can decode it.
     pub fn is_plain(&self) -> bool {
-        self.paywall.is_none() && self.spread.is_empty()
+        self.paywall.is_none() && self.spread.is_empty() && self.pool.is_empty()
     }
 
     /// A folder that needs a ticket under `old`, and that this record leaves out without saying so.
@@ -111,8 +81,8 @@ impl Row for Publisher {
     }
 }
 
-/// Rows follow each other in lists, so the last two fields cannot simply be left off. They come first, after
-/// an empty text, which no publisher's name is. An account with neither is encoded as it always was.
+/// Rows follow each other in lists, so the last three fields cannot simply be left off. They come first, after
+/// an empty text, which no publisher's name is. An account with none of them is encoded as it always was.
 impl Serialize for Publisher {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         if to.is_human_readable() {
@@ -121,7 +91,7 @@ impl Serialize for Publisher {
         let fields = (&self.name, &self.group, self.quota_bytes, self.quota_names, self.serial);
         match self.is_plain() {
             true => fields.serialize(to),
-            false => ("", &self.paywall, &self.spread, fields).serialize(to),
+            false => ("", &self.paywall, &self.spread, &self.pool, fields).serialize(to),
         }
     }
 }
@@ -147,13 +117,13 @@ impl<'de> Visitor<'de> for BinaryAccount {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Publisher, A::Error> {
         let short = || A::Error::custom("the account is cut short");
         let first: String = fields.next_element()?.ok_or_else(short)?;
-        let (paywall, spread, name) = if first.is_empty() {
+        let (paywall, spread, pool, name) = if first.is_empty() {
             fields.next_element()?.ok_or_else(short)?
         } else {
-            (None, Vec::new(), first.parse().map_err(A::Error::custom)?)
+            (None, Vec::new(), Pool::default(), first.parse().map_err(A::Error::custom)?)
         };
         let (group, quota_bytes, quota_names, serial) = fields.next_element()?.ok_or_else(short)?;
-        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall, spread })
+        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall, spread, pool })
     }
 }
 
@@ -189,7 +159,7 @@ mod tests {
         ];
         let account = Publisher { spread, ..free() };
         let group = |path: String| {
-            account.group_of(&format!("/studio/{path}").parse().unwrap()).to_string()
+            account.default_group(&format!("/studio/{path}").parse().unwrap()).to_string()
         };
         for rest in ["", "/a", "/.ridgeline/block-0"] {
             let dealt = String::from_iter((0..12).map(|number| group(format!("r/{number}{rest}"))));

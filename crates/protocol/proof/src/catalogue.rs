@@ -12,7 +12,7 @@ pub use self::sworn::{Cosignature, Cosignatures, Signers};
 use crate::hash::Domain;
 use crate::limits::ENTRY_BYTES_MAX;
 use crate::merkle::{self, Frontier};
-use crate::{Binding, BoundFile, Hash, Invalid, KeyId, Name, NameId, UploadId, codec};
+use crate::{Binding, BoundFile, Hash, Invalid, KeyId, Label, Name, NameId, UploadId, codec};
 
 const ENTRY: Domain = Domain::new("ridgeline/1 catalogue entry");
 
@@ -46,6 +46,14 @@ pub enum Entry {
         /// Who undid the retire, or published the name again.
         by: Act,
     },
+    /// Says which origin group stores the bindings among the next entries. Only a publisher with a
+    /// [`crate::Pool`] has these, and only origins need them.
+    Placed {
+        /// The group that gave the receipts, or `None` if the names stay where they were held.
+        group: Option<Label>,
+        /// How many entries it covers. They are of the same change.
+        entries: u32,
+    },
 }
 
 impl Entry {
@@ -56,7 +64,7 @@ impl Entry {
             | Self::Retire(name)
             | Self::Hold { name, .. }
             | Self::Free(name) => Some(name),
-            Self::Abort(_) | Self::Channel(_) | Self::Revive { .. } => None,
+            Self::Abort(_) | Self::Channel(_) | Self::Revive { .. } | Self::Placed { .. } => None,
         }
     }
 

@@ -21,6 +21,7 @@ pub mod codec;
 mod digest;
 pub mod era;
 mod former;
+mod groups;
 mod hash;
 mod keys;
 pub mod lab;
@@ -38,7 +39,7 @@ pub mod testing;
 mod time;
 mod witnesses;
 
-pub use account::{Paywall, Publisher, SpreadFolder};
+pub use account::{Paywall, Publisher};
 pub use addresses::Addresses;
 pub use binding::{
     Binding, BoundFile, FileId, Kind, Place, SignedRoot, Stretch, payload_bytes, segment_count,
@@ -48,6 +49,7 @@ pub use bulletin::{Attestation, Bulletin, Confirmed, LocalBulletin, Nonce, Nonce
 pub use certificate::{Audience, Certificate, Endorsements};
 pub use digest::{Digester, PayloadHash};
 pub use former::FormerPanel;
+pub use groups::{Handover, Pool, SpreadFolder};
 pub use hash::{Hash, random_bytes};
 pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
 pub use name::{Label, Name, NameError, NameId};

@@ -205,6 +205,10 @@ pub enum Refusal {
          finish {channel}`"
     )]
     RolloutOpen { channel: Name, release: Name },
+    #[error(
+        "{0} has names, so repeat each earlier --add-group, and each --drain-group in its order"
+    )]
+    GroupLeftOut(Label),
 }
 
 impl Refusal {

@@ -31,3 +31,6 @@ pub const PURGED_MAX: usize = 1024;
 
 /// The trees that one request has weighed. More are refused.
 pub const WEIGHED_TREES_MAX: usize = 16_384;
+
+/// The names of one [`crate::Request::Keeps`]. More are refused.
+pub const SOUGHT_NAMES_MAX: usize = 512;

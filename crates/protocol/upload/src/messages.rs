@@ -140,6 +140,15 @@ pub enum Request {
         /// Where the piece begins.
         offset: u64,
     },
+    /// Gets [`Success::Keeps`]. The operator may ask too. Since level 3.
+    Keeps(Vec<Name>),
+    /// Gets [`Success::Uncopied`]. Only the operator may ask. Since level 3.
+    Inherited {
+        /// Whose names are handed over.
+        publisher: Label,
+        /// The group that they leave.
+        from: Label,
+    },
 }
 
 /// Content that the operator has purged.
@@ -218,6 +227,10 @@ pub enum Success {
     Weight(Weight),
     /// The receipt of an origin that has yet to copy its group's earlier trees. Since level 3.
     ReceiptOfNewOrigin(Signed<Receipt>),
+    /// For each name, whether it is live or held, and this origin's group must store it.
+    Keeps(Vec<bool>),
+    /// About how many trees it has yet to copy. Zero only if it has all that were handed over.
+    Uncopied(u64),
 }
 
 /// What one publisher's trees take on an origin. A byte that several trees share counts once, in
@@ -302,6 +315,9 @@ pub enum Fetch {
     /// Gets the hash of each of a tree's payloads, also of those that are erased, or `None` if the
     /// peer has no copy with a good header. Since level 3.
     Hashes(Hash),
+    /// Gets the reply that [`Request::Inherited`] would, for this publisher and the asker's group. Since
+    /// level 3.
+    Inherited(Label),
 }
 
 /// A tree without its payloads, or `None` if the peer has no copy with a good header.

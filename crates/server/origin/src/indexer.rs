@@ -19,8 +19,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::disputes::Ends;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
-use crate::store::{Edit, Fate, Indexed, Mark, NamePlace, TreeRow};
-use crate::{Replica, upgrade};
+use crate::store::{Edit, Fate, Handovers, Indexed, Mark, NamePlace, TreeRow};
+use crate::{Replica, handovers, upgrade};
 
 #[cfg(test)]
 mod tests;
@@ -32,6 +32,8 @@ pub async fn run(replica: &Replica) -> Infallible {
     let mut era = None;
     // The generation of the index that has noted the seats.
     let mut seated = None;
+    // The accounts whose handovers it has followed.
+    let mut followed = None;
     loop {
         if replica.store.awaits_salvage() {
             salvage(replica).await;
@@ -55,6 +57,11 @@ pub async fn run(replica: &Replica) -> Infallible {
                 let note = move |edit: &mut Edit| edit.note_seats(view.bulletin.catalogue.size);
                 let noted = replica.blocking(move |replica| replica.store.change(note)).await;
                 noted.inspect(|()| seated = Some(generation)).map(|()| true)
+            }
+            Some(view) if followed != Some(view.tables.publishers.head()) => {
+                let accounts = view.tables.publishers.head();
+                let outcome = replica.blocking(move |replica| handovers::follow(replica, &view));
+                outcome.await.inspect(|_| followed = Some(accounts)).map(|_| true)
             }
             Some(view)
                 if view.bulletin.catalogue != replica.indexed() || !replica.knows_leaves() =>
@@ -139,6 +146,7 @@ impl Replica {
 
 /// Indexes one batch of entries. Returns whether it did anything.
 fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<bool> {
+    let Some(handovers) = handovers::follow(replica, view)? else { return Ok(true) };
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
     let end = replica.follower.applied().min(size).min(catalogue.size());
@@ -160,11 +168,15 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     if !replica.knows_leaves() {
         return upgrade::learn_leaves(&replica.store, catalogue, is_same_era).map(|()| true);
     }
-    let (mut batch, mut bytes) = (Batch::default(), 0);
-    while frontier.size() < end && bytes < INDEX_BATCH_BYTES {
+    let mut batch = Batch { handovers, ..Batch::default() };
+    let mut bytes = 0;
+    while frontier.size() < end && (bytes < INDEX_BATCH_BYTES || batch.needs(frontier.size())) {
         let position = frontier.size();
         let encoded = catalogue.encoded(position)?;
         let entry = codec::decode(&encoded).map_err(io::Error::other)?;
+        if matches!(entry, Entry::Placed { entries, .. } if position + u64::from(entries) >= end) {
+            break;
+        }
         let Some(earlier_bytes) = batch.take((replica, catalogue), view, position, entry)? else {
             tracing::warn!("the index disagrees with the catalogue; indexing it again");
             return replica.store.change(|edit| edit.rewind()).map(|()| true);
@@ -211,6 +223,9 @@ struct Batch {
     ends: Ends,
     /// How long a name must have been held before its end is believed.
     hold: Duration,
+    handovers: Handovers,
+    /// The group in the last [`Entry::Placed`], and the place after the entries that it covers.
+    placed: Option<(Option<Label>, u64)>,
 }
 
 impl Batch {
@@ -226,11 +241,25 @@ impl Batch {
         match entry {
             Entry::Bind(binding) => {
                 let place = NamePlace { binding: position, hold: None };
-                let account = view.tables.publishers.get(&binding.name.publisher());
-                if account.is_none_or(|account| *account.group_of(&binding.name) != replica.group) {
-                    // If it was made in this group, it has ended, or its group could not have changed.
+                let publisher = binding.name.publisher();
+                let account = view.tables.publishers.get(&publisher);
+                let uploaded_to = match &self.placed {
+                    Some((group, end)) if position < *end => group.as_ref(),
+                    _ => account.map(|account| account.default_group(&binding.name)),
+                };
+                let is_own = match uploaded_to {
+                    Some(group) => {
+                        self.handovers.is_own(&replica.group, (&publisher, group), position)
+                    }
+                    None => self.place_of(replica, &binding.name)?.is_some(),
+                };
+                if !is_own {
+                    // A copy that is here all the same is left from an upload, or from an earlier account.
                     self.count(position, &binding, place, 0);
-                    return Ok(Some(0));
+                    if account.is_none_or(|account| account.pool.is_empty()) {
+                        return Ok(Some(0));
+                    }
+                    return self.move_name(sources, position, binding.name, |_| None);
                 }
                 let earlier_bytes =
                     self.move_name(sources, position, binding.name.clone(), |_| Some(place));
@@ -246,8 +275,24 @@ impl Batch {
                 self.aborted.push(upload);
                 Ok(Some(0))
             }
+            Entry::Placed { group, entries } => {
+                self.placed = Some((group, position + 1 + u64::from(entries)));
+                Ok(Some(0))
+            }
             Entry::Free(_) | Entry::Channel(_) | Entry::Revive { .. } => Ok(Some(0)),
         }
+    }
+
+    fn place_of(&self, replica: &Replica, name: &Name) -> io::Result<Option<NamePlace>> {
+        match self.names.get(name) {
+            Some(in_this_batch) => Ok(*in_this_batch),
+            None => replica.store.read(|index| index.name(name)),
+        }
+    }
+
+    /// Whether it must go on to `position`, since the index does not keep an [`Entry::Placed`].
+    fn needs(&self, position: u64) -> bool {
+        self.placed.as_ref().is_some_and(|(_, end)| position < *end)
     }
 
     /// Moves a name, and the counts of the binding that it had.
@@ -258,10 +303,7 @@ impl Batch {
         name: Name,
         to: impl FnOnce(Option<NamePlace>) -> Option<NamePlace>,
     ) -> io::Result<Option<usize>> {
-        let earlier = match self.names.get(&name) {
-            Some(in_this_batch) => *in_this_batch,
-            None => replica.store.read(|index| index.name(&name))?,
-        };
+        let earlier = self.place_of(replica, &name)?;
         let now = to(earlier);
         self.names.insert(name.clone(), now);
         let Some(earlier) = earlier else { return Ok(Some(0)) };
@@ -325,7 +367,7 @@ impl Batch {
         now: Duration,
     ) -> Indexed<()> {
         // The index may have been rebuilt since the batch was begun.
-        if edit.cursor()? != from {
+        if edit.cursor()? != from || edit.handovers()? != self.handovers {
             return Ok(());
         }
         let era = edit.enter_era(number, began_at)?;

@@ -12,6 +12,7 @@ mod before_seats;
 mod collector;
 mod disk;
 mod disputes;
+mod handovers;
 mod health;
 mod holds;
 mod indexer;
@@ -34,6 +35,7 @@ mod settings;
 mod spool;
 mod store;
 mod stripes;
+mod supply;
 mod transfer;
 mod upgrade;
 
@@ -145,6 +147,7 @@ impl Origin {
             never = repair::run(replica) => never,
             never = collector::run(replica) => never,
             never = peers::run(replica) => never,
+            never = handovers::run(replica) => never,
             never = holds::run(replica) => never,
             never = restores::run(replica) => never,
             never = restores::remember_accounts(replica) => never,
@@ -160,7 +163,7 @@ impl Origin {
         let served = match (link.purpose(), link.peer().clone()) {
             (Purpose::Upload, Peer::Publisher(key)) => session::serve(replica, link, key).await,
             (Purpose::Upload, Peer::Operator) => session::serve_operator(replica, link).await,
-            (Purpose::Repair, Peer::Node(peer)) => repair::serve(replica, link, &peer).await,
+            (Purpose::Repair, Peer::Node(peer)) => supply::serve(replica, link, &peer).await,
             _ => Err(LinkError::Stranger),
         };
         let Err(error) = served else { return };

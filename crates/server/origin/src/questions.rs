@@ -6,12 +6,12 @@ use std::path::PathBuf;
 
 use ridgeline_durable::if_present;
 use ridgeline_proof::{Hash, Kind, Label, Name};
-use ridgeline_upload::limits::PIECE_BYTES;
+use ridgeline_upload::limits::{PIECE_BYTES, SOUGHT_NAMES_MAX};
 use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
 
 use crate::Replica;
 use crate::limits::{LISTED_FILES_MAX, LISTED_TREES_MAX};
-use crate::session::{check_count, disk};
+use crate::session::{check_count, disk, invalid};
 use crate::store::{Purpose, TreeRow};
 
 /// Which of any publisher's trees the index has no good copy of.
@@ -24,6 +24,25 @@ pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
         is_lacking.then(|| Need::whole(tree.sketch.bytes()))
     });
     Ok(Success::Lacking(needs.collect()))
+}
+
+/// Which of these names this origin's group stores.
+pub async fn keeps(replica: &Replica, names: Vec<Name>) -> Reply {
+    if names.len() > SOUGHT_NAMES_MAX {
+        return Err(invalid(format_args!("a request may have {SOUGHT_NAMES_MAX} names")));
+    }
+    let generation = replica.store.summary().generation;
+    replica.catch_up().await?;
+    let read = move |replica: &Replica| {
+        replica
+            .store
+            .read(|index| names.iter().map(|name| Ok(index.name(name)?.is_some())).collect())
+    };
+    let kept = replica.blocking(read).await.map_err(disk)?;
+    if replica.store.summary().generation != generation {
+        return Err(Refused::Unavailable);
+    }
+    Ok(Success::Keeps(kept))
 }
 
 /// What the good copies in these rows lack.

@@ -15,7 +15,7 @@ use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, Purpose, dial, within};
-use ridgeline_proof::{Hash, Label, Member, Role, Time};
+use ridgeline_proof::{Hash, Label, Member, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::{Instant, sleep};
@@ -26,7 +26,7 @@ use crate::limits::{
 };
 use crate::store::{Arrival, Borrower, Commit, Flaw, Incoming, TreeRow, hooks, span};
 use crate::stripes::{self, Stripes};
-use crate::{Replica, piecing, transfer};
+use crate::{Replica, handovers, piecing};
 
 pub async fn run(replica: &Replica) -> Infallible {
     let (mut pause, damaged) = (REPAIR_PAUSE, Damaged::default());
@@ -71,15 +71,21 @@ struct Pass<'a> {
 
 /// Returns whether our own disk failed.
 async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
+    let generation = replica.store.summary().generation;
     let view = replica.follower.view().filter(|_| !replica.store.awaits_salvage());
     let Some(view) = view else { return false };
     let peers = view.tables.origins(&replica.group).filter(|peer| peer.id != replica.me.id);
+    let peers = peers.chain(handovers::predecessors(&view.tables, &replica.group));
     let (peers, (failed, arriving)) = (peers.cloned().collect(), Default::default());
     let pass = Pass { replica, peers, failed, arriving, damaged };
     let had_compared = replica.has_compared();
     let mut after = None;
     let batches = std::iter::from_fn(|| {
         let summary = replica.store.summary();
+        // An index that has inherited names since lacks trees that none of these peers has.
+        if summary.generation != generation {
+            return None;
+        }
         // Even shares, so that a few large trees come from all peers at once.
         let count = summary.missing.wanted().div_ceil(REPAIR_LINKS).clamp(1, REQUEST_TREES_MAX);
         let batch = summary.missing.after(after, count);
@@ -96,7 +102,8 @@ async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
     let left = mended.buffer_unordered(REPAIR_LINKS).fold(0, async |sum, left| sum + left).await;
     let disk_failed = pass.has_failed(&replica.me);
     // If every peer answered, what is still lacking is lost, and must not keep a new origin out for good.
-    if had_compared && (left == 0 || pass.failed.lock().is_empty()) {
+    let is_same_index = replica.store.summary().generation == generation;
+    if had_compared && is_same_index && (left == 0 || pass.failed.lock().is_empty()) {
         replica.note_whole().await;
     }
     replica.metrics.origin_trees_unobtainable.set(if disk_failed { 0 } else { left as i64 });
@@ -387,58 +394,5 @@ fn store(
         Ok(record) => replica.store.put(record, Arrival::Repair).map(Ok).map_err(Failure::Disk),
         Err(Flaw::Mismatch) => Err(LinkError::Malformed.into()),
         Err(Flaw::Gone | Flaw::Suspect(_)) => Ok(Err(Box::new(Wanted { put, may_borrow: false }))),
-    }
-}
-
-/// Answers a peer's fetches. Each byte is checked before it is sent.
-pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), LinkError> {
-    if replica.follower.view().is_some_and(|view| view.tables.admits(peer)) {
-        replica.peers.note(peer, link.level());
-    }
-    let (mut reader, mut writer) = link.split();
-    loop {
-        reader.next_length().await?;
-        let is_admitted = replica.follower.view().is_none_or(|view| view.tables.admits(peer));
-        if !is_admitted || peer.role != Role::Origin || peer.group != replica.me.group {
-            return Err(LinkError::Stranger);
-        }
-        match reader.recv().await? {
-            Fetch::Describe(roots) if roots.len() <= REQUEST_TREES_MAX => {
-                for root in roots {
-                    let header = move |it: &Replica| it.good_bytes(&root, &Ranges::default());
-                    let header = replica.blocking(header).await?.map(|it| it.located.header);
-                    writer.send::<Described>(&header.map(|it| (it.layout, it.sketch))).await?;
-                }
-            }
-            Fetch::Read(reads) if reads.len() <= REQUEST_TREES_MAX => {
-                let check = |(root, ranges)| {
-                    replica.blocking(move |it| (it.good_bytes(&root, &ranges), ranges))
-                };
-                let mut checks = stream::iter(reads).map(check).buffered(2);
-                while let Some((checked, ranges)) = checks.next().await {
-                    let checked = checked?.filter(|it| ranges.end() as usize <= it.payloads.len());
-                    writer.send(&checked.is_some()).await?;
-                    let Some(checked) = checked else { continue };
-                    for range in ranges.iter() {
-                        transfer::send(&mut writer, &checked.payloads[span(range)]).await?;
-                    }
-                }
-            }
-            Fetch::Absent(roots) if roots.len() <= REQUEST_TREES_MAX => {
-                writer.send(&replica.blocking(|it| it.store.absent(roots)).await?).await?;
-            }
-            Fetch::Gaps(roots) if roots.len() <= REQUEST_TREES_MAX => {
-                let rows = replica.blocking(move |replica| replica.store.rows(&roots)).await?;
-                let gaps = |row: Option<TreeRow>| Some(row?.stored?.gaps);
-                let gaps = rows.into_iter().map(|row| gaps(row).unwrap_or_default());
-                writer.send(&Vec::from_iter(gaps)).await?;
-            }
-            Fetch::Hashes(root) => {
-                let header = move |replica: &Replica| replica.good_bytes(&root, &Ranges::default());
-                let checked = replica.blocking(header).await?;
-                writer.send(&checked.map(|checked| checked.located.header.hashes)).await?;
-            }
-            _ => return Err(LinkError::Malformed),
-        }
     }
 }

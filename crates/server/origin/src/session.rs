@@ -21,7 +21,7 @@ use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WO
 use crate::pins::{has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
 use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, span};
-use crate::{Replica, purge, questions, seal, spool, transfer};
+use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
 
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
@@ -89,6 +89,10 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             Request::DiscardLostChanges { era } => crate::restores::discard(replica, era).await,
             Request::KnownAccounts { offset } => {
                 questions::piece_of_file(replica, replica.accounts_file.clone(), offset).await
+            }
+            Request::Keeps(names) => questions::keeps(replica, names).await,
+            Request::Inherited { publisher, from } => {
+                handovers::uncopied(replica, publisher, from).await
             }
             request => account_for(replica, request).await,
         };
@@ -177,7 +181,14 @@ impl Session<'_> {
                 Ok(_) => self.replica.weight(&self.key, roots).await,
                 Err(refused) => Err(refused),
             },
+            Request::Keeps(names) => match self.authorize().await {
+                Ok(own) if names.iter().all(|name| name.publisher() == own.name) => {
+                    questions::keeps(self.replica, names).await
+                }
+                other => Err(other.err().unwrap_or(Refused::NotAllowed)),
+            },
             Request::Unfinished { .. }
+            | Request::Inherited { .. }
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
             | Request::DiscardLostChanges { .. }
@@ -304,8 +315,9 @@ impl Session<'_> {
 
     async fn allow_put(&self, put: &Put) -> Result<(Pin, Charge), Refused> {
         let account = self.authorize().await?;
-        let belongs_here =
-            |name| self.key.may_sign(name) && *account.group_of(name) == self.replica.group;
+        let belongs_here = |name| {
+            self.key.may_sign(name) && account.groups_of(name, None).contains(&&self.replica.group)
+        };
         if !put.layout.runs().iter().all(|run| belongs_here(&run.name)) {
             return Err(Refused::NotAllowed);
         }

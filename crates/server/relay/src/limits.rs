@@ -179,6 +179,9 @@ pub const LEAVE_REGION_AFTER: Duration = Duration::from_secs(5);
 /// The least time between two probes of a parent that has stalled.
 pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 
+/// Files of which a worker remembers the origin group. It then forgets all, and searches again.
+pub const FOUND_TREES_MAX: usize = 1 << 15;
+
 /// The parents that one fetch may go to. Past it, its readers get `Unavailable`.
 pub const ATTEMPTS_MAX: u32 = 8;
 

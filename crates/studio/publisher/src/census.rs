@@ -18,7 +18,6 @@ use ridgeline_upload::{
 };
 use tokio::time::sleep;
 
-use crate::groups::by_group;
 use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
 use crate::publisher::Mode;
 use crate::{Error, Fault, Origins};
@@ -61,8 +60,8 @@ impl Origins {
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
     pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
         let mut scarce = Scarce::default();
-        for together in by_group(&self.account, bindings, |binding| &binding.name) {
-            let found = self.storing(&together[0].name)?.await_repair(parts_of(together)).await?;
+        for (origins, together) in self.locate(bindings.to_vec(), |binding| &binding.name).await? {
+            let found = origins.await_repair(parts_of(&together)).await?;
             scarce.parts.extend(found.parts);
             scarce.is_lost |= found.is_lost;
         }
@@ -85,7 +84,7 @@ impl Origins {
         Ok(scarce)
     }
 
-    /// Asks every origin of [one group](Self::storing) once. They read the bytes back, but in a dry run, and to the operator, their
+    /// Asks every origin of [one group](Self::of_group) once. They read the bytes back, but in a dry run, and to the operator, their
     /// indexes answer.
     pub(crate) async fn census(&self, parts: HashSet<Part>, mode: Mode) -> Result<Scarce, Error> {
         if parts.is_empty() {

@@ -9,7 +9,7 @@ use ridgeline_registry_client::Refusal;
 use crate::publisher::{Mode, Sources};
 use crate::{Error, Published, Publisher};
 
-/// The items of each group that has any, in their order.
+/// The items that may share an upload, in their order.
 pub(crate) fn by_group<T>(
     account: &Account,
     items: impl IntoIterator<Item = T>,
@@ -17,7 +17,7 @@ pub(crate) fn by_group<T>(
 ) -> Vec<Vec<T>> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
     for item in items {
-        groups.entry(account.group_of(name(&item))).or_default().push(item);
+        groups.entry(account.spread_group(name(&item))).or_default().push(item);
     }
     groups.into_values().collect()
 }

@@ -53,6 +53,8 @@ impl Item {
     }
 
     /// The bytes of `original`, a live or held name of the same publisher. Nothing is read or sent.
+    ///
+    /// The whole publish goes to the origin group that stores the first such original, which must have all.
     pub fn copy(name: Name, original: Binding) -> Self {
         let (kind, digest) = (original.kind, original.digest);
         Self::new(name, Content::Stored(Arc::new(original))).of_kind(kind).expecting(digest)

@@ -90,3 +90,6 @@ pub const PLAYLIST_PAUSE: Duration = Duration::from_millis(15);
 
 /// A longer playlist is refused. A day of 2 s pieces takes under half of this.
 pub const PLAYLIST_BYTES_MAX: u64 = 8 << 20;
+
+/// How long an origin group that was full or down is tried only after the others.
+pub const GROUP_PASSED_OVER: Duration = Duration::from_secs(60);

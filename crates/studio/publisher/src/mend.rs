@@ -11,7 +11,7 @@ use ridgeline_release::STATE_FOLDER;
 use crate::census::parts_of;
 use crate::plan::{self, Packing, Plan, PlannedTree};
 use crate::publisher::{Mode, Sources};
-use crate::{Error, Publisher};
+use crate::{Error, Origins, Publisher};
 
 impl Publisher {
     /// Those of the `retired` names that are still held. The releases among `all` tell where many
@@ -51,12 +51,26 @@ impl Publisher {
         mode: Mode,
     ) -> Result<Vec<u64>, Error> {
         kept.extend(self.other_parts(&kept, sources).await?);
+        let mut sent = Vec::new();
+        if parts_of(&kept).iter().all(|(root, _)| sends.contains(root)) {
+            return Ok(sent);
+        }
+        for (origins, kept) in self.origins().await?.locate(kept, |binding| &binding.name).await? {
+            sent.extend(self.mend_in(&origins, kept, sends, sources, mode).await?);
+        }
+        Ok(sent)
+    }
+
+    async fn mend_in(
+        &self,
+        origins: &Origins,
+        kept: Vec<Binding>,
+        sends: &HashSet<Hash>,
+        sources: &Sources,
+        mode: Mode,
+    ) -> Result<Vec<u64>, Error> {
         let mut parts = parts_of(&kept);
         parts.retain(|(root, _)| !sends.contains(root));
-        if parts.is_empty() {
-            return Ok(Vec::new());
-        }
-        let origins = self.origins().await?.storing(&kept[0].name)?;
         let mut scarce = origins.census(parts, mode).await?;
         if scarce.parts.is_empty() {
             return Ok(Vec::new());
@@ -69,7 +83,8 @@ impl Publisher {
             (kept, trees)
         })
         .await;
-        let (plan, mut sent) = (Plan::new(Vec::new(), trees?), Vec::new());
+        let plan = Plan { group: origins.group(), ..Plan::new(Vec::new(), trees?) };
+        let mut sent = Vec::new();
         let rebuilt = HashSet::<_>::from_iter(plan.trees.iter().map(|tree| tree.root));
         scarce.parts.retain(|(root, _)| !rebuilt.contains(root));
         if !plan.trees.is_empty() {

@@ -3,8 +3,6 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{
@@ -69,29 +67,31 @@ impl Origins {
         Ok(origins)
     }
 
-    /// Those of the group that stores `name`: at least one.
-    pub(crate) fn storing(&self, name: &Name) -> Result<Self, Error> {
-        let group = self.account.group_of(name);
+    /// Those of one group: at least one.
+    pub(crate) fn of_group(&self, group: &Label) -> Result<Self, Error> {
+        self.of_groups(&[group])
+    }
+
+    fn of_groups(&self, groups: &[&Label]) -> Result<Self, Error> {
         let mut origins = self.clone();
-        origins.members.retain(|origin| origin.group.as_ref() == Some(group));
-        if origins.members.is_empty() { Err(Error::NoOrigins(group.clone())) } else { Ok(origins) }
+        origins.members.retain(|origin| origin.group.iter().any(|group| groups.contains(&group)));
+        if origins.members.is_empty() {
+            Err(Error::NoOrigins(groups[0].clone()))
+        } else {
+            Ok(origins)
+        }
+    }
+
+    /// The group that they are [of](Self::of_group).
+    pub(crate) fn group(&self) -> Option<Label> {
+        self.members[0].group.clone()
     }
 
     /// A release's manifest, from the first origin to give it. They keep it while it is held or
     /// under a revoked key.
     pub async fn manifest(&self, release: &Binding) -> Result<Vec<u8>, Error> {
-        let members = self.storing(&release.name)?.members;
-        // One that hangs must not hold up a command that reads thousands.
-        let ask = async |at: usize| (at, self.manifest_from(&members[at], release).await);
-        let mut answers: FuturesUnordered<_> = (0..members.len()).map(ask).collect();
-        let mut faults = Vec::new();
-        while let Some((at, answer)) = answers.next().await {
-            match answer {
-                Ok(bytes) => return Ok(bytes),
-                Err(fault) => faults.push((members[at].id.clone(), fault)),
-            }
-        }
-        Err(Error::NoMajority { needed: 1, origins: members.len(), faults })
+        let origins = self.of_groups(&self.account.groups_of(&release.name, None))?;
+        origins.first_answer(|at| self.manifest_from(&origins.members[at], release)).await
     }
 
     /// The names of the files in that manifest.

@@ -1,9 +1,10 @@
 //! What a publisher has lately heard from the registry. It saves round trips, and nothing rests on it.
 
+use std::collections::HashMap;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Challenge, Name, Tables};
+use ridgeline_proof::{Challenge, Label, Name, Tables};
 use ridgeline_registry_client::{Outlook, Query};
 
 use crate::limits::CHALLENGE_AGE_MAX;
@@ -12,6 +13,8 @@ use crate::{Error, Publisher};
 #[derive(Default)]
 pub(crate) struct Heard {
     pub(crate) tables: Mutex<Tables>,
+    /// When each origin group last failed to take an upload.
+    pub(crate) failed_groups: Mutex<HashMap<Label, Instant>>,
     /// With the time at which it was asked for. Locked while a newer one is fetched.
     challenge: tokio::sync::Mutex<Option<(Challenge, Instant)>>,
 }
@@ -41,7 +44,9 @@ impl Publisher {
     pub(crate) fn call_ahead(&self, name: &Name) {
         let tables = self.heard.tables.lock().clone();
         let Ok(account) = self.account(&tables) else { return };
-        for origin in tables.origins(account.group_of(name)) {
+        // Among several, the content decides, and it has yet to be hashed.
+        let [group] = account.open_groups(name, None)[..] else { return };
+        for origin in tables.origins(group) {
             self.lines.call_ahead(&self.identity, origin);
         }
     }

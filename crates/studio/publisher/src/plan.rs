@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{
-    Binding, Digester, Hash, KeyId, Name, PayloadHash, SecretKey, SignedRoot, payload_bytes,
+    Binding, Digester, Hash, KeyId, Label, Name, PayloadHash, SecretKey, SignedRoot, payload_bytes,
     segment_count,
 };
 use ridgeline_upload::limits::PIECE_BYTES;
@@ -54,6 +54,8 @@ pub(crate) struct Plan {
     pub(crate) standing: Vec<Name>,
     /// Whether some names will get their old trees back, so that none may have ours.
     pub(crate) has_spare_trees: bool,
+    /// The origin group that has the trees which it signs again, mends or copies.
+    pub(crate) group: Option<Label>,
     /// Held while runs are cut into chunks.
     pub(crate) cutting: Mutex<()>,
 }
@@ -70,14 +72,9 @@ impl Plan {
             trees,
             standing: Vec::new(),
             has_spare_trees: false,
+            group: None,
             cutting: Mutex::new(()),
         }
-    }
-
-    /// All of its names belong to the origin group of this one.
-    pub(crate) fn first_name(&self) -> Option<&Name> {
-        let of_trees = self.trees.iter().map(|tree| &tree.layout.runs()[0].name);
-        self.bindings.iter().map(|binding| &binding.name).chain(of_trees).next()
     }
 
     /// The length of all payloads.

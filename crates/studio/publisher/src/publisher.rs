@@ -266,7 +266,7 @@ impl Publisher {
         if let Some(first) = sources.first() {
             self.call_ahead(&first.item.name);
         }
-        self.learn_hashes(&sources).await?;
+        let group = self.learn_hashes(&sources).await?;
         let (Self { identity, packing, listener, .. }, hashed) = (self.clone(), sources.clone());
         let build = move || plan::build(&hashed, identity.secret(), packing, &*listener);
         let Plan { bindings: ours, mut trees, .. } = blocking(build).await?;
@@ -303,11 +303,14 @@ impl Publisher {
         balance.check_room(&self.quota(&tables)?, added)?;
         let needed = roots_of(&new);
         trees.retain(|tree| needed.contains(&tree.root));
-        let plan = Plan { standing, has_spare_trees: !held.is_empty(), ..Plan::new(new, trees) };
+        let plan =
+            Plan { standing, group, has_spare_trees: !held.is_empty(), ..Plan::new(new, trees) };
         let (new_names, new_trees, new_bytes) =
             (plan.bindings.len(), plan.trees.len(), plan.bytes());
 
-        let mut sent = self.mend(kept.clone(), &needed, &sources, mode).await?;
+        // A held name stays in its group, and its trees may now be sent to another.
+        let sends = if self.account(&tables)?.pool.is_empty() { needed } else { HashSet::new() };
+        let mut sent = self.mend(kept.clone(), &sends, &sources, mode).await?;
         if mode == Mode::Real {
             self.adopt(kept).await;
         }
@@ -352,7 +355,7 @@ impl Publisher {
         if mode == Mode::Real {
             return self.upload(Arc::new(plan), sources, tables).await;
         }
-        let mut survey = Upload::start(self, Arc::new(plan), &tables, mode)?;
+        let mut survey = self.start_upload(&Arc::new(plan), &tables, mode).await?;
         survey.store().await?;
         Ok(survey.sent().collect())
     }
@@ -391,7 +394,7 @@ impl Publisher {
     ) -> Result<Vec<u64>, Error> {
         let (mut attempts, mut sent) = (0, Vec::new());
         loop {
-            let mut upload = Upload::start(self, plan.clone(), &tables, Mode::Real)?;
+            let mut upload = self.start_upload(&plan, &tables, Mode::Real).await?;
             let outcome = self.see_through(&mut upload, &plan, &sources).await;
             attempts += 1;
             sent.extend(upload.sent());
@@ -426,7 +429,7 @@ impl Publisher {
     }
 
     /// Frees the trees of an upload that can never commit. Others stay, for a rerun to resume.
-    async fn give_up(&self, upload: Upload, error: Error) -> Error {
+    pub(crate) async fn give_up(&self, upload: Upload, error: Error) -> Error {
         let id = upload.id();
         drop(upload);
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))

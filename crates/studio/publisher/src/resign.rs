@@ -9,13 +9,12 @@ use ridgeline_registry_client::{Known, Life, Membership, Refusal, Span};
 use ridgeline_release::is_short_cut;
 
 use crate::census::parts_of;
-use crate::groups::by_group;
 use crate::item::unreadable;
 use crate::ledger::{Grounds, Vouched};
 use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
-use crate::{Error, Publisher};
+use crate::{Error, Origins, Publisher};
 
 /// Which names to sign again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -236,11 +235,11 @@ impl Publisher {
     /// owner's. Names that are not live are passed over. [`Error::Unstored`] says that all but its
     /// names have been signed.
     pub async fn take_over(&self, bindings: Vec<Binding>) -> Result<(), Error> {
-        let tables = self.own_tables().await?;
+        let located = self.origins().await?.locate(bindings, |binding| &binding.name).await?;
         let mut unstored = Vec::new();
         let mut is_any_lost = false;
-        for together in by_group(self.account(&tables)?, bindings, |binding| &binding.name) {
-            match self.take_over_in_one_group(together).await {
+        for (origins, together) in located {
+            match self.take_over_in_one_group(&origins, together).await {
                 Err(Error::Unstored { names, is_lost }) => {
                     unstored.extend(names);
                     is_any_lost |= is_lost;
@@ -254,26 +253,30 @@ impl Publisher {
         Err(Error::Unstored { names: unstored, is_lost: is_any_lost })
     }
 
-    async fn take_over_in_one_group(&self, mut bindings: Vec<Binding>) -> Result<(), Error> {
-        match self.commit_again(bindings.clone()).await {
+    async fn take_over_in_one_group(
+        &self,
+        origins: &Origins,
+        mut bindings: Vec<Binding>,
+    ) -> Result<(), Error> {
+        match self.commit_again(origins, bindings.clone()).await {
             Err(error) if error.is_for_lack_of_bytes() => {}
             signed => return signed,
         }
-        let origins = self.origins().await?.storing(&bindings[0].name)?;
         let scarce = origins.census(parts_of(&bindings), Mode::Real).await?;
         let mut verdict = scarce.check(&bindings);
         bindings.retain(|it| !scarce.hits(it));
         if let Err(Error::Unstored { names, .. }) = &mut verdict {
             names.extend(self.drop_broken(&mut bindings, names).await?);
         }
-        self.commit_again(bindings).await.and(verdict)
+        self.commit_again(origins, bindings).await.and(verdict)
     }
 
-    async fn commit_again(&self, bindings: Vec<Binding>) -> Result<(), Error> {
+    async fn commit_again(&self, origins: &Origins, bindings: Vec<Binding>) -> Result<(), Error> {
         if bindings.is_empty() {
             return Ok(());
         }
-        let plan = Plan::new(self.sign_again(bindings), Vec::new());
+        let plan =
+            Plan { group: origins.group(), ..Plan::new(self.sign_again(bindings), Vec::new()) };
         self.send(plan, [].into(), self.tables().await?, Mode::Real).await.map(drop)
     }
 

@@ -10,7 +10,7 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
-use ridgeline_proof::{Binding, Hash, Member, Weight};
+use ridgeline_proof::{Binding, Hash, Label, Member, Weight};
 use ridgeline_registry_client::{Balance, Quota, Refusal, Usage};
 use ridgeline_upload::limits::WEIGHED_TREES_MAX;
 use ridgeline_upload::{ERASING_LEVEL, Request, Success};
@@ -23,12 +23,16 @@ use crate::{Error, Fault, Origins, Publisher};
 impl Publisher {
     /// The [bound](ridgeline_registry_client::Change::ClaimWithin) for claiming `bindings`, whose trees
     /// a majority has. Fails if they do not fit.
-    pub(crate) async fn weigh(&self, bindings: &[Binding]) -> Result<Option<u64>, Error> {
+    pub(crate) async fn weigh(
+        &self,
+        group: &Label,
+        bindings: &[Binding],
+    ) -> Result<Option<u64>, Error> {
         // Read first, so that origins count at least the names that it does.
         let balance = self.registry().balance(self.label().clone()).await?;
         let quota = self.quota(&self.own_tables().await?)?;
         let roots = Vec::from_iter(BTreeSet::from_iter(roots_of(bindings)));
-        let origins = self.origins().await?.storing(&bindings[0].name)?;
+        let origins = self.origins().await?.of_group(group)?;
         let Some(weight) = origins.weight_of(&roots).await? else { return Ok(None) };
         let lengths = bindings.iter().map(|binding| binding.length).sum();
         Ok(lengths_max(&quota, &balance, weight, lengths)?)
@@ -134,6 +138,7 @@ mod tests {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
         let bound =

@@ -94,6 +94,40 @@ async fn free(
     Ok(before)
 }
 
+/// About how many trees a majority of the `heir` has yet to copy, before the group that a publisher's
+/// names pass `from` can be removed. Only the operator may ask.
+pub async fn uncopied(
+    identity: &Identity,
+    tables: &Tables,
+    publisher: &Label,
+    (from, heir): (&Label, &Label),
+) -> Result<u64, Error> {
+    let origins = origins_in(tables, heir)?;
+    let request = Request::Inherited { publisher: publisher.clone(), from: from.clone() };
+    let ask = async |origin: &Member| {
+        let mut line = Lines::default().open(identity, origin).await?;
+        match line.call(&request, 2 * QUESTION_TIME_MAX).await? {
+            Success::Uncopied(trees) => Ok(trees),
+            _ => Err(Fault::Link(LinkError::Malformed)),
+        }
+    };
+    let mut counts = Vec::new();
+    let mut faults = Vec::new();
+    for (origin, answer) in origins.iter().zip(join_all(origins.iter().map(ask)).await) {
+        match answer {
+            Ok(trees) => counts.push(trees),
+            Err(fault) => faults.push((origin.id.clone(), fault)),
+        }
+    }
+    counts.sort_unstable();
+    let needed = origins.len() / 2 + 1;
+    counts.get(needed - 1).copied().ok_or(Error::NoMajority {
+        needed,
+        origins: origins.len(),
+        faults,
+    })
+}
+
 /// The origins of a group: at least one.
 pub(crate) fn origins_in(tables: &Tables, group: &Label) -> Result<Vec<Member>, Error> {
     let origins: Vec<_> = tables.origins(group).cloned().collect();
@@ -172,25 +206,29 @@ impl Publisher {
     }
 
     /// Gives each copy of a stored file that file's payload hashes. They need no trust, since they
-    /// must add up to its digest.
-    pub(crate) async fn learn_hashes(&self, sources: &[Arc<Source>]) -> Result<(), Error> {
+    /// must add up to its digest. Gives the one group that stores the originals, if there are any.
+    pub(crate) async fn learn_hashes(
+        &self,
+        sources: &[Arc<Source>],
+    ) -> Result<Option<Label>, Error> {
         let copies = || sources.iter().filter_map(|source| Some((source, source.original()?)));
         let mut roots: Vec<_> = copies().flat_map(|it| &it.1.trees).map(|it| it.root).collect();
         roots.dedup();
-        if roots.is_empty() {
-            return Ok(());
-        }
-        let mut origins = self.origins().await?.storing(&sources[0].item.name)?.members;
+        let Some(first) = copies().next().map(|(_, original)| original.name.clone()) else {
+            return Ok(None);
+        };
+        let (mut origins, _) =
+            self.origins().await?.locate(vec![first], |name| name).await?.remove(0);
         let mut trees = HashMap::new();
         for roots in roots.chunks(REQUEST_TREES_MAX) {
-            trees.extend(roots.iter().zip(self.hashes_of(&mut origins, roots).await?));
+            trees.extend(roots.iter().zip(self.hashes_of(&mut origins.members, roots).await?));
         }
         for (source, original) in copies() {
             let leaves = original.trees.iter().flat_map(|tree| &trees[&tree.root]);
             let own = leaves.skip(original.first_leaf as usize).take(original.segments() as usize);
             source.learn(own.copied().collect())?;
         }
-        Ok(())
+        Ok(origins.group())
     }
 
     /// Asks the origins in turn, and leaves the one that answered at the front.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ridgeline_proof::{Member, Name, Tables, UploadId, lab, random_bytes};
+use ridgeline_proof::{Label, Member, Name, Tables, UploadId, lab, random_bytes};
 use ridgeline_registry_client::{
     self as registry, Commit, NameState, Refusal, Terms, commit_batches,
 };
@@ -39,6 +39,7 @@ impl Standing {
 pub(crate) struct Upload {
     publisher: Publisher,
     id: UploadId,
+    group: Label,
     plan: Arc<Plan>,
     /// `None` once a registry that is still being upgraded has refused them. It then derives the
     /// record, which must not be half stated.
@@ -61,15 +62,13 @@ impl Upload {
     pub(crate) fn start(
         publisher: &Publisher,
         plan: Arc<Plan>,
-        tables: &Tables,
+        (tables, group): (&Tables, &Label),
         mode: Mode,
     ) -> Result<Self, Error> {
         if mode == Mode::Real {
             publisher.registry().check_may_change()?;
         }
-        let account = publisher.account(tables)?;
-        let serial = account.serial;
-        let group = plan.first_name().map_or(&account.group, |name| account.group_of(name));
+        let serial = publisher.account(tables)?.serial;
         let mut origins = origins_in(tables, group)?;
         if lab::planted("ack-one-replica") {
             origins.truncate(1);
@@ -104,6 +103,7 @@ impl Upload {
             _tasks: tasks.collect(),
             publisher: publisher.clone(),
             id,
+            group: group.clone(),
             terms: Some(Terms::clone(&publisher.terms)),
             lengths_max: Some(publisher.quota(tables)?.live.bytes),
             short_of_room_since: None,
@@ -192,7 +192,7 @@ impl Upload {
             Some(since) if since.elapsed() < ROOM_PATIENCE => tokio::time::sleep(RETRY_PAUSE).await,
             Some(_) => return Err(error),
         }
-        self.lengths_max = self.publisher.weigh(&self.plan.bindings).await?;
+        self.lengths_max = self.publisher.weigh(&self.group, &self.plan.bindings).await?;
         Ok(())
     }
 

@@ -95,6 +95,7 @@ impl Clients {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         while self.operator.set_publisher(operator().sign(&account)).await.is_err()
             || self.operator.grant(self.key.row.grant.clone()).await.is_err()

@@ -383,8 +383,11 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::KnownAccounts { offset: 9 },
         upload::Request::LostChanges { era: 2, offset: 9 },
         upload::Request::DiscardLostChanges { era: 2 },
+        upload::Request::Keeps(vec![name("/a/b")]),
+        upload::Request::Inherited { publisher: label("a"), from: label("main") },
     ];
-    let fetches_of_level_3 = [Fetch::Gaps(vec![root]), Fetch::Hashes(root)];
+    let fetches_of_level_3 =
+        [Fetch::Gaps(vec![root]), Fetch::Hashes(root), Fetch::Inherited(label("a"))];
     [
         encode_each(requests),
         encode_each(fetches),
@@ -412,11 +415,13 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Files { files: vec![(binding().name, binding().digest)], next: None }),
         Err(Refused::Disk("full".into())),
     ];
-    let of_level_3: [upload::Reply; 5] = [
+    let of_level_3: [upload::Reply; 7] = [
         Ok(Success::Kept { why: Some(upload::Kept::Spared), next: Some(Hash::ZERO) }),
         Ok(Success::Gaps(vec![None, Some(need().ranges)])),
         Ok(Success::Weight(ridgeline_proof::Weight { used: 9, added: 300 })),
         Ok(Success::ReceiptOfNewOrigin(receipt())),
+        Ok(Success::Keeps(vec![true])),
+        Ok(Success::Uncopied(3)),
         Ok(Success::Receipt(operator().sign(&Receipt {
             weight: Some((ridgeline_proof::Weight { used: 9, added: 300 }, 7)),
             ..receipt().peek_unverified().expect("it was just encoded")

@@ -36,12 +36,15 @@ fn accounts() -> Vec<Vec<u8>> {
         serial: 7,
         paywall,
         spread: Vec::new(),
+        pool: Default::default(),
     };
     let plain = account(None);
     let folder = "/studio/replays".parse().expect("that is a name");
     let spread =
         vec![ridgeline_proof::SpreadFolder { folder, groups: vec![plain.group.clone(); 2] }];
-    encode_each([plain.clone(), account(Some(paywall.into())), Publisher { spread, ..plain }])
+    let handover = ridgeline_proof::Handover { from: label("main"), to: label("b"), is_done: true };
+    let pool = ridgeline_proof::Pool { added: vec![label("b")], handovers: vec![handover] };
+    encode_each([plain.clone(), account(Some(paywall.into())), Publisher { spread, pool, ..plain }])
 }
 
 /// As a launcher sends it, whole, and as a cache has it on loan. No signature is checked this early.

@@ -162,6 +162,7 @@ fn entry_samples() -> Vec<Vec<u8>> {
         Entry::Free(name("/a/b")),
         Entry::Channel(moved),
         Entry::Revive { name: name("/a/b"), by },
+        Entry::Placed { group: "main".parse().ok(), entries: 2 },
     ]))
 }
 

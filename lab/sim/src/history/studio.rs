@@ -37,6 +37,7 @@ impl Studio {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         let (mut key, mut nightlies) = (self.new_key().await?, Vec::new());

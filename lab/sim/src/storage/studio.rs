@@ -73,6 +73,7 @@ impl Studio {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         self.grant(&self.key).await

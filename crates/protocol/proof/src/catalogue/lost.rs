@@ -101,6 +101,12 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         }
         mended.paywall = Some(paywall.into());
     }
+    // A group that was emptied no longer has the names that the backup gives it.
+    if known.pool.handovers.len() > present.pool.handovers.len()
+        && known.pool.continues(&present.pool)
+    {
+        mended.pool = known.pool.clone();
+    }
     if mended == *present {
         return None;
     }

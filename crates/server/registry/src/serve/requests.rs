@@ -421,6 +421,7 @@ fn with_plain_accounts(tables: &Tables) -> ridgeline_proof::TablesChanges {
     for (_, account) in &mut rows.publishers {
         account.paywall = None;
         account.spread.clear();
+        account.pool = Default::default();
     }
     rows
 }

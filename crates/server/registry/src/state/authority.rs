@@ -143,6 +143,7 @@ pub(super) mod tests {
             serial,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         }
     }
 

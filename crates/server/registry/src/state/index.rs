@@ -151,7 +151,10 @@ impl Index {
                 Entry::Hold { .. } => Effect::Holds,
                 Entry::Retire(_) => Effect::Retires,
                 Entry::Free(_) => Effect::Frees,
-                Entry::Abort(_) | Entry::Channel(_) | Entry::Revive { .. } => Effect::None,
+                Entry::Abort(_)
+                | Entry::Channel(_)
+                | Entry::Revive { .. }
+                | Entry::Placed { .. } => Effect::None,
             };
             names.extend(entry.name().map(|name| (bytes(name), mention(effect))));
             if let Some((log, name)) = Log::of(entry) {

@@ -212,6 +212,10 @@ impl Ledger {
             Some(old) if old.serial >= account.serial => {
                 Err(Refusal::OldSerial { id: name, serial: old.serial })
             }
+            _ if !account.pool.is_well_formed() => Err(Refusal::Malformed),
+            Some(old) if !account.pool.continues(&old.pool) && (live + held).names > 0 => {
+                Err(Refusal::GroupLeftOut(name))
+            }
             Some(old) if old.group != account.group && (live + held).names > 0 => {
                 Err(Refusal::GroupInUse(name))
             }
@@ -227,7 +231,8 @@ impl Ledger {
 
     fn check_room_for_account(&self, account: &Publisher) -> Result<(), Refusal> {
         let length = |row: &Publisher| {
-            Some(codec::encode(&(&row.paywall, &row.spread)).len()).filter(|_| !row.is_plain())
+            Some(codec::encode(&(&row.paywall, &row.spread, &row.pool)).len())
+                .filter(|_| !row.is_plain())
         };
         let Some(own) = length(account) else { return Ok(()) };
         let others = self.tables.publishers.rows().filter(|row| row.name != account.name);

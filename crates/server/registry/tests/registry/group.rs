@@ -400,6 +400,7 @@ pub fn account(name: &str, serial: u64, quota: u64) -> Signed<Publisher> {
         serial,
         paywall: None,
         spread: Vec::new(),
+        pool: Default::default(),
     })
 }
 

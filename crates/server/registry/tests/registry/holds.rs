@@ -121,6 +121,7 @@ async fn publishing_and_retiring_in_a_loop_runs_into_the_quota_and_can_be_undone
         serial: 2,
         paywall: None,
         spread: Vec::new(),
+        pool: Default::default(),
     };
     group.operator().set_publisher(operator().sign(&small)).await.unwrap();
     let (thief, ours) = (group.publisher(&group.key), [group.publish("/studio/ours").await.name]);

@@ -241,9 +241,8 @@ impl Fetcher {
             return self.events.push_back(Event::Fetched(fetch.claim, fetch.roots));
         }
         let (file, number) = (fetch.claim.run().file(), fetch.claim.run().number());
-        let best = self
-            .parents
-            .choose(now, file, number, |id, parent| !parent.silent && !fetch.tried.contains(&id));
+        let is_left = |id, parent: &Parent| !parent.silent && !fetch.tried.contains(&id);
+        let best = self.parents.choose(now, (file, number), &fetch.tried, is_left);
         let Some(id) = best.filter(|_| fetch.attempts < ATTEMPTS_MAX) else {
             self.metrics.fetches_failed.inc();
             let why = if fetch.is_disputed { Refusal::Stale } else { Refusal::Unavailable };

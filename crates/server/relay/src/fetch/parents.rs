@@ -1,15 +1,15 @@
 //! Which parent to ask for a run, and which to stay away from.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::time::Duration;
 
 use ridgeline_proof::limits::RUN_SEGMENTS;
-use ridgeline_proof::{BoundFile, Member, Role, Standing, Tables, Time, lab};
+use ridgeline_proof::{BoundFile, Hash, Label, Member, Role, Standing, Tables, Time, lab};
 
 use super::receive::Incoming;
 use super::{Asked, Fetch, Patience};
 use crate::id::tag;
-use crate::limits::{AVOID_FIRST, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX};
+use crate::limits::{AVOID_FIRST, FOUND_TREES_MAX, SHUN_FIRST, STRIKES_KEPT, STRIKES_MAX};
 
 /// A parent's number. It is never reused: the member table bounds how many there can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -138,6 +138,8 @@ impl Parent {
 pub(super) struct Parents {
     pub all: Vec<Parent>,
     tables: Tables,
+    /// By the root of a file's first tree, the origin group that it was found in.
+    found: HashMap<Hash, Label>,
 }
 
 impl Parents {
@@ -173,30 +175,63 @@ impl Parents {
 
     /// The best parent for a run among those that `allowed` accepts. A region's relays rank parents
     /// alike, by rendezvous hashing, so each run enters a region once.
+    ///
+    /// Origins that have been `tried` tell against their whole group, if the file may be in another.
     pub fn choose(
         &self,
         now: Time,
-        file: &BoundFile,
-        number: u32,
+        (file, number): (&BoundFile, u32),
+        tried: &[ParentId],
         allowed: impl Fn(ParentId, &Parent) -> bool,
     ) -> Option<ParentId> {
-        let (key, mut group) = (routing_key(file, number), None);
-        let mut holds_it = |member: &Member| {
-            let of_file = || {
-                self.tables
-                    .publishers
-                    .get(&file.name.publisher())
-                    .map(|row| row.group_of(&file.name))
-            };
-            member.role == Role::Core || member.group.as_ref() == *group.get_or_insert_with(of_file)
+        let key = routing_key(file, number);
+        let mut groups = None;
+        let mut rank_of = |member: &Member| {
+            if member.role == Role::Core {
+                return Some(0);
+            }
+            let groups = groups.get_or_insert_with(|| self.groups_of(file, tried));
+            groups.iter().position(|group| Some(*group) == member.group.as_ref())
         };
         let numbered = self.all.iter().enumerate().map(|(at, parent)| (ParentId(at), parent));
         numbered
-            .filter(|(id, parent)| {
-                parent.current && allowed(*id, parent) && holds_it(&parent.member)
+            .filter(|(id, parent)| parent.current && allowed(*id, parent))
+            .filter_map(|(id, parent)| Some((id, parent, rank_of(&parent.member)?)))
+            .min_by_key(|(_, parent, rank)| {
+                (!parent.reachable, *rank, parent.disfavour(now), mix(key ^ parent.seed))
             })
-            .min_by_key(|(_, parent)| (parent.disfavour(now), mix(key ^ parent.seed)))
-            .map(|(id, _)| id)
+            .map(|(id, ..)| id)
+    }
+
+    /// The origin groups that may have a file, the likeliest first.
+    fn groups_of(&self, file: &BoundFile, tried: &[ParentId]) -> Vec<&Label> {
+        let Some(account) = self.tables.publishers.get(&file.name.publisher()) else {
+            return Vec::new();
+        };
+        let root = &file.trees[0].root;
+        let mut groups = account.groups_of(&file.name, Some(root));
+        groups.sort_by_key(|&group| {
+            let is_of_group = |id: &&ParentId| self.all[id.0].member.group.as_ref() == Some(group);
+            (self.found.get(root) != Some(group), tried.iter().filter(is_of_group).count())
+        });
+        groups
+    }
+
+    /// Whether this parent may lack a file through no fault of its own, since another group may have it.
+    pub fn is_a_guess(&self, id: ParentId, file: &BoundFile) -> bool {
+        self.all[id.0].member.role == Role::Origin && self.groups_of(file, &[]).len() > 1
+    }
+
+    /// Remembers that this parent had a file after others had not.
+    pub fn note_found(&mut self, id: ParentId, file: &BoundFile) {
+        if self.is_a_guess(id, file)
+            && let Some(group) = self.all[id.0].member.group.clone()
+        {
+            if self.found.len() >= FOUND_TREES_MAX {
+                self.found.clear();
+            }
+            self.found.insert(file.trees[0].root, group);
+        }
     }
 }
 

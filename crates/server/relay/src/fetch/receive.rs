@@ -181,10 +181,14 @@ impl Fetcher {
                 | Asked::Probe(Probe { roots, states_binding, .. })) = &*asked;
                 let trees = roots.len();
                 let was_told_binding = *states_binding;
+                let mut sought = None;
                 let checked = match asked {
                     Asked::Fetch(fetch) if fetch.proven => Err(Invalid::Malformed),
                     Asked::Fetch(fetch) => {
                         fetch.proven = true;
+                        if !fetch.tried.is_empty() {
+                            sought = Some(fetch.claim.run().file().clone());
+                        }
                         fetch.claim.prove(&fetch.roots, body)
                     }
                     Asked::Probe(probe) => {
@@ -193,7 +197,12 @@ impl Fetcher {
                 };
                 match checked {
                     Ok(()) => {
-                        (parent.progress_at, parent.refusals, parent.suspect) = (now, 0, false)
+                        parent.progress_at = now;
+                        parent.refusals = 0;
+                        parent.suspect = false;
+                        if let Some(file) = sought {
+                            self.parents.note_found(id, &file);
+                        }
                     }
                     // It had no way to say that it has another binding.
                     Err(invalid) if !was_told_binding && fits_another_binding(invalid, trees) => {
@@ -289,11 +298,15 @@ impl Fetcher {
     /// A parent's refusal is never passed on: it only means that the next should be tried.
     fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32, why: Refusal) {
         let Some(mut fetch) = self.cancel(id, ask) else { return };
-        self.metrics.count_drop("parent_refused");
-        let parent = self.parent(id);
-        parent.refusals += 1;
-        if parent.refusals >= REFUSALS_MAX {
-            self.avoid(now, id, "keeps refusing");
+        if self.parents.is_a_guess(id, fetch.claim.run().file()) {
+            fetch.attempts = fetch.attempts.saturating_sub(1);
+        } else {
+            self.metrics.count_drop("parent_refused");
+            let parent = self.parent(id);
+            parent.refusals += 1;
+            if parent.refusals >= REFUSALS_MAX {
+                self.avoid(now, id, "keeps refusing");
+            }
         }
         fetch.is_disputed |= matches!(why, Refusal::Stale | Refusal::Revoked | Refusal::PastEnd);
         fetch.tried.push(id);

@@ -82,7 +82,7 @@ impl Fetcher {
             let races = |asked: &Asked| matches!(asked, Asked::Probe(Probe { rival: Some((rival, _)), .. }) if *rival == id);
             other.asked.values().any(races)
         };
-        let other = self.parents.choose(now, file, number, |other_id, other| {
+        let other = self.parents.choose(now, (file, number), &oldest.tried, |other_id, other| {
             other_id != id
                 && other.reachable
                 && (far || !other.foreign)
@@ -113,7 +113,7 @@ impl Fetcher {
             return;
         }
         let run = fetch.claim.run();
-        if let Some(id) = self.parents.choose(now, run.file(), run.number(), is_due) {
+        if let Some(id) = self.parents.choose(now, (run.file(), run.number()), &[], is_due) {
             self.parent(id).next_probe = now + PROBE_EVERY;
             self.send_probe(now, id, fetch.probe(now));
         }

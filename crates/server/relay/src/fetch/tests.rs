@@ -154,6 +154,7 @@ fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
         serial: 0,
         paywall: None,
         spread: Vec::new(),
+        pool: Default::default(),
     };
     tables.publishers = tables.publishers.with(game).unwrap();
     let fetcher = Fetcher::new(member("core", Role::Core, address), Metrics::default());

@@ -8,6 +8,7 @@ use ridgeline_proof::{Hash, Label, Name, UploadId};
 use ridgeline_upload::Fingerprint;
 
 use super::disputes::{DISPUTES, SEATED_BY, keys_of};
+use super::handovers::HANDOVERS;
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
     NamePlace, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
@@ -39,6 +40,7 @@ pub struct Edit<'a> {
     names: Table<'a, &'static str, u64>,
     pub(super) disputes: Table<'a, (Bytes32, u64), &'static [u8]>,
     pub(super) seated_by: Table<'a, (), u64>,
+    pub(super) handovers: Table<'a, (), (Bytes32, &'static [u8])>,
     pub(super) holds: Table<'a, u64, (u64, u64, u64)>,
     aborted: Table<'a, &'static [u8; 16], ()>,
     cursor: Table<'a, (), (u64, Bytes32)>,
@@ -58,6 +60,7 @@ impl<'a> Edit<'a> {
             names: transaction.open_table(NAMES)?,
             disputes: transaction.open_table(DISPUTES)?,
             seated_by: transaction.open_table(SEATED_BY)?,
+            handovers: transaction.open_table(HANDOVERS)?,
             holds: transaction.open_table(HOLDS)?,
             aborted: transaction.open_table(ABORTED)?,
             cursor: transaction.open_table(CURSOR)?,

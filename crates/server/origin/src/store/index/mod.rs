@@ -5,6 +5,7 @@
 mod disputes;
 mod edit;
 mod eras;
+mod handovers;
 mod migration;
 mod snapshot;
 
@@ -20,6 +21,7 @@ use ridgeline_proof::catalogue::Head;
 
 pub use self::disputes::Dispute;
 pub use self::edit::{Changes, Edit};
+pub use self::handovers::Handovers;
 pub use self::snapshot::Snapshot;
 use super::row::TreeRow;
 use crate::limits::INDEX_CACHE_BYTES;

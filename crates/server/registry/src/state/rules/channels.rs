@@ -241,6 +241,7 @@ mod tests {
             serial: 1,
             paywall: None,
             spread: Vec::new(),
+            pool: Default::default(),
         };
         ledger.set_publisher(account).unwrap();
         let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };

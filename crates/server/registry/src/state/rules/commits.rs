@@ -16,11 +16,15 @@ impl Draft<'_> {
     /// and must not undo a retire that has come since.
     pub(super) fn commit(&mut self, stored: Stored, only_live: bool) -> Result<(), Failure> {
         let Stored { publisher, upload, bindings, origins } = stored;
-        self.check_receipts(self.group_for(&publisher, &bindings)?, upload, &origins)?;
+        let signers = Vec::from_iter(origins.iter().map(|(origin, _)| origin.clone()));
+        let group = self.group_for(&publisher, &bindings, &signers, only_live)?.clone();
+        self.check_receipts(&group, upload, &origins)?;
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
         let mut is_dated = self.ledger.level() != 1;
         for mut binding in bindings {
+            let start = self.entries.len();
+            let mut stored_in = Some(&group);
             match self.names.find(&binding.name)? {
                 None | Some((_, Life::Held { .. } | Life::Gone)) if only_live => continue,
                 Some((old, _)) if !old.same_content(&binding) => {
@@ -43,11 +47,13 @@ impl Draft<'_> {
                         unheld = unheld + Usage::of(&old);
                         if !self.may_replace(&binding, &old) {
                             binding = old;
+                            stored_in = None;
                         }
                     }
                 }
             }
             history += self.append(&publisher, Entry::Bind(binding));
+            self.place(&publisher, start, stored_in);
         }
         if !self.draw_on_claim(upload, &publisher, (count, added), history) {
             let mut balance = self.with_claims(&publisher, before, None);

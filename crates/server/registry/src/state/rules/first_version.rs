@@ -20,7 +20,8 @@ impl Draft<'_> {
         only_live: bool,
     ) -> Result<(), Failure> {
         let Stored { publisher, upload, bindings, origins } = stored;
-        self.check_stored(self.group_for(&publisher, &bindings)?, upload, &origins)?;
+        let group = self.group_for(&publisher, &bindings, &origins, only_live)?;
+        self.check_stored(group, upload, &origins)?;
         let before = self.ledger.balance(&publisher).live;
         let mut wanted = before;
         for binding in bindings {

@@ -1,10 +1,11 @@
 //! Keeps each live or held name with the origin group that gave the receipts for it.
 //!
-//! Every node works out a name's group from its publisher's latest account. If that answer changed, cores
+//! Every node works out a name's possible groups from its publisher's latest account. If that answer changed, cores
 //! would ask the wrong origins, and an origin that indexed the name afresh would delete its trees.
 
 use std::io;
 
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Label, Name, Publisher};
 use ridgeline_registry_client::{Life, Refusal, Span};
 
@@ -27,19 +28,47 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// The one group that stores all of a commit.
+    /// The one group that stores all of a commit: of those that may, the one with the most `signers`.
+    /// One that is being emptied takes only names that are signed again.
     pub(super) fn group_for(
         &self,
         publisher: &Label,
         bindings: &[Binding],
+        signers: &[Label],
+        only_live: bool,
     ) -> Result<&Label, Refusal> {
         let account = self.ledger.account(publisher)?;
-        let mut groups = bindings.iter().map(|binding| account.group_of(&binding.name));
-        let first = groups.next().unwrap_or(&account.group);
-        if groups.any(|other| other != first) {
+        let Some(Binding { name, .. }) = bindings.first() else { return Ok(&account.group) };
+        let dealt_to = account.spread_group(name);
+        if bindings.iter().any(|other| account.spread_group(&other.name) != dealt_to) {
             return Err(Refusal::SeveralGroups);
         }
-        Ok(first)
+        let groups =
+            if only_live { account.groups_of(name, None) } else { account.open_groups(name, None) };
+        let receipts = |group: &&Label| {
+            self.ledger.tables.origins(group).filter(|origin| signers.contains(&origin.id)).count()
+        };
+        Ok(groups.into_iter().max_by_key(receipts).unwrap_or(&account.group))
+    }
+
+    /// Tells origins where the binding is stored that the entries from `start` on make, if its name does
+    /// not. With no `group`, it stays where it was held.
+    pub(super) fn place(&mut self, publisher: &Label, start: usize, group: Option<&Label>) {
+        if !self.ledger.account(publisher).is_ok_and(|account| !account.pool.is_empty()) {
+            return;
+        }
+        let more = (self.entries.len() - start) as u32;
+        if let Some(at) = self.last_placed
+            && let Entry::Placed { group: last, entries } = &mut self.entries[at]
+            && last.as_ref() == group
+            && at + 1 + *entries as usize == start
+        {
+            *entries += more;
+            return;
+        }
+        self.append(publisher, Entry::Placed { group: group.cloned(), entries: more });
+        self.entries[start..].rotate_right(1);
+        self.last_placed = Some(start);
     }
 
     fn has_names_under(&self, folder: &Name) -> io::Result<bool> {

@@ -93,8 +93,10 @@ impl Draft<'_> {
                     let balance = self.ledger.balance_mut(&publisher);
                     (balance.live, balance.held) = (balance.live + usage, balance.held - usage);
                     added = added + usage;
+                    let start = self.entries.len();
                     self.append(&publisher, Entry::Revive { name, by: self.by });
                     self.append(&publisher, Entry::Bind(binding));
+                    self.place(&publisher, start, None);
                 }
             }
         }

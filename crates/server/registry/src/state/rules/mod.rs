@@ -73,6 +73,8 @@ pub(super) struct Draft<'a> {
     by: Act,
     stage: Stage,
     lengths_max: Option<u64>,
+    /// Where among `entries` the last [`Entry::Placed`] is.
+    last_placed: Option<usize>,
     pub(super) ledger: Ledger,
     pub(super) entries: Vec<Entry>,
     pub(super) facts: Vec<Fact>,
@@ -104,8 +106,16 @@ impl<'a> Draft<'a> {
         stage: Stage,
     ) -> Result<Self, Failure> {
         let by = Act { key, unix_seconds: 0 };
-        let mut draft =
-            Self { names, by, stage, lengths_max, ledger, entries: Vec::new(), facts: Vec::new() };
+        let mut draft = Self {
+            names,
+            by,
+            stage,
+            lengths_max,
+            last_placed: None,
+            ledger,
+            entries: Vec::new(),
+            facts: Vec::new(),
+        };
         if !draft.ledger.has_done(id) {
             key.map_or(Ok(()), |key| draft.ledger.check_unrevoked(key))?;
             draft.act(action)?;

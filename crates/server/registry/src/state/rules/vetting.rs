@@ -155,6 +155,7 @@ pub(crate) fn vet_withdrawal(
     }
     let (by, ledger) = (Act { key: None, unix_seconds: 0 }, ledger.clone());
     let mut draft = Draft {
+        last_placed: None,
         names,
         by,
         stage: Stage::Vetted,
@@ -222,7 +223,7 @@ pub(crate) fn vet_expiry_removal(
     }
 }
 
-/// Those of the holds at these positions whose content is stored by `group`.
+/// Those of the holds at these positions whose content may be stored by `group`.
 pub(crate) fn holds_of(
     ledger: &Ledger,
     names: &Names,
@@ -232,7 +233,8 @@ pub(crate) fn holds_of(
     let mut own = Vec::new();
     for &position in positions.iter().filter(|it| **it < ledger.catalogue.size) {
         if let Entry::Hold { name, .. } = names.catalogue.entry(position)?
-            && ledger.account(&name.publisher()).is_ok_and(|it| Some(it.group_of(&name)) == group)
+            && let Ok(account) = ledger.account(&name.publisher())
+            && group.is_some_and(|group| account.groups_of(&name, None).contains(&group))
         {
             own.push(position);
         }

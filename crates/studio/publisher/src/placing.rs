@@ -1,0 +1,151 @@
+//! Chooses the origin group for an upload, and finds the one that stores a name.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ridgeline_control::LinkError;
+use ridgeline_proof::{Kind, Label, Name, Publisher as Account, Tables};
+use ridgeline_upload::limits::SOUGHT_NAMES_MAX;
+use ridgeline_upload::{Request, Success};
+
+use crate::groups::by_group;
+use crate::limits::GROUP_PASSED_OVER;
+use crate::plan::Plan;
+use crate::publisher::Mode;
+use crate::upload::Upload;
+use crate::{Error, Fault, Origins, Publisher};
+
+impl Plan {
+    /// The groups that it may go to, the best first.
+    fn groups<'a>(&'a self, account: &'a Account) -> Vec<&'a Label> {
+        if let Some(group) = &self.group {
+            let adds_names = !self.signs_again() && !self.bindings.is_empty();
+            return vec![account.pool.heirs(group).last().filter(|_| adds_names).unwrap_or(group)];
+        }
+        let Some(first) = self.bindings.first() else { return vec![&account.group] };
+        // Builds stay together while there is room, since bytes are shared only inside a group.
+        let is_build = self.bindings.iter().any(|binding| binding.kind == Kind::Release);
+        account.open_groups(&first.name, Some(&first.trees[0].root).filter(|_| !is_build))
+    }
+}
+
+impl Publisher {
+    /// Whether more than one origin group would take `name`, as the account last was.
+    pub fn has_choice_of_groups(&self, name: &Name) -> bool {
+        let tables = self.heard.tables.lock();
+        self.account(&tables).is_ok_and(|account| account.open_groups(name, None).len() > 1)
+    }
+
+    /// Starts an upload in the first group that is up and has room for it, or else in the last.
+    pub(crate) async fn start_upload(
+        &self,
+        plan: &Arc<Plan>,
+        tables: &Tables,
+        mode: Mode,
+    ) -> Result<Upload, Error> {
+        let mut groups = plan.groups(self.account(tables)?);
+        let failed = self.heard.failed_groups.lock().clone();
+        groups.sort_by_cached_key(|group| {
+            failed.get(*group).filter(|at| at.elapsed() < GROUP_PASSED_OVER)
+        });
+        let last = groups.pop().expect("every name has a group");
+        for group in groups {
+            let mut upload = match Upload::start(self, plan.clone(), (tables, group), mode) {
+                Err(Error::NoOrigins(_)) => continue,
+                started => started?,
+            };
+            match upload.store().await {
+                Ok(()) => return Ok(upload),
+                Err(error @ Error::NoMajority { .. }) => {
+                    tracing::debug!(%group, %error, "turning to another origin group");
+                }
+                Err(error) if mode == Mode::Real => return Err(self.give_up(upload, error).await),
+                Err(error) => return Err(error),
+            }
+            self.heard.failed_groups.lock().insert(group.clone(), Instant::now());
+        }
+        Upload::start(self, plan.clone(), (tables, last), mode)
+    }
+}
+
+impl Origins {
+    /// Sorts items by the group that stores their names, and gives each group's origins. Names that are
+    /// neither live nor held go to a group that would take them.
+    pub(crate) async fn locate<T>(
+        &self,
+        items: Vec<T>,
+        name: fn(&T) -> &Name,
+    ) -> Result<Vec<(Self, Vec<T>)>, Error> {
+        let mut located = Vec::new();
+        for mut rest in by_group(&self.account, items, name) {
+            let groups = self.account.groups_of(name(&rest[0]), None);
+            let mut failure = None;
+            // One that is being emptied is asked before its heir, which may have yet to copy the trees.
+            let to_ask = if groups.len() > 1 { &groups[..] } else { &[] };
+            for group in to_ask.iter().rev() {
+                let Ok(origins) = self.of_group(group) else { continue };
+                let names = Vec::from_iter(rest.iter().map(|item| name(item).clone()));
+                match origins.keep(&names).await {
+                    Ok(kept) => {
+                        let mut kept = kept.into_iter();
+                        let here =
+                            Vec::from_iter(rest.extract_if(.., |_| kept.next() == Some(true)));
+                        located.push((origins, here));
+                    }
+                    Err(error) => failure = Some(error),
+                }
+            }
+            if !rest.is_empty() {
+                failure.map_or(Ok(()), Err)?;
+                located.push((self.of_group(groups[0])?, rest));
+            }
+        }
+        located.retain(|(_, items)| !items.is_empty());
+        Ok(located)
+    }
+
+    /// Whether this one group stores each name.
+    async fn keep(&self, names: &[Name]) -> Result<Vec<bool>, Error> {
+        let mut kept = Vec::new();
+        for names in names.chunks(SOUGHT_NAMES_MAX) {
+            kept.extend(self.first_answer(|at| self.keeps(at, names)).await?);
+        }
+        Ok(kept)
+    }
+
+    async fn keeps(&self, origin: usize, names: &[Name]) -> Result<Vec<bool>, Fault> {
+        loop {
+            let mut line = self.lines.open(&self.identity, &self.members[origin]).await?;
+            match line.call(&Request::Keeps(names.to_vec()), self.patience).await {
+                Ok(Success::Keeps(kept)) if kept.len() == names.len() => return Ok(kept),
+                Err(Fault::Link(_)) if line.is_reused => line.close(),
+                other => {
+                    line.close();
+                    return Err(other.err().unwrap_or(LinkError::Malformed.into()));
+                }
+            }
+        }
+    }
+
+    /// Asks all members at once, by their places. One that hangs must not hold up a command.
+    pub(crate) async fn first_answer<T, F>(&self, ask: impl Fn(usize) -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        let mut answers = FuturesUnordered::new();
+        for at in 0..self.members.len() {
+            let answer = ask(at);
+            answers.push(async move { (at, answer.await) });
+        }
+        let mut faults = Vec::new();
+        while let Some((at, answer)) = answers.next().await {
+            match answer {
+                Ok(answer) => return Ok(answer),
+                Err(fault) => faults.push((self.members[at].id.clone(), fault)),
+            }
+        }
+        Err(Error::NoMajority { needed: 1, origins: self.members.len(), faults })
+    }
+}

@@ -1,0 +1,246 @@
+//! A publisher that gains and gives up origin groups while it has names.
+
+use std::fs;
+
+use ridgeline_overlay::local::Tweak;
+
+use super::evidence::TIME_TO_COLLECT;
+use super::groups::add_origin;
+use super::ingest::put;
+use super::{ORIGINS, hold_for, start};
+use crate::common::{Overlay, eventually, noise};
+
+const B: [&str; 2] = ["origin-3", "origin-4"];
+const C: [&str; 1] = ["origin-5"];
+const REPLAY_BYTES: usize = 100_000;
+
+/// The groups `main`, `b` and `c`, of which `studio` has only the first.
+fn three_groups() -> Overlay {
+    let mut overlay = start(&[hold_for(3600)]);
+    B.iter().for_each(|id| add_origin(&mut overlay, id, "b"));
+    add_origin(&mut overlay, C[0], "c");
+    overlay
+}
+
+fn replay(number: u64) -> String {
+    format!("/studio/replays/{number}")
+}
+
+impl Overlay {
+    fn publish_replays(&self, numbers: impl IntoIterator<Item = u64>) {
+        for number in numbers {
+            self.publish(&replay(number), &noise(number, REPLAY_BYTES));
+        }
+    }
+
+    /// Reads them from origins, through relays that have nothing cached.
+    #[track_caller]
+    fn assert_replays(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        ["core-0", "edge-0"].iter().for_each(|id| self.replace_disk(id, None));
+        eventually("the edge has a core", || self.get("/studio/game", &[]).is_ok());
+        for number in numbers {
+            assert!(self.get(&replay(number), &[]).unwrap() == noise(number, REPLAY_BYTES));
+        }
+    }
+
+    fn trees_by_group(&self) -> [u64; 3] {
+        [ORIGINS[0], B[0], C[0]].map(|id| self.metric(id, "origin_trees"))
+    }
+
+    /// Waits until each of so many trees is in one group, on all of its origins.
+    #[track_caller]
+    fn settle_groups(&self, trees: u64) -> [u64; 3] {
+        let total = || self.trees_by_group().iter().sum::<u64>();
+        eventually("each tree is in one group", || total() == trees);
+        let counts = self.trees_by_group();
+        for (group, count) in [&ORIGINS[..], &B, &C].into_iter().zip(counts) {
+            self.settle(group, count);
+        }
+        counts
+    }
+
+    fn set_full(&mut self, origins: &[&str], is_full: bool) {
+        let reserve = format!("origin.reserve_mib = {}", u64::from(is_full) << 40);
+        for id in origins {
+            self.tweak(&Tweak::settings(id, &reserve)).unwrap();
+            self.kill(id).unwrap();
+            self.restart(id).unwrap();
+            eventually("it is back", || {
+                self.metrics(id).is_ok_and(|page| page.get("origin_entries_behind") == Some(0.0))
+            });
+        }
+    }
+
+    fn remove_group(&self, group: &str) {
+        let remove = format!("publisher set studio --remove-group {group}");
+        eventually("the heir has copied all", || self.line(&remove).code == 0);
+    }
+}
+
+#[test]
+fn three_groups_hold_three_times_as_much_and_each_name_is_looked_after_in_its_own() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.line("publisher set studio --quota-bytes 450000").succeeds();
+    overlay.publish_replays(0..4);
+    fs::write(overlay.path("more"), noise(99, REPLAY_BYTES)).unwrap();
+    overlay.line("publish more /studio/more").fails_with(1);
+    overlay.line("publisher set studio --add-group nowhere").fails_with(2);
+    overlay.line("publisher set studio --add-group b --add-group c").succeeds();
+    overlay.publish_replays(4..12);
+    assert!(overlay.line("publish more /studio/more").fails_with(1).contains("quota"));
+    assert_eq!(overlay.settle_groups(13), [5, 4, 4]);
+
+    overlay.line("publisher set studio --quota-bytes 1GB").succeeds();
+    overlay.publish_replays(0..12);
+    overlay.line("retire /studio/replays --recursive").succeeds();
+    (0..12).step_by(2).for_each(|at| overlay.publish_purged(&replay(at), &noise(at, REPLAY_BYTES)));
+    overlay.line("retire /studio/replays --recursive --undo").succeeds();
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign studio --all").succeeds();
+    overlay.revoke_key();
+    overlay.replace_disk(ORIGINS[0], None);
+    overlay.replace_disk(B[0], None);
+    overlay.kill(C[0]).unwrap();
+    fs::remove_file(overlay.store(C[0]).join("index.redb")).unwrap();
+    overlay.revive(C[0]);
+    std::thread::sleep(TIME_TO_COLLECT);
+    assert_eq!(overlay.settle_groups(13), [5, 4, 4]);
+    overlay.assert_replays(0..12);
+
+    overlay.line("retire /studio/replays --recursive --now").succeeds();
+    assert_eq!(overlay.settle_groups(1), [1, 0, 0]);
+}
+
+#[test]
+fn a_gateway_and_a_build_go_on_past_groups_that_are_full_or_down() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    let gateway = overlay.gateway(&[]);
+    let token = overlay.token("/studio/replays");
+    let send = |number| {
+        put(
+            &format!("{}{}", gateway.url, replay(number)),
+            &token,
+            &noise(number, REPLAY_BYTES),
+            &[],
+        )
+    };
+    fs::create_dir(overlay.path("build")).unwrap();
+    let ship = |overlay: &Overlay, version| {
+        let pack = [noise(50, 3 << 20), noise(version, 100)].concat();
+        fs::write(overlay.path("build/pack"), &pack).unwrap();
+        fs::write(overlay.path(&format!("build/new-{version}")), noise(60 + version, 5 << 20))
+            .unwrap();
+        overlay
+            .line(&format!("publish build /studio/{version} --channel /studio/stable"))
+            .succeeds();
+        overlay.line("update /studio/stable install").succeeds();
+        assert!(fs::read(overlay.path("install/pack")).unwrap() == pack);
+    };
+    overlay.line("publisher set studio --add-group b --add-group c").succeeds();
+    ship(&overlay, 1);
+    ship(&overlay, 2);
+    assert!(overlay.metric(ORIGINS[0], "origin_bytes_shared") > 8_000_000);
+    overlay.set_full(&ORIGINS, true);
+    ship(&overlay, 3);
+    overlay.kill(C[0]).unwrap();
+    (0..12).for_each(|number| assert_eq!([send(number), send(number)], [201, 200]));
+    overlay.assert_replays(0..12);
+}
+
+#[test]
+fn a_group_is_emptied_while_it_serves_and_keeps_all_until_its_heir_has_it() {
+    let mut overlay = three_groups();
+    overlay.line("publisher add indie --group main").succeeds();
+    overlay.publish("/indie/game", b"indie");
+    overlay.publish("/studio/game", b"game");
+    overlay.publish_replays(0..4);
+    overlay.line("publisher set studio --add-group b").succeeds();
+    overlay.publish_replays(4..12);
+    overlay.line("retire /studio/replays/0").succeeds();
+    overlay.settle_groups(14);
+    assert!(
+        overlay.line("publisher set studio --remove-group main").fails_with(1).contains("drain")
+    );
+
+    overlay.set_full(&B, true);
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.line("publisher set studio --drain-group b=main").fails_with(1);
+    overlay.line("publisher set studio --remove-group main").fails_with(5);
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign studio --all").succeeds();
+    overlay.assert_replays(1..12);
+
+    overlay.set_full(&B, false);
+    overlay.publish_replays(12..16);
+    overlay.remove_group("main");
+    assert_eq!(overlay.settle_groups(18), [1, 17, 0]);
+    overlay.replace_disk(B[0], None);
+    overlay.line("publisher set studio --drain-group b=c").succeeds();
+    overlay.remove_group("b");
+    assert_eq!(overlay.settle_groups(18), [1, 0, 17]);
+    for id in B {
+        overlay.line(&format!("overlay expel {id}")).succeeds();
+        overlay.kill(id).unwrap();
+    }
+    overlay.line("retire /studio/replays/0 --undo").succeeds();
+    overlay.assert_replays(0..16);
+    assert_eq!(overlay.get("/indie/game", &[]).unwrap(), b"indie");
+}
+
+/// With the root key offline, the command cannot ask the heir first.
+#[test]
+fn a_group_that_is_removed_too_early_deletes_nothing_that_its_heir_lacks() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.publish_replays(0..3);
+    overlay.settle_groups(4);
+    overlay.set_full(&B, true);
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    super::block_on(async {
+        let root = overlay.config().root_key().unwrap();
+        let identity = ridgeline_control::Identity::operator(root.clone());
+        let registry = ridgeline_registry_client::RegistryClient::new(
+            identity,
+            overlay.config().registries.clone(),
+        );
+        let mut account =
+            registry.tables().await.unwrap().publishers.rows().next().unwrap().clone();
+        account.serial += 1;
+        account.pool.handovers[0].is_done = true;
+        let forgetful = ridgeline_proof::Publisher { pool: Default::default(), ..account.clone() };
+        registry.set_publisher(root.sign(&forgetful)).await.unwrap_err();
+        registry.set_publisher(root.sign(&account)).await.unwrap();
+    });
+    std::thread::sleep(2 * TIME_TO_COLLECT);
+    assert_eq!(overlay.trees_by_group(), [4, 0, 0]);
+    overlay.set_full(&B, false);
+    overlay.settle(&ORIGINS, 0);
+    overlay.assert_replays(0..3);
+}
+
+#[test]
+fn a_restore_that_forgets_a_handover_loses_nothing() {
+    let mut overlay = three_groups();
+    for id in B {
+        overlay
+            .tweak(&Tweak::settings(id, "origin = { hold_seconds = 0, abandon_after_seconds = 5 }"))
+            .unwrap();
+        overlay.revive(id);
+    }
+    overlay.line("publisher set studio --spread /studio/replays=main,c").succeeds();
+    overlay.publish("/studio/game", b"game");
+    overlay.publish_replays(0..8);
+    let [in_main, _, in_c] = overlay.settle_groups(9);
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.remove_group("main");
+    assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
+    overlay.restore_registry();
+    B.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    std::thread::sleep(3 * TIME_TO_COLLECT);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
+    overlay.assert_replays(0..8);
+}
