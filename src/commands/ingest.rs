@@ -22,16 +22,17 @@ use crate::registry;
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder that all uploads must be under, such as /studio/replays
+    #[arg(long)]
     folder: Name,
     /// Where to listen
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7390")]
     listen: SocketAddr,
     /// A public key that signs tokens, in hex. May be repeated
-    #[arg(long, value_name = "KEY", required_unless_present = "key_file")]
+    #[arg(long, value_name = "KEY", required_unless_present = "token_keys")]
     public_key: Vec<PublicKey>,
     /// The same in PEM, or a JSON Web Key Set
     #[arg(long, value_name = "FILE")]
-    key_file: Vec<PathBuf>,
+    token_keys: Vec<PathBuf>,
     /// Speak HTTPS, with this chain in PEM. It is read again every minute
     #[arg(long, value_name = "FILE", requires = "private_key")]
     certificate: Option<PathBuf>,
@@ -48,7 +49,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let keys = Keys::load(&args.public_key, &args.key_file)?;
+    let keys = Keys::load(&args.public_key, &args.token_keys)?;
     let mut certificate = None;
     if args.certificate.is_some() {
         let files = HttpSettings { certificate: args.certificate, private_key: args.private_key };

@@ -4,7 +4,7 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use ed25519_dalek::pkcs8::spki::der::pem::LineEnding;
 use ed25519_dalek::pkcs8::{DecodePrivateKey, EncodePrivateKey, EncodePublicKey, KeypairBytes};
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -15,6 +15,7 @@ use serde_json::json;
 
 use super::paywall::parse_folder;
 use super::secret::write_new;
+use crate::exit::Exit;
 use crate::output::Report;
 
 #[derive(clap::Args)]
@@ -36,6 +37,11 @@ enum Action {
     /// Print a ticket for one player
     Mint {
         /// Any text that is the same for all of this player's tickets
+        #[arg(
+            required = false,
+            required_unless_present = "upload",
+            default_value_if("upload", "true", "server")
+        )]
         player: String,
         /// The login service's private key
         #[arg(long, value_name = "FILE")]
@@ -46,9 +52,9 @@ enum Action {
         /// A paid folder that it opens. May be repeated
         #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
         names: Vec<String>,
-        /// Make a game server's token for `ingest` instead, which can add names under this folder
-        #[arg(long, value_name = "FOLDER", conflicts_with = "names")]
-        upload: Option<Name>,
+        /// Make a game server's token for `ingest` instead, which can add names under the folder of --names
+        #[arg(long, requires = "names")]
+        upload: bool,
     },
     /// Say whether an edge would accept a ticket, and if not, why
     Check {
@@ -94,7 +100,12 @@ pub fn run(args: Args) -> Result<Report> {
         Action::Mint { player, key, minutes, names, upload } => {
             let expires = ticket::unix_time() + 60 * u64::from(minutes);
             let key = read_key(&key)?;
-            let ticket = if let Some(folder) = upload {
+            let ticket = if upload {
+                let [folder] = &names[..] else {
+                    return Err(Exit::Usage.because(anyhow!("a token for uploads has one folder")));
+                };
+                let folder: Name =
+                    folder.trim_end_matches('/').parse().map_err(|why| Exit::Usage.because(why))?;
                 ensure!(
                     60 * u64::from(minutes) <= ticket::upload::LIFE_SECONDS_MAX,
                     ticket::upload::Denied::TooLasting

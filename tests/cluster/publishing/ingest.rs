@@ -29,7 +29,7 @@ impl Overlay {
         let key = self.line("ticket key matchmaker.pem").succeeds();
         let mut command = self.command();
         command
-            .args(["ingest", "/studio/replays", "--json", "--listen", "127.0.0.1:0"])
+            .args(["ingest", "--folder", "/studio/replays", "--json", "--listen", "127.0.0.1:0"])
             .args(options);
         command
             .args(["--public-key", key["public_key"].as_str().unwrap()])
@@ -46,7 +46,7 @@ impl Overlay {
 
     pub(super) fn token(&self, folder: &str) -> String {
         let minted =
-            self.line(&format!("ticket mint server --key matchmaker.pem --upload {folder}"));
+            self.line(&format!("ticket mint --key matchmaker.pem --names {folder} --upload"));
         minted.succeeds()["ticket"].as_str().unwrap().to_owned()
     }
 }
