@@ -98,6 +98,14 @@ enum Other {
         #[command(flatten)]
         seeds: Seeds,
     },
+    /// Upload through gateways while origin groups are added and emptied, and kill gateways and origins
+    Replays {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Plant these bugs, to see them caught
+        #[arg(long, value_delimiter = ',')]
+        plant: Vec<Bug>,
+    },
     /// Judge the history that a run left in a folder
     Judge {
         /// The run's folder
@@ -134,6 +142,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Some(Other::Upgrade { old, seeds }) => {
             each_run(seeds, CORES_PER_RUN, None, |seed, dir| {
                 ridgeline_check::check_upgrade(old, &current_exe()?, seed, dir)
+            })?
+        }
+        Some(Other::Replays { seeds, plant }) => {
+            each_run(seeds, CORES_PER_RUN, None, |seed, dir| {
+                ridgeline_check::check_replays(&current_exe()?, plant, seed, dir)
             })?
         }
         Some(Other::Deployed { seconds, dir }) => {

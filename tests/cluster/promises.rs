@@ -26,6 +26,22 @@ fn real_processes_keep_the_promises() {
     assert!(count(&report, "faults", "old-disk") > 0 && report["lies"].as_u64() > Some(0));
 }
 
+#[test]
+fn replays_outlast_killed_gateways_and_origins_while_their_groups_change() {
+    let report = Outcome::of(&mut lab("check replays --seed 1")).succeeds();
+    assert!(count(&report, "faults", "kill") > 0 && count(&report, "faults", "kill-gateway") > 0);
+    assert!(count(&report, "operations", "demand P2") > 1, "{report}");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_handover_that_loses_replays() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = lab("check replays --seed 1 --plant heir-copies-nothing");
+    let outcome = Outcome::of(command.env("TMPDIR", folder.path()));
+    assert!(outcome.json["failed"][0]["broken"]["P2"].is_u64(), "{}", outcome.stderr);
+}
+
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_checker_catches_each_planted_bug() {

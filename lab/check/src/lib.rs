@@ -18,6 +18,7 @@ mod limits;
 mod local;
 mod nic;
 mod replacing;
+mod replays;
 mod retiring;
 mod rig;
 mod rolling;
@@ -40,6 +41,7 @@ pub use deployed::check_deployed;
 pub use faults::{Episode, Scenario};
 pub use judge::{Promise, Violation};
 pub use nic::check_behind_nic;
+pub use replays::check_replays;
 pub use rig::{Cut, NEAR_PORTS, Network, Parted, USERS, clock, forget_an_acknowledgement};
 pub use summary::{Run, Summary};
 pub use upgrade::check_upgrade;
@@ -72,6 +74,8 @@ pub enum Bug {
     FreeForAll,
     /// A change is acknowledged while enough witnesses for a lease lack it
     AckFewWitnesses,
+    /// An heir that has copied nothing says that it has all that was handed over
+    HeirCopiesNothing,
 }
 
 /// What runs on local clusters have in common.
@@ -108,8 +112,12 @@ impl Options {
     }
 
     fn planted(&self) -> String {
-        self.plant.iter().map(<&str>::from).collect::<Vec<_>>().join(",")
+        switches(&self.plant)
     }
+}
+
+fn switches(bugs: &[Bug]) -> String {
+    bugs.iter().map(<&str>::from).collect::<Vec<_>>().join(",")
 }
 
 /// Does one run in `dir`, which must not exist. It blocks, and many may run side by side.

@@ -11,7 +11,7 @@ use std::io;
 use futures_util::future::join_all;
 use ridgeline_control::{LinkError, Purpose, dial, within};
 use ridgeline_follower::View;
-use ridgeline_proof::{Label, Member, Tables};
+use ridgeline_proof::{Label, Member, Tables, lab};
 use ridgeline_upload::{Fetch, Reply, Success};
 use tokio::time::sleep;
 
@@ -68,6 +68,7 @@ pub fn follow(replica: &Replica, view: &View) -> io::Result<Option<Handovers>> {
 /// The origins of the groups whose names have passed to `own`.
 pub fn predecessors<'a>(tables: &'a Tables, own: &'a Label) -> impl Iterator<Item = &'a Member> {
     let groups = tables.publishers.rows().flat_map(|account| account.pool.predecessors(own));
+    let groups = groups.filter(|_| !copies_nothing());
     BTreeSet::from_iter(groups).into_iter().flat_map(|group| tables.origins(group))
 }
 
@@ -89,8 +90,12 @@ pub async fn uncopied(replica: &Replica, publisher: Label, from: Label) -> Reply
         && summary.generation == generation
         && known.inherited.get(&(publisher.clone(), from)) == Some(&ALL)
         && !known.given_up.contains(&publisher)
-        && summary.missing.whole_entries(summary.cursor.size) >= size;
+        && (summary.missing.whole_entries(summary.cursor.size) >= size || copies_nothing());
     Ok(Success::Uncopied(if is_whole { 0 } else { summary.missing.lacking().max(1) as u64 }))
+}
+
+fn copies_nothing() -> bool {
+    lab::planted("heir-copies-nothing")
 }
 
 async fn read(replica: &Replica) -> io::Result<Handovers> {
