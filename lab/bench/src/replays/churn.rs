@@ -16,12 +16,12 @@ use ridgeline_traffic::library::PUBLISHER;
 use tokio::runtime::Runtime;
 use walkdir::WalkDir;
 
-use super::{Report, content, name, read_back, start};
+use super::{Report, content, name, read_back, spread, start};
 
 const NAMES_PER_CALL: u64 = 4000;
 const FILE_BYTES: usize = 8;
 
-/// An origin that is erasing millions of leaves can keep an upload waiting for longer than the default.
+/// So that a stall is measured, and does not end the run.
 const PATIENCE: Duration = Duration::from_mins(10);
 
 /// The edge has settled once it has not rewritten its catalogue for this long.
@@ -42,7 +42,8 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     plan.origins = 1;
     let cluster = start(plan)?;
     let runtime = Runtime::new()?;
-    runtime.block_on(churn(args, cluster.config()))?;
+    let times = runtime.block_on(churn(args, cluster.config()))?;
+    report.add("a publish of 4,000: median, p99, longest", "ms", spread(times));
     wait_until_settled(&cluster)?;
     let files = WalkDir::new(&cluster.node("edge-0")?.data_dir).into_iter().flatten();
     let blocks: u64 =
@@ -53,7 +54,7 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     runtime.block_on(read_back(cluster.config(), sample, FILE_BYTES))
 }
 
-async fn churn(args: &Args, config: &Config) -> Result<()> {
+async fn churn(args: &Args, config: &Config) -> Result<Vec<Duration>> {
     let publisher = Publisher::connect_within(config, &PUBLISHER.parse()?, PATIENCE).await?;
     let operator =
         RegistryClient::new(Identity::operator(config.root_key()?), config.registries()?.to_vec());
@@ -62,9 +63,12 @@ async fn churn(args: &Args, config: &Config) -> Result<()> {
         let files = first..args.names.min(first + NAMES_PER_CALL);
         let files = files.filter(|file| stays(file) || !args.only_lasting);
         let items = files.clone().map(|file| Item::bytes(name(file), content(file, FILE_BYTES)));
+        let began = Instant::now();
         publisher.publish(items.collect()).await?;
+        let took = began.elapsed();
         let ending = Vec::from_iter(files.filter(|file| !stays(file)).map(name));
-        Ok(operator.purge(&ending).await?)
+        operator.purge(&ending).await?;
+        Ok(took)
     };
     let calls = stream::iter((0..args.names).step_by(NAMES_PER_CALL as usize)).map(call);
     calls.buffer_unordered(4).try_collect().await

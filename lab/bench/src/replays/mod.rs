@@ -1,5 +1,5 @@
 //! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back, but for
-//! the millions of files of `churn`, of which a sample is.
+//! the millions of files of `churn` and `volume`, of which a sample is.
 
 mod churn;
 mod far;
@@ -7,6 +7,7 @@ mod live;
 mod neighbour;
 mod servers;
 mod tables;
+mod volume;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -45,6 +46,8 @@ enum Case {
     Neighbour,
     /// An edge's disk when every fourth name stays, and the rest are deleted
     Churn(churn::Args),
+    /// An origin's memory with very many names or trees, and its start after a crash
+    Volume(volume::Args),
 }
 
 /// Runs it on three replicas, three origins, a core and an edge, in the system's temporary folder.
@@ -61,6 +64,7 @@ pub fn run(args: &Args, steps: Steps) -> Result<Report> {
         Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
         Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
         Case::Churn(args) => churn::run(args, plan, &mut report)?,
+        Case::Volume(args) => volume::run(args, plan, &mut report)?,
         Case::Neighbour => neighbour::run(&start(plan)?, &mut report)?,
     }
     Ok(report)
