@@ -18,7 +18,10 @@ use ridgeline_upload::{Refused, leaves_of};
 use tokio::time::{sleep, timeout};
 
 use crate::disputes::Ends;
-use crate::limits::{CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_PAUSE, RETRY_PAUSE};
+use crate::limits::{
+    CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_LAG_ENTRIES_MAX, INDEX_PAUSE,
+    INDEX_SHORT_BATCH_BYTES, RETRY_PAUSE,
+};
 use crate::store::{Edit, Fate, Handovers, Indexed, Mark, NamePlace, TreeRow};
 use crate::{Replica, handovers, upgrade};
 
@@ -170,7 +173,9 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     }
     let mut batch = Batch { handovers, ..Batch::default() };
     let mut bytes = 0;
-    while frontier.size() < end && (bytes < INDEX_BATCH_BYTES || batch.needs(frontier.size())) {
+    let is_far_behind = size - from.size > INDEX_LAG_ENTRIES_MAX;
+    let bytes_max = if is_far_behind { INDEX_BATCH_BYTES } else { INDEX_SHORT_BATCH_BYTES };
+    while frontier.size() < end && (bytes < bytes_max || batch.needs(frontier.size())) {
         let position = frontier.size();
         let encoded = catalogue.encoded(position)?;
         let entry = codec::decode(&encoded).map_err(io::Error::other)?;

@@ -97,6 +97,12 @@ pub const PINS_MAX: usize = 8 * PINS_KEPT_MAX;
 /// The catalogue bytes that one commit of the index covers.
 pub const INDEX_BATCH_BYTES: usize = 2 << 20;
 
+/// The same while it is under [`INDEX_LAG_ENTRIES_MAX`] behind. Uploads wait for each such commit.
+pub const INDEX_SHORT_BATCH_BYTES: usize = 128 << 10;
+
+/// Further behind, the syncs of short commits would keep it from catching up.
+pub const INDEX_LAG_ENTRIES_MAX: u64 = 1 << 14;
+
 /// How often an idle origin looks for new catalogue entries and updates its gauges.
 pub const INDEX_PAUSE: Duration = Duration::from_millis(100);
 

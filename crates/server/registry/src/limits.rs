@@ -341,6 +341,15 @@ pub const LAG_PATIENCE: Duration = Duration::from_secs(2);
 /// Enough for them all to cross a path that carries 4 KiB in each round trip.
 pub const LAG_ROUND_TRIPS: u32 = (LAG_BYTES >> 12) as u32;
 
+/// A commit of this many names is paced while another publisher is at work. A batch of small files has fewer.
+pub const BULK_NAMES_MIN: usize = NAMES_MAX / 4;
+
+/// That pace, for all publishers together: 25,000 names a second. See journal/taking-uploads.md.
+pub const BULK_TIME_PER_NAME: Duration = Duration::from_micros(40);
+
+/// A publisher is at work for this long after a commit.
+pub const NEIGHBOUR_MEMORY: Duration = Duration::from_secs(10);
+
 /// What a change costs beside its names, in the same unit.
 pub const CHANGE_COST_NAMES: usize = 32;
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use ridgeline_control::Peer;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
@@ -56,6 +57,11 @@ impl Desk {
             }
             _ => None,
         };
+        if let Change::Commit(commit) | Change::Publish(commit, _) = &change
+            && let Peer::Publisher(key) = &asker.peer
+        {
+            asker.wait(self.backlog.pace(key.publisher(), commit.bindings.len())).await?;
+        }
         let kind = match change {
             Change::Commit(_) | Change::Publish(..) | Change::SignAgain(_) => pace::Kind::Commit,
             _ => pace::Kind::Other,
