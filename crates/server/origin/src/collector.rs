@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use crate::disputes::{Settler, as_held};
 use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
-    PINS_KEPT_MAX, REVIEW_BATCH,
+    PINS_KEPT_MAX, REVIEW_BATCH, REVIEW_WORK_MAX,
 };
 use crate::store::{Commit, Dispute, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
@@ -98,11 +98,13 @@ async fn pass(replica: &Replica, view: &Arc<View>, settler: &mut Settler) -> io:
     while replica.has_compared() && replica.indexed().size >= view.bulletin.catalogue.size {
         let (batch, began) =
             (replica.store.summary().review_after(after, REVIEW_BATCH), Time::now());
-        let Some(&(last, _)) = batch.last() else { break };
-        after = Some(last);
+        if batch.is_empty() {
+            break;
+        }
         let view = view.clone();
-        let Review { uploads, edits, deleted, disputes } =
+        let Review { last, uploads, edits, deleted, disputes } =
             replica.blocking(move |replica| review(replica, &view, batch)).await?;
+        after = last;
         if let Some(edits) = edits {
             edits.done().await?;
             replica.metrics.origin_trees_collected.inc_by(deleted);
@@ -146,6 +148,8 @@ async fn abort(replica: &Replica, era: u64, uploads: Uploads) -> io::Result<()> 
 
 /// What comes of judging a batch.
 struct Review {
+    /// The tree that it ended at.
+    last: Option<Hash>,
     /// Those to abort.
     uploads: Uploads,
     edits: Option<Commit>,
@@ -159,12 +163,20 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let may_erase = replica.peers.can_all_copy_gaps(replica, view);
     let mut to_erase = Vec::new();
     let mut disputes = Vec::new();
+    let mut last = None;
+    let mut work = 0;
     replica.store.read(|index| {
         for (root, changed) in batch {
+            if work >= REVIEW_WORK_MAX {
+                break;
+            }
+            last = Some(root);
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
             let disputed = index.disputes(&root)?;
             let held = as_held(&row, &disputed);
+            work += disputed.len() + row.to_erase().iter().count();
+            work += row.stored.as_ref().map_or(0, |copy| copy.used.len());
             disputes.extend(disputed);
             let verdict = match may_erase && row.stored.as_ref().is_some_and(|copy| !copy.is_old) {
                 true => judge(&held, &live, is_revoked, now - changed, &replica.settings),
@@ -202,7 +214,7 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let edits = (!edits.is_empty()).then(|| {
         replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
     });
-    Ok(Review { uploads, edits, deleted, disputes })
+    Ok(Review { last, uploads, edits, deleted, disputes })
 }
 
 /// Replaces a row only if it is as it was judged: a new pin or name since then saves it.

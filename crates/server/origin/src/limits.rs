@@ -173,6 +173,10 @@ pub const WEIGH_PATIENCE: Duration = Duration::from_secs(3);
 /// Trees that the collector or the scrubber takes from the index at once.
 pub const REVIEW_BATCH: usize = 4096;
 
+/// The collector ends a batch early at this many ended names and stretches to free. Uploads wait while
+/// those are written and freed.
+pub const REVIEW_WORK_MAX: usize = 2 * REVIEW_BATCH;
+
 /// Trees that are looked at for one page of unfinished files, or of a purge. Each may cost a seek.
 pub const LISTED_TREES_MAX: usize = 256;
 
