@@ -26,6 +26,7 @@ mod row;
 mod salvage;
 mod sharing;
 mod summary;
+mod summing;
 #[cfg(test)]
 mod tests;
 
@@ -59,6 +60,7 @@ pub use self::record::{Located, Outline, bounds, span};
 pub use self::row::{Pin, Placement, Purpose, TreeRow};
 pub use self::sharing::{Borrower, hooks};
 pub use self::summary::Summary;
+use self::summing::summarize;
 use crate::limits::{COMMIT_JOBS_MAX, OUTLINE_CACHE_BYTES, SIMULATED_COMMIT_TIME};
 
 #[derive(Clone)]
@@ -106,20 +108,6 @@ impl Shared {
         self.outlines.clear();
         Ok(())
     }
-}
-
-/// Reads every row. Also gives the extents that they list.
-fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
-    let (mut summary, mut listed, now) = (Summary::new(index.cursor()?), Vec::new(), Time::now());
-    for mark in [Mark::LeavesUnknown, Mark::HasBeenWhole] {
-        summary.set_mark(mark, index.has_mark(mark)?);
-    }
-    index.scan(None, usize::MAX, |root, row| {
-        summary.add(root, &row, now);
-        summary.missing.change(root, (None, Some(&row)), 0);
-        listed.extend(row.stored.iter().flat_map(Placement::extents));
-    })?;
-    Ok((summary, listed))
 }
 
 /// A change that is on its way to the disk.

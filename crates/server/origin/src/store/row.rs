@@ -55,7 +55,7 @@ pub struct Pin {
 }
 
 /// Why a tree is on disk. Bytes that several trees share count for the first of these that applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     /// A live name needs it.
     Live,
@@ -162,6 +162,12 @@ impl TreeRow {
     /// Whether the collector should look at it.
     pub fn needs_review(&self) -> bool {
         !self.is_needed() || self.pins.len() > PINS_KEPT_MAX || !self.to_erase().is_empty()
+    }
+
+    /// Whether it is on any of the [summary's](super::Summary) lists.
+    pub fn needs_attention(&self) -> bool {
+        let is_old = self.intact().is_some_and(|copy| copy.is_old);
+        is_old || self.is_missing() || self.has_unbound_leaves() || self.needs_review()
     }
 
     /// Whether this upload keeps it.

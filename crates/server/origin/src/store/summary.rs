@@ -7,7 +7,7 @@ use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::{Hash, Label, Time};
 use ridgeline_upload::Stored;
 
-use super::coverage::Coverage;
+use super::coverage::{Coverage, Extent};
 use super::doubts::Doubts;
 use super::index::Mark;
 use super::missing::Missing;
@@ -146,6 +146,11 @@ impl Summary {
     /// Counts a row, but for [`Summary::missing`].
     pub(super) fn add(&mut self, root: Hash, row: &TreeRow, now: Time) {
         self.tally(row, 1);
+        self.list(root, row, now);
+    }
+
+    /// Puts a row on the lists of work that it needs.
+    pub(super) fn list(&mut self, root: Hash, row: &TreeRow, now: Time) {
         if row.intact().is_some_and(|copy| copy.is_old) {
             self.old.insert(root);
         }
@@ -167,9 +172,21 @@ impl Summary {
 
     fn tally(&mut self, row: &TreeRow, sign: i32) {
         let Some(copy) = row.intact() else { return };
-        let (usage, purpose) =
-            (self.usage.entry(row.publisher.clone()).or_default(), row.purpose());
-        for extent in copy.extents() {
+        self.count_bytes(&row.publisher, row.purpose(), &copy.used, sign);
+        let sign = i64::from(sign);
+        self.count_trees(&row.publisher, row.purpose(), sign, sign * i64::from(copy.uncharged));
+    }
+
+    /// Adds or takes away one user of each extent.
+    pub(super) fn count_bytes(
+        &mut self,
+        publisher: &Label,
+        purpose: Purpose,
+        extents: &[Extent],
+        sign: i32,
+    ) {
+        let usage = self.usage.entry(publisher.clone()).or_default();
+        for &extent in extents {
             self.used.edit(extent, |part, users| {
                 let mut count = |users: &[u32], bytes: i64| {
                     let first = users.iter().position(|&count| count > 0);
@@ -180,10 +197,20 @@ impl Summary {
                 count(users, part.len.into());
             });
         }
-        let sign = i64::from(sign);
-        self.trees += sign;
-        usage.bytes[purpose as usize] -= sign * i64::from(copy.uncharged);
-        usage.unfinished_trees += sign * i64::from(purpose == Purpose::Unfinished);
+    }
+
+    /// Adds so many good copies, of whose bytes so many are `uncharged`.
+    pub(super) fn count_trees(
+        &mut self,
+        publisher: &Label,
+        purpose: Purpose,
+        trees: i64,
+        uncharged: i64,
+    ) {
+        let usage = self.usage.entry(publisher.clone()).or_default();
+        self.trees += trees;
+        usage.bytes[purpose as usize] -= uncharged;
+        usage.unfinished_trees += trees * i64::from(purpose == Purpose::Unfinished);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reading the index.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
 use redb::{ReadTransaction, ReadableTable};
@@ -29,11 +29,31 @@ impl Snapshot {
         &self,
         after: Option<Hash>,
         count: usize,
-        mut visit: impl FnMut(Hash, TreeRow),
+        visit: impl FnMut(Hash, TreeRow),
     ) -> Indexed<()> {
         let start = after.as_ref().map_or(Bound::Unbounded, |root| Bound::Excluded(&root.0));
+        self.scan_between((start, Bound::Unbounded), count, visit)
+    }
+
+    /// Visits the rows whose roots begin with one of these bytes.
+    pub fn scan_share(
+        &self,
+        first_bytes: RangeInclusive<u8>,
+        visit: impl FnMut(Hash, TreeRow),
+    ) -> Indexed<()> {
+        let [mut start, mut end] = [[0; 32], [u8::MAX; 32]];
+        (start[0], end[0]) = first_bytes.into_inner();
+        self.scan_between((Bound::Included(&start), Bound::Included(&end)), usize::MAX, visit)
+    }
+
+    fn scan_between(
+        &self,
+        roots: (Bound<&[u8; 32]>, Bound<&[u8; 32]>),
+        count: usize,
+        mut visit: impl FnMut(Hash, TreeRow),
+    ) -> Indexed<()> {
         let trees = self.0.open_table(TREES)?;
-        for entry in trees.range((start, Bound::Unbounded))?.take(count) {
+        for entry in trees.range(roots)?.take(count) {
             let (root, row) = entry?;
             let root = Hash(*root.value());
             visit(root, TreeRow::decode(&root, row.value()).ok_or_else(corrupt)?);
