@@ -191,6 +191,28 @@ mod on_real_disks {
         assert!(cut_the_power(&Trial::in_place(), "ntfs") >= 4);
     }
 
+    fn meet_errors_and_a_full_disk(system: &str) {
+        let trial = Trial::in_place();
+        let _disk = Mount::formatted(&trial.overlay, system, "disk");
+        assert_eq!(trial.sweep("error", || {}), 0);
+        trial.sweep("full", || {});
+    }
+
+    #[test]
+    fn a_patch_in_place_outlasts_errors_and_a_full_disk_on_ext4() {
+        meet_errors_and_a_full_disk("ext4");
+    }
+
+    #[test]
+    fn a_patch_in_place_outlasts_errors_and_a_full_disk_on_xfs() {
+        meet_errors_and_a_full_disk("xfs");
+    }
+
+    #[test]
+    fn a_patch_in_place_outlasts_errors_and_a_full_disk_on_ntfs() {
+        meet_errors_and_a_full_disk("ntfs");
+    }
+
     #[test]
     fn files_that_take_turns_outlast_a_power_cut() {
         assert_eq!(cut_the_power(&in_turn(), "ext4"), 0);
