@@ -27,8 +27,8 @@ impl Publisher {
         let own = hex::encode(self.identity.secret().seed());
         let known: Vec<_> = secrets.iter().map(Secret::digits).chain([own]).collect();
         let check = |(path, length): (PathBuf, u64)| {
-            let mut bytes = Vec::new();
             let wanted = if length > KEY_FILE_BYTES_MAX { 0 } else { length };
+            let mut bytes = Vec::with_capacity(wanted as usize);
             File::open(&path)
                 .and_then(|file| file.take(wanted).read_to_end(&mut bytes))
                 .map_err(unreadable(&path))?;
@@ -47,8 +47,15 @@ impl Publisher {
 /// Only visible ASCII and line ends are looked at, so a key is found after an editor or a shell has
 /// given it other line ends, a byte order mark or UTF-16.
 fn visible(bytes: &[u8]) -> String {
-    let visible = bytes.iter().filter(|byte| byte.is_ascii_graphic() || **byte == b'\n');
-    visible.copied().map(char::from).collect()
+    let mut visible = vec![0; bytes.len()];
+    let mut count = 0;
+    // Without a branch, which on a game's assets would go either way at random.
+    for &byte in bytes {
+        visible[count] = byte;
+        count += usize::from(byte.is_ascii_graphic() | (byte == b'\n'));
+    }
+    visible.truncate(count);
+    String::from_utf8(visible).expect("it is ASCII")
 }
 
 /// `known` are keys in lower-case hex.
@@ -58,7 +65,7 @@ fn holds_key(text: &str, known: &[String]) -> bool {
     known.iter().any(|digits| lower.contains(digits))
         || text.split(KEY_LINE_PREFIX).skip(1).any(is_key_line)
         || is_key_file(text)
-        || text.replace('\n', "").starts_with(TICKET_KEY)
+        || text.chars().filter(|it| *it != '\n').take(TICKET_KEY.len()).eq(TICKET_KEY.chars())
 }
 
 fn is_key_digits(text: &str) -> bool {
