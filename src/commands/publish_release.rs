@@ -306,6 +306,11 @@ impl Job<'_> {
                 (Bytes::Published(original), _) => {
                     bail!("{original} is gone; publish with --no-delta")
                 }
+                (Bytes::Build { path, digest, segments: Some(segments), .. }, _) => {
+                    Item::path(name, path)
+                        .expecting(digest)
+                        .hashed_as(segments.length, segments.hashes)
+                }
                 (Bytes::Build { path, digest, .. }, _) => Item::path(name, path).expecting(digest),
                 (Bytes::Temporary(path), _) => Item::path(name, path),
                 (Bytes::Memory(bytes), _) => Item::bytes(name, bytes),

@@ -97,6 +97,19 @@ impl Content {
         total_length(&self.chunks)
     }
 
+    /// Cuts bytes that are too few to share among cores.
+    pub fn of_short(bytes: &[u8]) -> Self {
+        let digest = Hash::of(bytes);
+        let chunks = match pieces(bytes)[..] {
+            [_] => {
+                let hash = ChunkHash(*digest.0.first_chunk().expect("a hash is longer"));
+                vec![Chunk { hash, length: bytes.len() as u16, packed: 0 }]
+            }
+            ref several => several.iter().map(|bytes| Chunk::of(bytes)).collect(),
+        };
+        Self { digest, chunks }
+    }
+
     /// Reads and cuts a file.
     pub fn of(mut file: impl Read) -> io::Result<Self> {
         let (mut hasher, mut chunks, mut buffer) = (blake3::Hasher::new(), Vec::new(), Vec::new());
@@ -122,6 +135,15 @@ impl Content {
 }
 
 pub(crate) fn pieces(bytes: &[u8]) -> Vec<&[u8]> {
-    let cuts = FastCDC::new(bytes, CHUNK_BYTES_MIN, CHUNK_BYTES_AVERAGE, CHUNK_BYTES_MAX);
-    cuts.map(|cut| &bytes[cut.offset..][..cut.length]).collect()
+    cuts(bytes).map(|cut| &bytes[cut.offset..][..cut.length]).collect()
+}
+
+/// The chunk that `bytes` begin with. They must be as long as any chunk, or all the rest of a file.
+pub(crate) fn first_chunk(bytes: &[u8]) -> Chunk {
+    let (_, end) = cuts(bytes).cut(0, bytes.len());
+    Chunk::of(&bytes[..end])
+}
+
+fn cuts(bytes: &[u8]) -> FastCDC<'_> {
+    FastCDC::new(bytes, CHUNK_BYTES_MIN, CHUNK_BYTES_AVERAGE, CHUNK_BYTES_MAX)
 }

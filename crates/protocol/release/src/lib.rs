@@ -9,6 +9,7 @@
 
 mod chunk;
 mod compress;
+mod cutting;
 mod delta;
 mod digest;
 mod encoding;
@@ -28,6 +29,7 @@ mod windows;
 
 use chunk::pieces;
 pub use chunk::{Chunk, ChunkHash, ChunkId, Content, placed, split, total_length};
+pub use cutting::cut_file;
 pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
 pub use digest::file_digest;
 pub use encoding::Header;

@@ -2,8 +2,8 @@
 //!
 //! A block ends after a chunk that its hash picks, so an edit changes only the block that it is in.
 
-use std::fs;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use foldhash::{HashMap, HashSet, HashSetExt};
@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use ridgeline_proof::Hash;
 use ridgeline_release::limits::{BLOCK_BYTES_MAX, CHUNK_BYTES_MAX, LOOK_UP_BYTES};
 use ridgeline_release::{
-    Block, Chunk, ChunkReader, DraftError, Manifest, Secret, Slot, estimate_frame, pack_chunk,
-    pack_frame,
+    Block, Chunk, DraftError, Manifest, Secret, Slot, estimate_frame, pack_chunk, pack_frame,
+    split, total_length,
 };
 
 use crate::draft::Gauge;
@@ -116,11 +116,17 @@ fn read(span: &Span, manifest: &Manifest, folder: &Path) -> Result<Vec<u8>, Draf
         Vec::with_capacity(span.iter().map(|(it, _)| usize::from(it.chunk.length)).sum());
     for piece in span.chunk_by(|a, b| a.0.entry == b.0.entry) {
         let path = folder.join(&manifest.entries()[piece[0].0.entry].path);
-        let mut reader = ChunkReader::default();
-        for (Slot { offset, chunk, .. }, _) in piece {
-            let changed =
-                || DraftError::Read(path.clone(), io::Error::other("it changed meanwhile"));
-            bytes.extend_from_slice(reader.read(&path, *offset, chunk).ok_or_else(changed)?);
+        let start = bytes.len();
+        let chunks = Vec::from_iter(piece.iter().map(|(slot, _)| slot.chunk));
+        let length = total_length(&chunks);
+        let read = File::open(&path).and_then(|mut file| {
+            file.seek(SeekFrom::Start(piece[0].0.offset))?;
+            file.take(length).read_to_end(&mut bytes)
+        });
+        let is_same = read.is_ok_and(|read| read as u64 == length)
+            && split(&chunks, &bytes[start..]).all(|(chunk, bytes)| chunk.is(bytes));
+        if !is_same {
+            return Err(DraftError::Read(path, io::Error::other("it changed meanwhile")));
         }
     }
     Ok(bytes)

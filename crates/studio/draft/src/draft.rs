@@ -11,7 +11,7 @@ use futures_util::future::try_join;
 use rayon::prelude::*;
 use ridgeline_durable::blocking;
 use ridgeline_install::Release;
-use ridgeline_proof::{Hash, Name, NameError};
+use ridgeline_proof::{Hash, Name, NameError, PayloadHash};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
     Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
@@ -19,7 +19,7 @@ use ridgeline_release::{
 };
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN};
+use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN, PROGRESS_STEP_BYTES};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
 use crate::{blocks, delta, scan};
@@ -52,6 +52,15 @@ impl Default for Options {
     }
 }
 
+/// What a pass over a file has found, so that the publisher need not read it to sign it.
+#[derive(Clone, Debug)]
+pub struct Segments {
+    /// The file's length.
+    pub length: u64,
+    /// The hash of each of its segments.
+    pub hashes: Arc<[PayloadHash]>,
+}
+
 /// Where the bytes of a [`Part`] are.
 #[derive(Clone, Debug)]
 pub enum Bytes {
@@ -63,6 +72,8 @@ pub enum Bytes {
         digest: Hash,
         /// A long file of the previous release that has the same digest.
         original: Option<Name>,
+        /// Those of a long file that is new.
+        segments: Option<Segments>,
     },
     /// In a temporary file, which lasts as long as the draft.
     Temporary(PathBuf),
@@ -128,6 +139,8 @@ struct Scanned {
     manifest: Manifest,
     /// Each file's own name, unless the release is secret.
     names: Vec<Name>,
+    /// By their files' digests.
+    segments: HashMap<Hash, Segments>,
     /// The previous release, if it has the same secret.
     alike: Option<Release>,
     options: Options,
@@ -217,11 +230,12 @@ impl Scanned {
         let (nothing, report) = (Manifest::default(), &*options.progress);
         let base = previous.as_ref().map_or(&nothing, |it| it.manifest());
         let gauge = Gauge::new(report, Stage::Scanning, listing.lengths().sum());
-        let manifest = Manifest::new(scan::scan(&listing, base, &gauge)?)?;
+        let (entries, segments) = scan::scan(&listing, base, &gauge)?;
+        let manifest = Manifest::new(entries)?;
         let manifest = manifest.with_parts(listing.outline().parts().cloned())?;
         let alike = previous.filter(|it| it.secret() == options.secret.as_ref());
         let (folder, has_blocks) = (listing.folder().to_owned(), AtomicBool::new(false));
-        Ok(Self { name, folder, manifest, names, alike, options, scratch, has_blocks })
+        Ok(Self { name, folder, manifest, names, segments, alike, options, scratch, has_blocks })
     }
 
     /// Makes all but the deltas from `bases`, and for each of those an index without patches.
@@ -274,7 +288,9 @@ impl Scanned {
         let file = |(name, (path, &Content { digest, .. })): (_, (&str, _))| {
             let original =
                 alike.zip(long.get(&digest)).and_then(|(base, it)| base.name().join(it).ok());
-            Part { name, bytes: Bytes::Build { path: self.folder.join(path), digest, original } }
+            let path = self.folder.join(path);
+            let segments = self.segments.get(&digest).cloned();
+            Part { name, bytes: Bytes::Build { path, digest, original, segments } }
         };
         let files = self.names.iter().cloned().zip(self.manifest.files());
         let mut parts: Vec<_> = files.map(file).collect();
@@ -398,6 +414,8 @@ impl<'a> Gauge<'a> {
 
     pub fn add(&self, bytes: u64) {
         let done = self.done.fetch_add(bytes, Ordering::Relaxed) + bytes;
-        (self.report)(self.stage, done, self.total);
+        if done >= self.total || done % PROGRESS_STEP_BYTES < bytes {
+            (self.report)(self.stage, done, self.total);
+        }
     }
 }

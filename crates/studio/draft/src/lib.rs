@@ -20,5 +20,5 @@ mod pairing;
 mod scan;
 
 pub use disclosure::BaseUse;
-pub use draft::{Bytes, Draft, Options, Part, Stage};
+pub use draft::{Bytes, Draft, Options, Part, Segments, Stage};
 pub use later::LaterDelta;

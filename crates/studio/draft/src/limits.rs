@@ -93,3 +93,6 @@ pub const NOISE_SWITCHES_MAX: usize = 4;
 
 /// A target's noise gets a quick patch of its own if it is this many hundredths of the target.
 pub const NOISE_PERCENT_MIN: u64 = 75;
+
+/// Progress is told once for this many bytes, since its listener may take a lock.
+pub const PROGRESS_STEP_BYTES: u64 = 1 << 20;

@@ -1,52 +1,56 @@
 //! Finds each file's digest and chunks.
 
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::Path;
+use std::fs;
+use std::io;
 
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
-use ridgeline_release::{Content, DraftError, Entry, Listing, Manifest, Node, file_digest};
+use ridgeline_proof::Hash;
+use ridgeline_release::{
+    Content, DraftError, Entry, Listing, Manifest, Node, cut_file, file_digest,
+};
 
-use crate::draft::Gauge;
+use crate::draft::{Gauge, Segments};
 use crate::limits::LONG_FILE_BYTES;
 
-/// The listing's entries with their content. A file that `base` has is only hashed, on every core.
+/// The listing's entries with their content, and by digest the segments of the long files that are new.
+/// A long file that `base` has is only hashed.
 pub(crate) fn scan(
     listing: &Listing,
     base: &Manifest,
     gauge: &Gauge,
-) -> Result<Vec<Entry>, DraftError> {
-    let known: HashMap<_, _> = base.files().map(|(_, content)| (content.digest, content)).collect();
+) -> Result<(Vec<Entry>, HashMap<Hash, Segments>), DraftError> {
+    let long = base.files().filter(|(_, content)| content.length() > LONG_FILE_BYTES);
+    let known: HashMap<_, _> = long.map(|(_, content)| (content.digest, content)).collect();
     let lengths: HashSet<_> = known.values().map(|content| content.length()).collect();
-    let read = |path: &Path, length| {
-        if length > LONG_FILE_BYTES
-            && lengths.contains(&length)
-            && let Some(&content) = known.get(&file_digest(path, length)?)
+    let read = |path: &str, length| -> io::Result<_> {
+        let file = listing.folder().join(path);
+        if length <= LONG_FILE_BYTES {
+            gauge.add(length);
+            return Ok((Content::of_short(&fs::read(file)?), None));
+        }
+        if lengths.contains(&length)
+            && let Some(&content) = known.get(&file_digest(&file, length)?)
         {
             gauge.add(length);
-            return Ok(content.clone());
+            return Ok((content.clone(), None));
         }
-        Content::of(Counted(File::open(path)?, gauge))
+        let earlier = base.get(path).and_then(Node::content).map_or(&[][..], |old| &old.chunks);
+        let (content, hashes) = cut_file(&file, length, earlier, |bytes| gauge.add(bytes))?;
+        Ok((content, Some(Segments { length, hashes: hashes.into() })))
+    };
+    let fill = |(Entry { path, node }, length): (&mut Entry, u64)| {
+        let Node::File { content, .. } = node else { return Ok(None) };
+        let (found, segments) = read(path, length)
+            .map_err(|cause| DraftError::Read(listing.folder().join(path), cause))?;
+        *content = found;
+        content.chunks.iter_mut().for_each(|chunk| chunk.packed = 0);
+        Ok(segments.map(|segments| (content.digest, segments)))
     };
     let mut entries = listing.outline().entries().to_vec();
-    let files: Vec<_> = entries.iter_mut().zip(listing.lengths()).collect();
-    // The bridge gives each thread one file at a time, which bounds the buffers in use.
-    files.into_iter().par_bridge().try_for_each(|(Entry { path, node }, length)| {
-        if let Node::File { content, .. } = node {
-            let path = listing.folder().join(path);
-            *content = read(&path, length).map_err(|cause| DraftError::Read(path, cause))?;
-            content.chunks.iter_mut().for_each(|chunk| chunk.packed = 0);
-        }
-        Ok::<_, DraftError>(())
-    })?;
-    Ok(entries)
-}
-
-struct Counted<'a>(File, &'a Gauge<'a>);
-
-impl Read for Counted<'_> {
-    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        self.0.read(into).inspect(|&bytes| self.1.add(bytes as u64))
-    }
+    let files = Vec::from_iter(entries.iter_mut().zip(listing.lengths()));
+    // A few long files may sit among many short ones.
+    let segments = files.into_par_iter().with_max_len(16).map(fill).filter_map(Result::transpose);
+    let segments = segments.collect::<Result<_, DraftError>>()?;
+    Ok((entries, segments))
 }

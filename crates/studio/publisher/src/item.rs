@@ -38,6 +38,8 @@ pub struct Item {
     pub(crate) kind: Kind,
     content: Content,
     digest: Option<Hash>,
+    /// Its payload hashes, and its length when they were taken.
+    hashes: Option<(u64, Arc<[PayloadHash]>)>,
     proviso: Option<Proviso>,
 }
 
@@ -61,7 +63,7 @@ impl Item {
     }
 
     fn new(name: Name, content: Content) -> Self {
-        Self { name, kind: Kind::File, content, digest: None, proviso: None }
+        Self { name, kind: Kind::File, content, digest: None, hashes: None, proviso: None }
     }
 
     /// Says that the bytes are something other than a plain file.
@@ -72,6 +74,12 @@ impl Item {
     /// Makes the publish fail unless the bytes have this digest, such as one in a manifest.
     pub fn expecting(self, digest: Hash) -> Self {
         Self { digest: Some(digest), ..self }
+    }
+
+    /// Gives the hashes of its segments, from when it had this `length`, which spares one read of it.
+    /// Origins take no bytes that differ from those.
+    pub fn hashed_as(self, length: u64, hashes: Arc<[PayloadHash]>) -> Self {
+        Self { hashes: Some((length, hashes)), ..self }
     }
 
     /// Makes the publish fail unless `check` passes just before the commit.
@@ -91,8 +99,8 @@ pub(crate) struct Source {
     stamp: Stamp,
     /// Its digest when it was first hashed.
     hashed: OnceLock<Hash>,
-    /// The payload hashes of a copy, once an origin has told them.
-    pub(crate) hashes: OnceLock<Vec<PayloadHash>>,
+    /// The payload hashes that the item came with, or those of a copy once an origin has told them.
+    pub(crate) hashes: OnceLock<Arc<[PayloadHash]>>,
 }
 
 impl Source {
@@ -101,7 +109,11 @@ impl Source {
         if length > FILE_BYTES_MAX {
             return Err(Error::TooLarge { name: item.name, length });
         }
-        Ok(Self { item, length, stamp, hashed: OnceLock::new(), hashes: OnceLock::new() })
+        let source = Self { item, length, stamp, hashed: OnceLock::new(), hashes: OnceLock::new() };
+        if let Some((_, hashes)) = source.item.hashes.as_ref().filter(|(then, _)| *then == length) {
+            source.learn(hashes.clone())?;
+        }
+        Ok(source)
     }
 
     /// What it is a copy of, if it has no bytes of its own.
@@ -109,7 +121,7 @@ impl Source {
         if let Content::Stored(original) = &self.item.content { Some(original) } else { None }
     }
 
-    pub(crate) fn learn(&self, hashes: Vec<PayloadHash>) -> Result<(), Error> {
+    pub(crate) fn learn(&self, hashes: Arc<[PayloadHash]>) -> Result<(), Error> {
         let is_whole = hashes.len() == segment_count(self.length) as usize;
         is_whole.then(|| _ = self.hashes.set(hashes)).ok_or_else(|| self.changed())
     }
