@@ -27,7 +27,7 @@ impl Checked {
     /// `None` unless `encoded` is the manifest of `release`, as an install keeps it.
     pub fn kept(release: &File, encoded: Arc<Vec<u8>>, secret: Option<&Secret>) -> Option<Self> {
         let is_encrypted_as =
-            |secret| Manifest::encrypt(&encoded, secret).is_ok_and(|it| has_digest(release, &it));
+            |secret| Manifest::encrypted_digest(&encoded, secret) == Ok(release.binding().digest);
         let is_it = has_digest(release, &encoded) || secret.is_some_and(is_encrypted_as);
         is_it.then(|| Self { file: release.clone(), encoded })
     }
@@ -75,14 +75,14 @@ impl Bound {
         &self.manifest
     }
 
-    /// The manifest as an install keeps it. It is empty after [`Bound::shrunk`].
+    /// The manifest as an install keeps it. It is empty after [`Bound::take_encoded`].
     pub fn encoded(&self) -> &Arc<Vec<u8>> {
         &self.encoded
     }
 
-    /// Frees the encoded copy.
-    pub fn shrunk(self) -> Self {
-        Self { encoded: Arc::default(), ..self }
+    /// Gives up the encoded copy.
+    pub fn take_encoded(&mut self) -> Arc<Vec<u8>> {
+        std::mem::take(&mut self.encoded)
     }
 }
 

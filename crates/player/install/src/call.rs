@@ -25,7 +25,7 @@ use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
-use crate::prepare::Prepared;
+use crate::prepare::{Prepared, sync_disks_for};
 use crate::progress::{Progress, Step, Watcher};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped};
@@ -117,10 +117,16 @@ struct Findings {
     is_passing: bool,
 }
 
+/// The wanted release's manifest.
+struct Fetched {
+    manifest: Arc<Manifest>,
+    encoded: Arc<Vec<u8>>,
+}
+
 /// A call's manifests.
 struct Manifests {
     /// With none, the installed release is wanted.
-    fetched: Option<Release>,
+    fetched: Option<Arc<Manifest>>,
     kept: Arc<Kept>,
 }
 
@@ -128,7 +134,7 @@ impl Manifests {
     /// The wanted one, with all its parts. The first call blocks.
     fn whole(&self) -> Option<&Arc<Manifest>> {
         match &self.fetched {
-            Some(fetched) => Some(fetched.manifest()),
+            Some(fetched) => Some(fetched),
             None => self.kept.installed.as_ref()?.manifest(),
         }
     }
@@ -147,12 +153,6 @@ impl Manifests {
         });
         let listed = wanted.files().map(|(path, content)| (path, content.digest));
         !record.is_unfinished && listed.filter(is_ours).eq(recorded.filter(is_ours))
-    }
-
-    /// The bytes of the wanted one, unless it is the installed one.
-    fn new_bytes(&self) -> Option<&[u8]> {
-        let wanted = self.fetched.as_ref()?.encoded();
-        Some(wanted).filter(|wanted| *wanted != self.kept.installed_manifest())
     }
 }
 
@@ -206,15 +206,17 @@ impl Call {
         fetcher.preload = Some(preload.clone());
         let direct = fetcher.direct();
         let installed = kept.installed.as_ref().map(|base| &base.name);
-        let (remote, kinship) = try_join(
+        let (mut remote, kinship) = try_join(
             Release::fetch(fetcher.clone(), file, self.secret(), &kept),
             kept.record.game.kinship(&direct, installed, &self.release, self.channel.as_ref()),
         )
         .await?;
         // The folder is not touched until the secret is known to be right.
         let site = self.open_site(&watcher).await?;
+        let fetched =
+            Fetched { manifest: remote.manifest().clone(), encoded: remote.bound.take_encoded() };
         let (work, mut findings) =
-            match self.look(site.clone(), Some(&remote), &kept, kinship, watcher.clone()).await {
+            match self.look(site.clone(), Some(fetched), &kept, kinship, watcher.clone()).await {
                 // It is better to download again than to refuse a game that fits.
                 Err(Error::NoSpace { needed, free })
                     if site.own_disk_is_full()
@@ -267,7 +269,11 @@ impl Call {
         stage: Arc<Stage>,
     ) -> Result<Prepared, Error> {
         let filled = stage.clone();
-        let (mut sound, wrong) = blocking(work, move |work| filled.check(work)).await?;
+        let files = stage.file_count();
+        // The disk writes many files while they are read back, which leaves little for the last sync.
+        let sync = blocking(work, move |work| sync_disks_for(&work.site, files));
+        let (checked, synced) = join(blocking(work, move |work| filled.check(work)), sync).await;
+        let (mut sound, wrong) = synced.and(checked)?;
         if !wrong.is_empty() {
             if self.trust == Trust::Stamps {
                 // A file that lent its bytes may have rotted, which only reading it shows.
@@ -307,11 +313,15 @@ impl Call {
             let bytes_to_download = fetcher.spent();
             return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });
         };
+        let fetched = Fetched {
+            manifest: remote.manifest().clone(),
+            encoded: remote.bound.encoded().clone(),
+        };
         // A preload deletes no game, so only the update asks whose version it is.
         let (work, findings) =
-            self.look(site.clone(), Some(&remote), &kept, Kinship::SAME, watcher.clone()).await?;
+            self.look(site.clone(), Some(fetched), &kept, Kinship::SAME, watcher.clone()).await?;
         let (_, gaps) = findings.gaps.expect("only an inspection has none");
-        if gaps.first.is_none() && remote.encoded() == kept.installed_manifest() {
+        if gaps.first.is_none() && kept.is_installed(remote.encoded()) {
             preloading.remove_earlier().await?;
             return Ok(Outcome {
                 bytes_to_download: fetcher.spent(),
@@ -426,23 +436,24 @@ impl Call {
         blocking(&Arc::new(self.clone()), read).await
     }
 
-    /// Compares the folder with the release. With no `remote`, that is the one last installed.
+    /// Compares the folder with the release. If none is `fetched`, that is the one last installed.
     async fn look(
         &self,
         site: Arc<Site>,
-        remote: Option<&Release>,
+        fetched: Option<Fetched>,
         kept: &Arc<Kept>,
         kinship: Kinship,
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
-        let manifests = Manifests { fetched: remote.cloned(), kept: kept.clone() };
+        let (fetched, encoded) = fetched.map(|it| (it.manifest, it.encoded)).unzip();
+        let manifests = Manifests { fetched, kept: kept.clone() };
         let call = self.clone();
         let adopt = move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests)?, manifests));
         let ((manifest, parts), manifests) = blocking(&site, adopt).await?;
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let examine = move |work: &Work| call.examine(work, &manifests, kinship, parts);
+        let examine = move |work: &Work| call.examine(work, &manifests, encoded, kinship, parts);
         let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
@@ -483,17 +494,22 @@ impl Call {
         &self,
         work: &Work,
         manifests: &Manifests,
+        encoded: Option<Arc<Vec<u8>>>,
         kinship: Kinship,
         parts: Selection,
     ) -> Result<Findings, Error> {
         let Work { site, manifest, watcher, .. } = work;
         let kept = &manifests.kept;
-        let new_bytes = manifests.new_bytes();
-        let old = new_bytes.and(kept.installed.as_ref()).and_then(Base::manifest);
-        let previous = old.map(|_| kept.installed_manifest());
-        let store = || new_bytes.map_or(Ok(()), |new| site.store_manifests(new, previous));
+        let mut unstored = encoded.filter(|encoded| !kept.is_installed(encoded));
+        let has_other_manifest = unstored.is_some();
+        let store =
+            |new: Option<&Vec<u8>>| new.map_or(Ok(()), |new| site.store_manifests(new, kept));
         // Before the survey, so that a pause during it loses no download.
-        let stored = self.mode.commits().then(store);
+        let stored = self.mode.commits().then(|| store(unstored.as_deref()));
+        if !matches!(stored, Some(Err(_))) {
+            unstored = None;
+        }
+        let old = kept.installed.as_ref().filter(|_| has_other_manifest).and_then(Base::manifest);
         let mut record = kept.record.clone();
         for whole in [manifests.whole(), old].into_iter().flatten() {
             for path in whole.shipped_once() {
@@ -539,7 +555,10 @@ impl Call {
             // What earlier calls have left may be all that is in the way.
             Err(error) if error.status() == Status::DiskFull => {
                 site.tidy();
-                layout.make_room(work, 0).and_then(|()| store()).and_then(check)?
+                layout
+                    .make_room(work, 0)
+                    .and_then(|()| store(unstored.as_deref()))
+                    .and_then(check)?
             }
             checked => checked?,
         }
@@ -563,8 +582,7 @@ impl Call {
         let was_install = record.release.is_some() && !record.is_passing;
         // What is kept of replaced files is of no use without the install's manifest.
         let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
-        let before =
-            Before { record: kept.record.clone(), has_other_manifest: new_bytes.is_some() };
+        let before = Before { record: kept.record.clone(), has_other_manifest };
         Ok(Findings { before, changes, gaps, game, parts, is_passing })
     }
 

@@ -130,7 +130,10 @@ impl Commit<'_> {
             done.map_err(at(&site.root.join(path)))?;
         }
         if !changes.actions.is_empty() {
-            self.check_all_are_there()?;
+            let are_apart = || spelling::check_apart(&site.root, manifest);
+            let (apart, there) = rayon::join(are_apart, || self.check_all_are_there());
+            apart?;
+            there?;
         }
 
         if cfg!(unix) {
@@ -239,7 +242,6 @@ impl Commit<'_> {
     /// This is also the first look at the files of a tree since their check.
     fn check_all_are_there(&self) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
-        spelling::check_apart(&site.root, manifest)?;
         let entries = manifest.entries().par_iter().enumerate().with_min_len(512);
         entries.try_for_each_init(ShortNames::default, |short_names, (number, entry)| {
             let full = site.root.join(&entry.path);

@@ -117,8 +117,13 @@ pub(crate) async fn chain(
     bytes_max: u64,
 ) -> Result<Vec<Leg>, Error> {
     let Some(mut base) = start.manifest().cloned() else { return Ok(Vec::new()) };
-    let (mut legs, mut encoded) = (Vec::new(), start.encoded.clone());
-    for (release, file) in hops(fetcher, release, &start.name, bytes_max).await?.into_iter().rev() {
+    let hops = hops(fetcher, release, &start.name, bytes_max).await?;
+    if hops.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut legs = Vec::new();
+    let mut encoded = start.kept.encoded();
+    for (release, file) in hops.into_iter().rev() {
         let leg = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
             encoded = delta.manifest(&release, &encoded, secret)?.into_encoded();
             let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?.into());

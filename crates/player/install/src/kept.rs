@@ -1,30 +1,79 @@
 //! What an install has kept of earlier calls. All but the record is only a hint, and any of it may be missing.
 
+use std::fs::{self, File};
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
-use ridgeline_proof::Name;
+use ridgeline_proof::{Hash, Name};
 use ridgeline_release::Manifest;
 
 use crate::record::Record;
+use crate::survey::digest;
 
 /// A release that a delta can start from, or that the disk says so of.
 #[derive(Debug)]
 pub(crate) struct Base {
     pub name: Name,
-    /// Its manifest, which may be damaged or empty.
-    pub encoded: Arc<Vec<u8>>,
-    decoded: OnceLock<Option<Arc<Manifest>>>,
+    pub kept: KeptManifest,
 }
 
 impl Base {
     pub fn new(name: Name, encoded: Vec<u8>) -> Self {
-        Self { name, encoded: Arc::new(encoded), decoded: OnceLock::new() }
+        let length = encoded.len() as u64;
+        let encoded = Encoded::Memory(Arc::new(encoded));
+        Self { name, kept: KeptManifest { encoded, length, decoded: OnceLock::new() } }
     }
 
-    /// Its manifest, unless that is damaged. The first call blocks.
+    /// As [`KeptManifest::decoded`].
     pub fn manifest(&self) -> Option<&Arc<Manifest>> {
-        self.decoded.get_or_init(|| Manifest::decode(&self.encoded).ok().map(Arc::new)).as_ref()
+        self.kept.decoded()
+    }
+}
+
+/// A manifest that may be damaged or empty. A large game's has over 100 MB, so one that is on the disk
+/// is read only for as long as it is needed.
+#[derive(Debug)]
+pub(crate) struct KeptManifest {
+    encoded: Encoded,
+    pub length: u64,
+    decoded: OnceLock<Option<Arc<Manifest>>>,
+}
+
+#[derive(Debug)]
+enum Encoded {
+    Memory(Arc<Vec<u8>>),
+    File(PathBuf),
+}
+
+impl KeptManifest {
+    pub fn at(path: PathBuf) -> Self {
+        let length = path.metadata().map_or(0, |found| found.len());
+        Self { encoded: Encoded::File(path), length, decoded: OnceLock::new() }
+    }
+
+    /// Blocks.
+    pub fn encoded(&self) -> Arc<Vec<u8>> {
+        match &self.encoded {
+            Encoded::Memory(bytes) => bytes.clone(),
+            Encoded::File(path) => Arc::new(fs::read(path).unwrap_or_default()),
+        }
+    }
+
+    /// `None` if it is damaged. The first call blocks.
+    pub fn decoded(&self) -> Option<&Arc<Manifest>> {
+        let decode = || match &self.encoded {
+            Encoded::Memory(bytes) => Manifest::decode(bytes).ok(),
+            Encoded::File(path) => Manifest::read(File::open(path).ok()?).ok(),
+        };
+        self.decoded.get_or_init(|| decode().map(Arc::new)).as_ref()
+    }
+
+    fn is(&self, other: &[u8]) -> bool {
+        match &self.encoded {
+            _ if self.length != other.len() as u64 => false,
+            Encoded::Memory(bytes) => **bytes == other,
+            Encoded::File(path) => File::open(path).and_then(digest).ok() == Some(Hash::of(other)),
+        }
     }
 }
 
@@ -42,13 +91,22 @@ pub(crate) struct Kept {
 }
 
 impl Kept {
-    /// The installed release's manifest, or nothing.
-    pub fn installed_manifest(&self) -> &[u8] {
-        self.installed.as_ref().map_or(&[], |it| &it.encoded)
+    /// The installed release's manifest, or nothing. Blocks.
+    pub fn installed_manifest(&self) -> Arc<Vec<u8>> {
+        self.installed.as_ref().map(|base| base.kept.encoded()).unwrap_or_default()
+    }
+
+    pub fn has_installed_manifest(&self) -> bool {
+        self.installed.as_ref().is_some_and(|base| base.kept.length > 0)
+    }
+
+    /// Whether the installed release has this manifest. Blocks.
+    pub fn is_installed(&self, encoded: &[u8]) -> bool {
+        self.installed.as_ref().is_some_and(|base| base.kept.is(encoded))
     }
 
     /// The releases to look for a delta from, the likeliest to have a short one first.
     pub fn bases(&self) -> impl Iterator<Item = &Base> {
-        self.preloaded.iter().chain(&self.installed).filter(|it| !it.encoded.is_empty())
+        self.preloaded.iter().chain(&self.installed).filter(|it| it.kept.length > 0)
     }
 }

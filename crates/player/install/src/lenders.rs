@@ -86,8 +86,9 @@ impl Reader<'_> {
         let head = DeltaHead::decode(&self.preload.read_start(digest, head_length)?)?;
         let index = head.index(self.secret).or_else(|| head.index(None))?;
 
-        let last = self.last.as_ref().map(|it| &it.encoded[..]);
-        let at_hand = [previous, last, Some(self.kept.installed_manifest()), Some(&[])];
+        let last = self.last.as_ref().map(|base| base.kept.encoded());
+        let installed = self.kept.installed_manifest();
+        let at_hand = [previous, last.as_ref().map(|last| &last[..]), Some(&installed), Some(&[])];
         let on_disk = self.kept.others.iter().filter_map(|path| fs::read(path).ok());
         let mut bases = at_hand.into_iter().flatten().map(<[u8]>::to_vec).chain(on_disk);
         let make = |base: Vec<u8>| {

@@ -142,3 +142,7 @@ pub const CLOCK_TICK: Duration = Duration::from_millis(16);
 
 /// A new folder that holds this many paths is staged as a tree.
 pub const TREE_PATHS_MIN: usize = 64;
+
+/// An installed manifest up to this long is decoded while the record is. A longer one waits until the
+/// next release's is stored, so that no more than two copies are ever in memory.
+pub const EARLY_MANIFEST_BYTES_MAX: u64 = 32 << 20;

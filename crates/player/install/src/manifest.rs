@@ -12,7 +12,7 @@ use crate::bound::Checked;
 use crate::deltas::Delta;
 use crate::error::Error;
 use crate::fetch::{Fetcher, Origin};
-use crate::kept::Kept;
+use crate::kept::{Kept, KeptManifest};
 use crate::preload::Log;
 use crate::threads::blocking;
 
@@ -58,16 +58,17 @@ async fn attempt(
         return Ok(Some((found, None)));
     }
     let is_preloaded = |base| Delta::is_preloaded(fetcher, &release.binding().name, base);
-    let mut bases: Vec<_> = kept.bases().map(|it| (Some(&it.name), &it.encoded[..])).collect();
+    let mut bases: Vec<_> = kept.bases().map(|it| (Some(&it.name), Some(&it.kept))).collect();
     // The delta from nothing is the manifest, compressed.
     let has_all = fetcher.head_of(release).is_some_and(|it| it.len() as u64 == release.len());
-    if (kept.installed_manifest().is_empty() && !has_all) || is_preloaded(None) {
-        bases.push((None, &[]));
+    if (!kept.has_installed_manifest() && !has_all) || is_preloaded(None) {
+        bases.push((None, None));
     }
     bases.sort_by_key(|&(base, _)| !is_preloaded(base));
-    for (base, encoded) in bases {
+    for (base, old) in bases {
         if let Some(delta) = Delta::open(fetcher, release, base, secret).await?
-            && let Some(made) = delta.manifest(release, encoded, secret)
+            && let old = old.map(KeptManifest::encoded).unwrap_or_default()
+            && let Some(made) = delta.manifest(release, &old, secret)
         {
             return Ok(Some((made, base.and(Some(delta)))));
         }
@@ -75,11 +76,11 @@ async fn attempt(
     let start = fetcher.read_header(release, release.len()).await?;
     let header = Header::decode(&start)?;
     let secret = header.admit(secret)?;
-    let old = kept.bases().next().map_or(&[][..], |it| &it.encoded);
+    let old = kept.bases().next().map(|base| base.kept.encoded()).unwrap_or_default();
     // Under one secret, equal chunks of two manifests encrypt alike.
-    let encrypted = secret.and_then(|secret| Manifest::encrypt(old, secret).ok());
+    let encrypted = secret.and_then(|secret| Manifest::encrypt(&old, secret).ok());
     let bytes =
-        patch(fetcher, release, start, &header, encrypted.as_deref().unwrap_or(old)).await?;
+        patch(fetcher, release, start, &header, encrypted.as_deref().unwrap_or(&old)).await?;
     Ok(Checked::published(release, bytes, secret)?.map(|checked| (checked, None)))
 }
 
@@ -98,7 +99,7 @@ async fn find_kept(
             return Some(checked);
         }
         let on_disk = kept.others.iter().filter_map(|path| fs::read(path).ok().map(Arc::new));
-        let mut candidates = kept.bases().map(|it| it.encoded.clone()).chain(on_disk);
+        let mut candidates = kept.bases().map(|it| it.kept.encoded()).chain(on_disk);
         candidates.find_map(|it| Checked::kept(&release, it, secret.as_ref())).or_else(|| {
             let preload = preload?;
             Checked::preloaded(&release, preload.manifest_in(&preload.own)?.into(), secret.as_ref())

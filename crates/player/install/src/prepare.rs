@@ -135,14 +135,23 @@ pub(crate) fn build_whole(
     }
 }
 
-/// Syncs files of the install, and on Unix folders too.
+/// Syncs the install's disks whole, if that is the quickest way for so many files. Says whether it is.
 #[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(crate) fn sync(site: &Site, paths: &[&PathBuf]) -> Result<(), Error> {
+pub(crate) fn sync_disks_for(site: &Site, files: usize) -> Result<bool, Error> {
     #[cfg(target_os = "linux")]
-    if paths.len() > crate::limits::SEPARATE_SYNCS_MAX {
+    if files > crate::limits::SEPARATE_SYNCS_MAX {
         let sync = |top: &Path| File::open(top).and_then(|top| Ok(rustix::fs::syncfs(top)?));
         let tops = site.volumes().map(|volume| folder_of(volume.own()));
-        return tops.filter(|top| top.is_dir()).try_for_each(|top| sync(top).map_err(at(top)));
+        tops.filter(|top| top.is_dir()).try_for_each(|top| sync(top).map_err(at(top)))?;
+        return Ok(true);
+    }
+    Ok(false)
+}
+
+/// Syncs files of the install, and on Unix folders too.
+pub(crate) fn sync(site: &Site, paths: &[&PathBuf]) -> Result<(), Error> {
+    if sync_disks_for(site, paths.len())? {
+        return Ok(());
     }
     // If all begin first, they share the writes to the disk's journal.
     #[cfg(target_os = "linux")]

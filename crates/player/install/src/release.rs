@@ -132,7 +132,7 @@ impl Release {
 
     /// Frees what only the plan needed.
     pub(crate) fn planned(self) -> Self {
-        Self { bound: self.bound.shrunk(), delta: None, ..self }
+        Self { delta: None, ..self }
     }
 
     /// The same release, read past the preload.

@@ -16,7 +16,8 @@ use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{Error, at};
 use crate::inode::identity;
-use crate::kept::{Base, Kept};
+use crate::kept::{Base, Kept, KeptManifest};
+use crate::limits::EARLY_MANIFEST_BYTES_MAX;
 use crate::lock::Lock;
 use crate::ownership::{create_file, create_folders};
 use crate::preload;
@@ -116,10 +117,15 @@ impl Site {
     /// What may save downloading a manifest.
     pub fn read_kept(root: &Path) -> Result<Kept, Error> {
         let site = Self::view(root);
-        let base = |name| Base::new(name, fs::read(site.old_manifest()).unwrap_or_default());
-        let record = Record::read(root)?;
+        let kept = KeptManifest::at(site.old_manifest());
+        let record = rayon::in_place_scope(|scope| {
+            if kept.length <= EARLY_MANIFEST_BYTES_MAX {
+                scope.spawn(|_| _ = kept.decoded());
+            }
+            Record::read(root)
+        })?;
         Ok(Kept {
-            installed: record.release.clone().map(base),
+            installed: record.release.clone().map(|name| Base { name, kept }),
             record: Arc::new(record),
             preloaded: None,
             others: vec![site.new_manifest(), site.previous_manifest()],
@@ -187,13 +193,15 @@ impl Site {
     }
 
     /// Stores the manifest for the commit, and the one that it will replace.
-    pub fn store_manifests(&self, new: &[u8], previous: Option<&[u8]>) -> Result<(), Error> {
-        let write = |path: PathBuf, bytes| write_synced(&path, bytes).map_err(at(&path));
+    pub fn store_manifests(&self, new: &[u8], kept: &Kept) -> Result<(), Error> {
+        let write = |path: PathBuf, bytes: &[u8]| write_synced(&path, bytes).map_err(at(&path));
         write(self.new_manifest(), new)?;
-        let Some(previous) = previous else { return Ok(()) };
+        if !kept.has_installed_manifest() {
+            return Ok(());
+        }
         let _ = fs::remove_file(self.previous_manifest());
         let linked = fs::hard_link(self.old_manifest(), self.previous_manifest());
-        linked.or_else(|_| write(self.previous_manifest(), previous))
+        linked.or_else(|_| write(self.previous_manifest(), &kept.installed_manifest()))
     }
 
     /// The bookmark of a download, which a `purpose` and a release tell from others.

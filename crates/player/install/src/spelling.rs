@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
+use rayon::prelude::*;
 use ridgeline_durable::folder_of;
 use ridgeline_release::{
     LOCAL_FOLDER, Manifest, ManifestError, STATE_FOLDER, folded, windows_objection,
@@ -25,12 +26,13 @@ pub(crate) fn check(work: &Work, changes: &Changes) -> Result<(), Error> {
     let gained = changes.placed().chain(changes.adopted.iter().copied());
     let gained = gained.map(|entry| parent(&entries[entry].path));
     let mut folders: BTreeMap<_, _> = gained.map(|folder| (folder, Vec::new())).collect();
-    for entry in entries {
-        if let Some(paths) = folders.get_mut(parent(&entry.path)) {
-            paths.push(entry.path.as_str());
+    for beside in entries.chunk_by(|a, b| parent(&a.path) == parent(&b.path)) {
+        if let Some(paths) = folders.get_mut(parent(&beside[0].path)) {
+            paths.extend(beside.iter().map(|entry| entry.path.as_str()));
         }
     }
-    for paths in folders.values().filter(|paths| !are_plain(paths)) {
+    let doubtful: Vec<_> = folders.par_iter().filter(|(_, paths)| !are_plain(paths)).collect();
+    for (_, paths) in doubtful {
         let volume = work.site.volume(paths[0]);
         let trial = volume.scratch().map_err(at(volume.own()))?;
         let tried = try_names(&work.site.root, &trial, paths);
@@ -89,7 +91,7 @@ fn try_names(root: &Path, trial: &Path, paths: &[&str]) -> Result<(), Error> {
 /// Fails if two different things of `manifest` have become one under `root`. A single folder can
 /// ignore case where the rest of its disk does not, and a trial elsewhere does not show that.
 pub(crate) fn check_apart(root: &Path, manifest: &Manifest) -> Result<(), ManifestError> {
-    let mut seen = HashMap::new();
+    let mut seen = HashMap::with_capacity(manifest.entries().len());
     for entry in manifest.entries() {
         // Equal files may be hard links of one another.
         if let Some(other) = seen.insert(folded(&entry.path), entry)

@@ -13,6 +13,12 @@ pub const CHUNK_BYTES_MAX: usize = CHUNK_BYTES_AVERAGE * 4;
 /// Files are read this much at a time.
 pub const STRETCH_BYTES: usize = 4 << 20;
 
+/// A manifest is decoded from so many bytes at a time, or more for an entry that is longer.
+pub const MANIFEST_WINDOW_BYTES: usize = 4 << 20;
+
+/// The chunks of a manifest that are encrypted side by side.
+pub const MANIFEST_CHUNKS_AT_ONCE: usize = MANIFEST_WINDOW_BYTES / CHUNK_BYTES_AVERAGE;
+
 /// Read ahead from a file that lends chunks: a few chunks, since the next may be elsewhere.
 pub const READ_BUFFER_BYTES: usize = 64 << 10;
 

@@ -158,7 +158,11 @@ impl Record {
         let mut record = if first_format::exists(&own) {
             first_format::read(root)?
         } else {
-            let mut record: Self = read_or_default(&own.join(RECORD), FORMAT)?;
+            let listed: Record<Vec<_>> = read_or_default(&own.join(RECORD), FORMAT)?;
+            let Record { release, signers, game, is_unfinished, is_passing, rows, parts } = listed;
+            let rows = Rows::from_iter(rows);
+            let mut record =
+                Self { release, signers, game, is_unfinished, is_passing, rows, parts };
             forget_times_of(&own.join(RECORD), record.rows.values_mut());
             record
         };

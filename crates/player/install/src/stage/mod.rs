@@ -127,6 +127,10 @@ impl Stage {
         Ok(Self { files, local: self.local.clone(), trees: self.trees.clone() })
     }
 
+    pub fn file_count(&self) -> usize {
+        self.files.len()
+    }
+
     /// The staged file of an entry that has one.
     pub fn file(&self, entry: usize) -> &StagedFile {
         let found = self.files.binary_search_by_key(&entry, |(file, _)| file.entry);
