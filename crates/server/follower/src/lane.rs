@@ -11,8 +11,8 @@ use ridgeline_wire::follow::RoundRequest;
 use crate::limits::{
     EDGE_ROUND_INTERVAL, EDGE_ROUND_LATE, FLIGHT_TIME_MAX, FLIGHTS_MAX, HOMING_INTERVAL,
     LOCAL_HOMING_INTERVAL, LOCAL_ROUND_INTERVAL, LOCAL_ROUNDS_PER_SECOND_MAX,
-    NONCES_PER_SECOND_MAX, ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX, ROUNDS_PER_SECOND_MAX,
-    URGENT_ROUND_LATE_MIN, path_steps_max,
+    NONCES_PER_SECOND_MAX, ROUND_FAR, ROUND_INTERVAL, ROUND_LATE, ROUND_LATE_MAX,
+    ROUNDS_PER_SECOND_MAX, URGENT_ROUND_LATE_MIN, path_steps_max,
 };
 use crate::parents::Route;
 use crate::{Action, Attempt, Finished, Scope, View};
@@ -103,6 +103,11 @@ pub(crate) struct Lane<W> {
     idle_latency: Duration,
     /// Whether the last bulletin was an origin's. Launchers of version 0.3 take none of those.
     lacks_replica: bool,
+    /// A parent nearby that needs no replica. It is also asked for a round that is late and waited for,
+    /// since the next in the route may be an ocean away, with no link open.
+    shortcut: Option<SocketAddr>,
+    /// Whether the next round is late already.
+    is_overdue: bool,
     urgent: bool,
     nonces: Vec<Hash>,
     waiters: Vec<W>,
@@ -126,6 +131,8 @@ impl<W> Lane<W> {
             latency: Duration::ZERO,
             idle_latency: Duration::ZERO,
             lacks_replica: false,
+            shortcut: None,
+            is_overdue: false,
             urgent: false,
             nonces: Vec::new(),
             waiters: Vec::new(),
@@ -139,6 +146,19 @@ impl<W> Lane<W> {
             self.route.set_parents(parents.to_vec());
             (self.homing_at, self.homings) = (Time::ZERO, 0);
         }
+    }
+
+    pub fn set_shortcut(&mut self, parent: Option<SocketAddr>) {
+        self.shortcut = parent;
+    }
+
+    pub fn note_overdue(&mut self) {
+        self.is_overdue = true;
+    }
+
+    /// Whether its rounds cross a long path.
+    pub fn is_far(&self) -> bool {
+        self.latency.max(self.idle_latency) > ROUND_FAR
     }
 
     pub fn route(&self) -> &Route {
@@ -216,6 +236,7 @@ impl<W> Lane<W> {
         for at in 0..self.flights.len() {
             if now >= self.flights[at].ask_at {
                 self.ask_next(now, at, base);
+                self.ask_shortcut(now, at, base);
             }
         }
         self.actions.pop_front()
@@ -261,6 +282,9 @@ impl<W> Lane<W> {
         });
         let at = self.flights.len() - 1;
         self.ask_next(now, at, base);
+        if mem::take(&mut self.is_overdue) {
+            self.ask_shortcut(now, at, base);
+        }
         // A node drifts back to the parents that it prefers, so that the load stays spread and
         // near. One of them races the current one, so trying it delays nothing.
         let preferred = self.route.preferred();
@@ -274,6 +298,7 @@ impl<W> Lane<W> {
     fn ask_next(&mut self, now: Time, at: usize, base: &Tables) {
         let flight = &mut self.flights[at];
         let late = match flight.is_pressing() {
+            true if self.shortcut.is_some() => URGENT_ROUND_LATE_MIN.max(self.latency * 3 / 2),
             true => URGENT_ROUND_LATE_MIN.max(2 * self.latency),
             false => self.pace.late.max(self.idle_latency * 3 / 2),
         };
@@ -282,6 +307,17 @@ impl<W> Lane<W> {
         let next =
             idle.min_by_key(|parent| flight.failed.iter().filter(|it| *it == parent).count());
         if let Some(parent) = next {
+            self.ask(now, at, parent, base);
+        }
+    }
+
+    fn ask_shortcut(&mut self, now: Time, at: usize, base: &Tables) {
+        let flight = &self.flights[at];
+        if let Some(parent) = self.shortcut
+            && flight.urgent
+            && !flight.has_asked(parent)
+            && !flight.failed.contains(&parent)
+        {
             self.ask(now, at, parent, base);
         }
     }

@@ -26,6 +26,9 @@ pub const EDGE_ROUND_LATE: Duration = ROUND_INTERVAL.saturating_add(ROUND_LATE);
 /// such round took, but no sooner than this. A parent's own rate limit takes up to 50 ms of it.
 pub const URGENT_ROUND_LATE_MIN: Duration = Duration::from_millis(250);
 
+/// Rounds that take longer cross a path on which a new link would take several times as long to open.
+pub const ROUND_FAR: Duration = Duration::from_millis(50);
+
 /// The longest that any round waits for one parent, however slow the last one was.
 pub const ROUND_LATE_MAX: Duration = Duration::from_secs(3);
 

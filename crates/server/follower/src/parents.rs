@@ -71,6 +71,27 @@ pub(crate) fn with_origins(
     parents
 }
 
+/// For a core, a witnessing origin of its region. For such an origin, itself.
+pub(crate) fn near_origin(
+    me: &Member,
+    tables: &Tables,
+    seating: Option<&Seating>,
+) -> Option<SocketAddr> {
+    let seating = seating?;
+    let is_near_witness = |origin: &&Member| {
+        origin.region == me.region && seating.witness_place(&origin.key).is_some()
+    };
+    match me.role {
+        Role::Core => {
+            let origins = tables.serving_as(Role::Origin).filter(is_near_witness);
+            let origin = *rank(me.id.as_str().as_bytes(), origins).first()?;
+            Some(origin.addresses.control_for(&me.addresses))
+        }
+        Role::Origin if is_near_witness(&me) => Some(me.addresses.control),
+        _ => None,
+    }
+}
+
 /// The address of the replica that a parent says is leading.
 pub(crate) fn leader_address(tables: &Tables, leader: Option<Label>) -> Option<SocketAddr> {
     let row = tables.members.get(&leader?)?;

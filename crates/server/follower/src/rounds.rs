@@ -14,7 +14,7 @@ use crate::{Lease, View};
 /// How far a round goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Scope {
-    /// To a replica, its leader and a majority. Only these rounds extend a node's lease.
+    /// To enough witnesses. Only these rounds extend a node's lease.
     Full,
     /// To the nearest replica, which may answer with a local bulletin. They are for players.
     Local,
@@ -105,6 +105,7 @@ pub struct Rounds<W> {
     /// Those of the last full round, if they are behind the lease's. The next round will have them too.
     earlier_tables: Option<Tables>,
     path_steps_max: usize,
+    near_origin: Option<SocketAddr>,
     /// By [`Scope`].
     lanes: [Lane<W>; 2],
 }
@@ -119,6 +120,7 @@ impl<W> Rounds<W> {
             resync: false,
             earlier_tables: None,
             path_steps_max: pace.path_steps_max,
+            near_origin: None,
             lanes,
         };
         rounds.hurry(Scope::Full);
@@ -128,6 +130,16 @@ impl<W> Rounds<W> {
     /// Whom to ask, best first.
     pub fn set_parents(&mut self, parents: Vec<SocketAddr>) {
         self.lanes.iter_mut().for_each(|lane| lane.set_parents(&parents));
+    }
+
+    /// The witnessing origin of this region, which can stand in for a replica that has just failed.
+    pub fn set_near_origin(&mut self, origin: Option<SocketAddr>) {
+        self.near_origin = origin;
+    }
+
+    /// Takes note that the next round has a nonce which has already waited for a replica in vain.
+    pub fn note_overdue(&mut self, scope: Scope) {
+        self.lanes[scope as usize].note_overdue();
     }
 
     /// Where full rounds go.
@@ -195,6 +207,11 @@ impl<W> Rounds<W> {
     /// The next thing to do.
     pub fn poll_action(&mut self, now: Time) -> Option<Action<W>> {
         let base = self.base();
+        // Where all are near, another replica is as quick, and launchers of version 0.3 need one.
+        let shortcut = self.near_origin.filter(|_| self.lanes[Scope::Full as usize].is_far());
+        for lane in &mut self.lanes {
+            lane.set_shortcut(shortcut);
+        }
         self.lanes.iter_mut().find_map(|lane| lane.poll_action(now, &base))
     }
 
