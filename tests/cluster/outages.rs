@@ -3,15 +3,16 @@
 //! Each outage lasts 30 s, or as many as `RIDGELINE_OUTAGE_SECONDS` says.
 
 use std::fs;
-use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use ridgeline_check::Cut;
-use ridgeline_proof::Hash;
+use ridgeline_check::{Cut, Network};
 use ridgeline_proof::limits::REVOCATION_WINDOW;
 
+use crate::common::failures::{
+    self, add_another_publisher, assert_stops_in_time, reboot, wait_for_spare,
+};
 use crate::common::outages::{ORIGINS, REPLICAS, Studio};
 use crate::common::{Overlay, eventually};
 
@@ -19,40 +20,14 @@ fn start() -> Studio {
     Studio::on(Overlay::start())
 }
 
-/// Restarts a node without its seals, as after its machine's reboot.
-fn reboot(overlay: &mut Overlay, id: &str) {
-    overlay.kill(id).unwrap();
-    let folder = overlay.node(id).unwrap().data_dir.canonicalize().unwrap();
-    for sealed in [folder.join("witness"), folder] {
-        let user = rustix::process::geteuid().as_raw();
-        let seal = format!("/dev/shm/ridgeline-{user}/{}", Hash::of(sealed.as_os_str().as_bytes()));
-        ridgeline_durable::if_present(fs::remove_file(seal)).unwrap();
-    }
-    overlay.restart(id).unwrap();
+fn start_on_a_network() -> (Network, Studio) {
+    let mut network = None;
+    let overlay = Overlay::start_with(|plan| network = Network::lay(plan).ok());
+    (network.unwrap(), Studio::on(overlay))
 }
 
 fn metric(overlay: &Overlay, id: &str, name: &str) -> f64 {
     overlay.metrics(id).map_or(f64::NAN, |page| page.sum(name))
-}
-
-fn wait_for_spare(overlay: &Overlay, spare: u64) {
-    let said = || overlay.line("status").succeeds()["witnesses"]["failures_to_spare"].as_u64();
-    eventually("status counts the witnesses", || said() == Some(spare));
-}
-
-#[track_caller]
-fn assert_stops_in_time(overlay: &Overlay, since: Instant) {
-    thread::sleep(REVOCATION_WINDOW.saturating_sub(since.elapsed()));
-    for edge in ["edge-0", "edge-1"] {
-        assert_eq!(overlay.curl(edge, "/studio/game-1/data", &[]).0, 410);
-        assert_eq!(overlay.curl(edge, "/other/a", &[]).0, 200);
-    }
-    assert_eq!(overlay.get("/studio/game-1/data", &[]), Err(4));
-}
-
-fn add_another_publisher(overlay: &Overlay) {
-    overlay.add_publisher("other").unwrap();
-    overlay.publish("/other/a", b"a");
 }
 
 #[test]
@@ -100,11 +75,8 @@ fn the_registry_may_die_in_the_middle_of_publishes() {
 
 #[test]
 fn relays_that_have_seen_a_change_which_no_origin_holds_go_on_without_the_replicas() {
-    let mut network = None;
-    let mut studio =
-        Studio::on(Overlay::start_with(|plan| network = ridgeline_check::Network::lay(plan).ok()));
+    let (network, mut studio) = start_on_a_network();
     studio.publish("/studio/doubtful", b"doubtful");
-    let network = network.unwrap();
     let apart = ORIGINS
         .map(|id| network.part(id, &[&REPLICAS[..], &["core-0", "core-1"]].concat(), Cut::Control));
     let unanswered = studio.line("retire /studio/doubtful").fails_with(5);
@@ -121,6 +93,16 @@ fn relays_that_have_seen_a_change_which_no_origin_holds_go_on_without_the_replic
     studio.play(1, REVOCATION_WINDOW);
 }
 
+#[test]
+fn a_leader_that_reaches_too_few_witnesses_hands_over() {
+    let (network, studio) = start_on_a_network();
+    let leader = studio.leader(&REPLICAS);
+    let _apart = network.part(leader, &ORIGINS, Cut::Control);
+    eventually("another leads", || studio.leader(&REPLICAS) != leader);
+    studio.ship(2);
+    studio.play_once(2, "edge-0");
+}
+
 fn expel_the_origins(studio: &Studio) {
     for id in ORIGINS {
         studio.line(&format!("overlay expel {id} --force")).succeeds();
@@ -129,10 +111,7 @@ fn expel_the_origins(studio: &Studio) {
 
 #[test]
 fn no_revocation_is_acknowledged_until_expelled_origins_that_are_cut_off_have_heard() {
-    let mut network = None;
-    let studio =
-        Studio::on(Overlay::start_with(|plan| network = ridgeline_check::Network::lay(plan).ok()));
-    let network = network.unwrap();
+    let (network, studio) = start_on_a_network();
     let others = [&REPLICAS[..], &["core-0", "core-1"]].concat();
     let apart = ORIGINS.map(|id| network.part(id, &others, Cut::Control));
     expel_the_origins(&studio);
@@ -187,29 +166,7 @@ fn no_rerun_calls_a_change_done_that_too_few_witnesses_hold() {
 
 #[test]
 fn relays_and_origins_start_again_with_the_registry_dead_and_a_key_still_stops() {
-    let mut studio = start();
-    add_another_publisher(&studio);
-    REPLICAS.iter().for_each(|id| studio.kill(id).unwrap());
-    ["core-1", "edge-1"].iter().for_each(|id| studio.wipe(id));
-    for id in ["origin-0", "core-0", "core-1", "edge-0", "edge-1"] {
-        studio.restart(id).unwrap();
-    }
-    ["core-0", "core-1"].iter().for_each(|id| studio.wait_until_healthy(id).unwrap());
-    for edge in ["edge-0", "edge-1"] {
-        studio.wait_until_healthy(edge).unwrap();
-        studio.play_once(1, edge);
-    }
-
-    let asked = Instant::now();
-    let revoke = format!("key revoke {}", studio.key);
-    thread::scope(|scope| {
-        let revoking = scope.spawn(|| studio.line(&revoke).fails_with(5));
-        assert_stops_in_time(&studio, asked);
-        let said = revoking.join().unwrap();
-        assert!(said.contains("not acknowledged: only 3"), "{said}");
-    });
-    studio.restart("registry-0").unwrap();
-    assert_eq!(studio.line(&revoke).succeeds()["logged"], false);
+    failures::restart_and_revoke_without_the_registry(&mut start());
 }
 
 #[test]
@@ -236,22 +193,7 @@ fn a_revocation_is_acknowledged_with_two_replicas_down_and_outlives_a_restore() 
 
 #[test]
 fn delivery_goes_on_with_any_two_down_while_a_third_reboots() {
-    let mut studio = start();
-    let turns = [
-        ["registry-0", "registry-1", "registry-2"],
-        ["registry-0", "registry-1", "origin-0"],
-        ["registry-2", "origin-1", "origin-2"],
-        ["origin-0", "origin-1", "origin-2"],
-    ];
-    for [first, second, third] in turns {
-        [first, second, third].iter().for_each(|id| studio.kill(id).unwrap());
-        studio.play(1, Studio::outage() / 3);
-        reboot(&mut studio, third);
-        wait_for_spare(&studio, 1);
-        studio.play_once(1, "edge-0");
-        [first, second].iter().for_each(|id| studio.restart(id).unwrap());
-        wait_for_spare(&studio, 3);
-    }
+    failures::lose_two_and_reboot_a_third(&mut start());
 }
 
 #[test]
@@ -283,15 +225,7 @@ fn delivery_resumes_after_a_power_cut_that_one_replica_does_not_come_back_from()
 
 #[test]
 fn edges_keep_their_leases_with_every_core_dead() {
-    let mut studio = start();
-    add_another_publisher(&studio);
-    for edge in ["edge-0", "edge-1"] {
-        assert_eq!(studio.curl(edge, "/other/a", &[]).0, 200);
-    }
-    ["core-0", "core-1"].iter().for_each(|id| studio.kill(id).unwrap());
-    studio.play(1, Studio::outage());
-    studio.revoke_key();
-    assert_stops_in_time(&studio, Instant::now());
+    failures::lose_every_core(&mut start());
 }
 
 #[test]
@@ -320,31 +254,6 @@ fn a_relay_that_reaches_too_few_witnesses_stops_and_an_update_can_wait_that_out(
 #[cfg(feature = "program-tests")]
 #[test]
 fn replicas_whose_disks_are_all_full_stay_up_and_go_on_once_there_is_room() {
-    // With one origin, a lease needs a replica.
     let mut studio = Studio::on(Overlay::start_with(|plan| plan.origins = 1));
-    let disks = REPLICAS.map(|id| {
-        studio.wipe(id);
-        let disk = crate::common::Mount::tmpfs(studio.node(id).unwrap().data_dir.clone(), 64);
-        studio.revive(id);
-        disk
-    });
-    for disk in &disks {
-        assert!(fs::write(disk.0.join("filler"), vec![1; 65 << 20]).is_err());
-    }
-    let is_full = |id| {
-        let health = ridgeline_watch::probe::health(studio.node(id).unwrap().admin);
-        format!("{health:?}").contains("disk is full")
-    };
-    fs::create_dir(studio.path("many")).unwrap();
-    (0..300).for_each(|number| fs::write(studio.path(&format!("many/{number}")), "x").unwrap());
-    let refused =
-        (0..50).find(|number| studio.line(&format!("publish many /studio/{number}")).code != 0);
-    assert!(refused.is_some() && REPLICAS.into_iter().filter(|id| is_full(id)).count() >= 2);
-
-    studio.play(1, Studio::outage());
-    disks.iter().for_each(|disk| fs::remove_file(disk.0.join("filler")).unwrap());
-    REPLICAS.iter().for_each(|id| studio.wait_until_healthy(id).unwrap());
-    studio.ship(2);
-    studio.play_once(2, "edge-0");
-    REPLICAS.iter().for_each(|id| studio.kill(id).unwrap());
+    failures::fill_the_replicas_disks(&mut studio);
 }

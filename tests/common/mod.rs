@@ -4,6 +4,8 @@
 
 #[cfg(unix)]
 pub mod cache;
+#[cfg(unix)]
+pub mod failures;
 mod mount;
 pub mod outages;
 

@@ -7,7 +7,6 @@ use std::{fs, thread};
 use ridgeline_bench::link::world::{Place, World};
 use ridgeline_proof::limits::LEASE;
 
-use crate::common::outages::{REPLICAS, Studio};
 use crate::common::{Outcome, Overlay, eventually, run, text};
 
 const FAR: Duration = Duration::from_millis(400);
@@ -199,61 +198,5 @@ fn the_lead_does_not_go_back_to_a_central_replica_whose_publish_port_is_shut() {
     for _ in 0..50 {
         assert_ne!(overlay.leader(&FIVE), FIVE[0]);
         thread::sleep(Duration::from_millis(200));
-    }
-}
-
-/// Three regions, each with a replica, an origin and a core. Players are beside their edges.
-fn start_at_150_ms() -> (World, Studio) {
-    let round_trip =
-        |from: Place, to: Place| match from.region == to.region || from.is_user || to.is_user {
-            true => Duration::ZERO,
-            false => Duration::from_millis(150),
-        };
-    let world = World::enter(0.0, round_trip).unwrap();
-    let overlay = Overlay::start_with(|plan| {
-        (plan.cores, plan.regions) = (3, 3);
-        world.lay(plan).unwrap();
-    });
-    (world, Studio::on(overlay))
-}
-
-#[test]
-fn installs_and_updates_go_on_at_150_ms_when_every_replica_dies_just_after_a_move() {
-    let (_world, mut studio) = start_at_150_ms();
-    studio.lose_the_registry_after_a_move();
-    studio.revive("edge-0");
-    studio.play_once(2, "edge-0");
-}
-
-/// A second replica is frozen too, so a request that waited for an election would never be answered.
-#[test]
-fn no_request_waits_for_an_election_at_150_ms() {
-    let (_world, studio) = start_at_150_ms();
-    for signal in ["STOP", "KILL"] {
-        let leader = studio.leader(&REPLICAS);
-        let voter = REPLICAS.into_iter().find(|id| *id != leader).unwrap();
-        let pid = studio.node(leader).unwrap().pid.to_string();
-        studio.longest_wait(|| {
-            studio.pause(voter).unwrap();
-            run("kill", &["-s", signal, &pid]);
-        });
-        studio.play(1, LEASE);
-        [leader, voter].iter().for_each(|id| studio.resume(id).unwrap());
-    }
-}
-
-/// An election takes 1.6 s there. The goal is 0.5 s.
-#[test]
-#[ignore = "a measurement, for an idle machine"]
-fn the_longest_wait_for_a_lost_leader_at_150_ms() {
-    let (_world, studio) = start_at_150_ms();
-    println!("with no fault: {:?}", studio.longest_wait(|| ()));
-    for signal in ["STOP", "KILL"] {
-        let leader = studio.leader(&REPLICAS);
-        let pid = studio.node(leader).unwrap().pid.to_string();
-        let waited = studio.longest_wait(|| run("kill", &["-s", signal, &pid]));
-        println!("{leader} gets SIG{signal}: {waited:?}");
-        assert!(waited < Duration::from_millis(1400), "a request waited {waited:?}");
-        studio.resume(leader).unwrap();
     }
 }

@@ -7,6 +7,7 @@ mod common;
 mod distance;
 mod downloaders;
 mod far_origin;
+mod far_outages;
 mod far_registry;
 mod lag;
 mod link;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -43,7 +44,7 @@ impl Witness {
             let began = Instant::now();
             let mut pause = self.gossip_pause(began < urgent_until);
             loop {
-                self.update_gauges();
+                self.count_witnesses();
                 tokio::select! {
                     biased;
                     Some(key) = calls.next() => {
@@ -105,7 +106,7 @@ impl Witness {
         peer.key
     }
 
-    fn update_gauges(&self) {
+    fn count_witnesses(&self) {
         let memory = self.memory.lock();
         let held = memory.kept().head.as_ref().map(|head| head.seating());
         let Some(seating) = held.or(memory.seating()).cloned() else { return };
@@ -132,7 +133,9 @@ impl Witness {
         self.metrics.heard.set(heard.count() as i64);
         self.metrics.spare.set(rule.panel.spare(heard).map_or(-1, |spare| spare as i64));
         self.metrics.counts.set(counts.into());
-        self.metrics.can_acknowledge.set(rule.acknowledges(helpers).into());
+        let can_acknowledge = rule.acknowledges(helpers);
+        self.metrics.can_acknowledge.set(can_acknowledge.into());
+        self.reaches_too_few.store(!can_acknowledge, Ordering::Relaxed);
     }
 
     fn is_named_in(&self, kept: &Kept) -> bool {

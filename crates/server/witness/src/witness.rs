@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, io};
 
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ pub struct Witness {
     pub(crate) contacts: Mutex<BTreeMap<PublicKey, Contact>>,
     /// For each revocation that it was handed, what came of the last poll.
     pub(crate) revocations_taken: Mutex<BTreeMap<KeyId, Arc<tokio::sync::Mutex<crate::Spread>>>>,
+    pub(crate) reaches_too_few: AtomicBool,
     pub(crate) metrics: Metrics,
 }
 
@@ -62,6 +64,7 @@ impl Witness {
             store: Arc::new(Mutex::new(store)),
             contacts: Mutex::default(),
             revocations_taken: Mutex::default(),
+            reaches_too_few: AtomicBool::new(false),
             metrics,
             identity,
         })
@@ -88,6 +91,11 @@ impl Witness {
         self.opened.elapsed() < URGENCY_MAX
             && seating.witness_place(&self.me.key).is_some()
             && self.memory.lock().stored.counted_under.is_none()
+    }
+
+    /// Whether those that have answered it lately are too few to acknowledge a change.
+    pub fn reaches_too_few(&self) -> bool {
+        self.reaches_too_few.load(Ordering::Relaxed)
     }
 
     /// Whether it has seen a state that seats have endorsed.

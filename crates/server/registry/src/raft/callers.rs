@@ -3,7 +3,8 @@
 //! Raft runs on links that the leader opens, so a firewall before its ports would never depose it.
 //! But no other replica signs a bulletin without calling its control port, and no change gets past
 //! its publish port. So does one that reaches no majority, since the voters that it still reaches
-//! would stand by it, and the others may be no majority without them.
+//! would stand by it, and the others may be no majority without them. And so does one that reaches
+//! too few witnesses, if another reaches enough.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -76,8 +77,13 @@ impl Callers {
 
 pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
     let mut leads_since = Instant::now();
+    let mut unwitnessed_checks = 0_u32;
     loop {
         sleep(PROBE_PAUSE).await;
+        unwitnessed_checks = match node.witness.reaches_too_few() {
+            true => unwitnessed_checks.saturating_add(1),
+            false => 0,
+        };
         let (report, ledger) = (joined.report(), node.state.ledger());
         let are_silent = node.callers.check(node, &report);
         let complainant = node.callers.0.lock().complainant.take();
@@ -98,6 +104,13 @@ pub(crate) async fn watch(node: &Node, joined: &Joined) -> Infallible {
         } else if let Some(next) = could_commit(node, joined, &report).await {
             tracing::error!(
                 "the log has stopped; handing the lead to {next}, which reaches others"
+            );
+            voters::hand_to(&joined.raft, next).await;
+        } else if unwitnessed_checks >= SILENT_CHECKS
+            && let Some(next) = placement::other_with_witnesses(node, joined).await
+        {
+            tracing::error!(
+                "too few witnesses answer; handing the lead to {next}, which reaches more"
             );
             voters::hand_to(&joined.raft, next).await;
         } else if let Some(next) = complainant

@@ -11,6 +11,9 @@ use super::{Report, voters};
 use crate::limits::{LEAD_SHUNNED, MOVE_CHECKS, MOVE_GAIN_MIN, MOVE_PAUSE};
 use crate::node::{Joined, Node};
 
+/// The worst bid: that of a replica which could log changes, and have none acknowledged.
+const BID_UNWITNESSED: Duration = LEAD_SHUNNED.saturating_mul(2);
+
 pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
     let mut checks = 0;
     loop {
@@ -30,8 +33,19 @@ pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
 
 /// What this replica tells a leader that looks for a successor.
 pub(super) fn bid(node: &Node, report: &Report) -> Option<Duration> {
-    to_majority(node, report)
-        .map(|time| if node.callers.is_shunned() { LEAD_SHUNNED } else { time })
+    let time = to_majority(node, report)?;
+    Some(if node.witness.reaches_too_few() {
+        BID_UNWITNESSED
+    } else if node.callers.is_shunned() {
+        LEAD_SHUNNED
+    } else {
+        time
+    })
+}
+
+/// Another voter that could lead, and reaches enough witnesses to acknowledge a change.
+pub(super) async fn other_with_witnesses(node: &Node, joined: &Joined) -> Option<Label> {
+    best_other(node, joined).await.filter(|(bid, _)| *bid < BID_UNWITNESSED).map(|(_, id)| id)
 }
 
 /// The round trip within which this replica hears from a majority, if it is fit to lead.
