@@ -53,6 +53,9 @@ pub enum What {
     Ship { release: Name, fingerprint: Hash, acked: bool },
     /// A retire of a release or a file that the registry did not refuse.
     Retire { release: Name, acked: bool },
+    /// The witnesses were split throughout. Afterwards the registry had a retire that it could not
+    /// acknowledge meanwhile, and that nobody had asked for again.
+    SplitRetire { name: Name },
     /// An `update`, or a `get` of a release.
     Install(Install),
     /// A download.

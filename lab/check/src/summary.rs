@@ -93,7 +93,9 @@ impl Run {
             What::Demand { promise, .. } => {
                 return self.operations.add(&format!("demand {promise:?}"), 1);
             }
-            What::Mended { .. } | What::Absent { .. } | What::Healed => return,
+            What::SplitRetire { .. } | What::Mended { .. } | What::Absent { .. } | What::Healed => {
+                return;
+            }
         };
         let kind: &str = (&event.what).into();
         self.operations.add(&format!("{kind} {outcome}"), 1);

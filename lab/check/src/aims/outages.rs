@@ -4,13 +4,14 @@ use anyhow::Result;
 use fastrand::Rng;
 use futures_util::future::join_all;
 use ridgeline_proof::{Label, Role};
+use ridgeline_registry_client::NameState;
 use tokio::time::{Instant, sleep};
 
 use crate::clients::load::Load;
 use crate::clients::player::{Pace, Reader};
 use crate::clients::publisher::Publisher;
 use crate::faults::{Fault, Script, TARGET, Ways, around, node};
-use crate::history::Player;
+use crate::history::{Player, What};
 use crate::judge::Promise;
 use crate::limits::{PLAYER_PAUSE, STORY, WRITE_PATIENCE};
 use crate::rig::{Rig, USERS};
@@ -62,6 +63,7 @@ pub async fn split_the_witnesses(rig: &Rig, load: &Load, random: Rng) -> Result<
         }
     }
     let cuts = around(cuts);
+    let split_began = rig.scene.recorder.now();
     rig.perform(&cuts.before).await?;
     tokio::join!(game.move_on(), victim.revoke(), game.studio.retire(&game.doomed.name));
     game.play(load).await;
@@ -70,7 +72,18 @@ pub async fn split_the_witnesses(rig: &Rig, load: &Load, random: Rng) -> Result<
 
     let goal = (Promise::Progress, "a revocation is acknowledged after the split".to_owned());
     rig.scene.demand(goal, WRITE_PATIENCE, || victim.revoke()).await;
-    // Relays on the replicas' side have acted on the retire, so it must turn out to have been made.
+    // Relays on the replicas' side may deny the name only if that first retire was logged.
+    let doomed = std::slice::from_ref(&game.doomed.name);
+    let goal = (Promise::Progress, "the registry answers after the split".to_owned());
+    let look_up = async || {
+        let Ok(states) = rig.scene.registry.look_up(doomed).await else { return false };
+        if let [NameState::Retired(_)] = states[..] {
+            let name = game.doomed.name.clone();
+            rig.scene.recorder.record(split_began, What::SplitRetire { name });
+        }
+        true
+    };
+    rig.scene.demand(goal, WRITE_PATIENCE, &look_up).await;
     let goal = (Promise::Progress, "a retire is acknowledged after the split".to_owned());
     let is_retired = async || game.studio.retire(&game.doomed.name).await == Some(true);
     rig.scene.demand(goal, WRITE_PATIENCE, &is_retired).await;

@@ -54,6 +54,8 @@ pub struct Facts {
     successors: BTreeMap<KeyId, (KeyId, Write)>,
     moves: BTreeMap<Name, Vec<(Name, Write)>>,
     retires: BTreeMap<Name, Write>,
+    /// For how long a retire that was logged could reach only some edges.
+    split_retires: BTreeMap<Name, Range<Micros>>,
     /// The start of the last download or install of each name that honest edges completed.
     served: BTreeMap<Name, Micros>,
     absences: Vec<(Label, Range<Micros>)>,
@@ -92,6 +94,9 @@ impl Facts {
             }
             What::Retire { release, acked } => {
                 self.retires.entry(release).or_insert(Write::NONE).merge(write(acked));
+            }
+            What::SplitRetire { name } => {
+                self.split_retires.insert(name, event.start..event.end);
             }
             What::Read(Read { name, player, ending: Ok(()), .. }) if player != Player::Exposed => {
                 self.serve(name, event.start);
@@ -176,13 +181,14 @@ impl Facts {
     }
 
     /// Whether a retire can have taken effect by `time`. No run undoes one that is on its record, so
-    /// one that is never acknowledged has not if an honest edge served the name long after. Until one is
-    /// acknowledged, edges that get their leases from other witnesses may still serve the name.
+    /// none has if an honest edge served the name long after. While the witnesses are split, edges on
+    /// the other side cannot know of it.
     pub fn may_be_retired(&self, name: &Name, time: Micros) -> bool {
-        let long_after = time.saturating_add(micros(REVOCATION_WINDOW));
-        let retire = self.retire(name);
-        let is_served_later = self.served.get(name).is_some_and(|&last| last >= long_after);
-        retire.tried < time && (!is_served_later || (time..NEVER).contains(&retire.acked))
+        let split = self.split_retires.get(name).filter(|split| split.contains(&time));
+        let spreads_from = split.map_or(time, |split| split.end);
+        let long_after = spreads_from.saturating_add(micros(REVOCATION_WINDOW));
+        self.retire(name).tried < time
+            && self.served.get(name).is_none_or(|&last| last < long_after)
     }
 
     /// Whether a look-up during `span` may find `channel` at `release`, or unset for `None`.

@@ -281,8 +281,15 @@ fn a_retired_file_is_gone_after_ten_seconds() {
     let denied = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS))];
     assert_eq!(after_publish(denied), [Promise::P6]);
     let finished = at(30, What::Retire { release: name(FILE), acked: true });
-    let split = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS)), finished];
-    assert_eq!(after_publish(split), []);
+    let retried = [retire(false), at(11, told(Failure::NotFound)), at(22, got(OURS)), finished];
+    assert_eq!(after_publish(retried), [Promise::P6]);
+    let split = |served| {
+        let mut split = at(9, What::SplitRetire { name: name(FILE) });
+        split.end = at(25, What::Healed).end;
+        [retire(false), at(11, told(Failure::NotFound)), split, at(served, got(OURS))]
+    };
+    assert_eq!(after_publish(split(22)), []);
+    assert_eq!(after_publish(split(36)), [Promise::P6]);
     assert_eq!(after_publish([retire(true), slow(100)]), []);
     assert_eq!(after_publish([retire(true), slow(99)]), [Promise::Retire]);
 }
