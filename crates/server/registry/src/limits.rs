@@ -119,8 +119,8 @@ pub(crate) const ARCHIVED_ENTRIES_MAX: usize = 65_536;
 /// The same in bytes. A start reads them once.
 pub(crate) const ARCHIVED_BYTES_MAX: usize = 32 << 20;
 
-/// The failed calls after which a leader stops handing those on to a replica that took its snapshot.
-pub(crate) const ARCHIVE_ATTEMPTS: u32 = 3;
+/// How often a replica asks whether another lacks some of those.
+pub const ARCHIVE_CHECK_PAUSE: Duration = Duration::from_secs(10);
 
 /// How often a replica passes on a revocation or an expulsion that it has not seen logged.
 pub(crate) const OVERDUE_PAUSE: Duration = Duration::from_secs(1);

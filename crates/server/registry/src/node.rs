@@ -30,8 +30,8 @@ use crate::raft::founding::Beginning;
 use crate::raft::overdue::{self, Overdue};
 use crate::raft::pace::Pace;
 use crate::raft::{
-    Log, LogId, Memory, Peers, Raft, Report, campaigns, distances, hung_disk, placement, startup,
-    usage, voters,
+    Log, LogId, Memory, Peers, Raft, Report, archive, campaigns, distances, hung_disk, placement,
+    startup, usage, voters,
 };
 use crate::serve::Lines;
 use crate::state::{
@@ -180,6 +180,7 @@ impl Node {
             never = confirm::run(self) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = overdue::watch(self, &joined) => match never {},
+            never = archive::resume(self, &joined) => match never {},
             never = callers::watch(self, &joined) => match never {},
             never = usage::copy_if_short(self, &joined) => match never {},
             never = placement::run(self, &joined) => match never {},

@@ -69,9 +69,14 @@ impl Contents {
         self.archived.first_key_value().map_or(last.index + 1, |(index, _)| *index)
     }
 
+    /// The index of the first entry on disk.
+    fn start(&self) -> u64 {
+        self.archived.keys().next().copied().unwrap_or(self.purged.next_index())
+    }
+
     /// Takes those of the entries, latest first, that carry the archive further back without a gap.
     fn extend_archive(&mut self, entries: &mut Vec<LogEntry>) {
-        let mut start = self.archived.keys().next().copied().unwrap_or(self.purged.next_index());
+        let mut start = self.start();
         let mut bytes: usize = self.archived.values().sum();
         entries.retain(|entry| {
             let length = codec::encode(entry).len();
@@ -297,6 +302,16 @@ impl Log {
         self.submit(Write::Archive(entries), |result| drop(durable.send(result)))?;
         waiting.await.map_err(|_| closed())??;
         Ok(self.archived() > before)
+    }
+
+    /// The index of the first entry on disk, unless the archive is nearly full.
+    pub(super) fn start_if_room(&self) -> Option<u64> {
+        let contents = self.contents.lock();
+        let bytes: usize = contents.archived.values().sum();
+        if bytes > ARCHIVED_BYTES_MAX / 4 * 3 || contents.archived.len() >= ARCHIVED_ENTRIES_MAX {
+            return None;
+        }
+        Some(contents.start())
     }
 
     /// How many purged entries are on disk.

@@ -1,6 +1,7 @@
 //! openraft, fitted to the state machine and to control links.
 
 pub(crate) mod ahead;
+pub(crate) mod archive;
 pub(crate) mod callers;
 pub(crate) mod campaigns;
 pub(crate) mod distances;

@@ -36,9 +36,7 @@ use super::vouching::{Decision, Offer};
 use super::{LogEntry, LogId, Types, Vote};
 use crate::cosign::Subject;
 use crate::directory::Directory;
-use crate::limits::{
-    ARCHIVE_ATTEMPTS, CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout,
-};
+use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
 use crate::serve::send_image;
 use crate::state::{Age, Encoded, ImageWriter, Ledger, State, link_level_for};
 
@@ -106,6 +104,8 @@ pub(super) enum Call {
     /// Entries from before a snapshot that was just installed, latest first. Gets whether the receiver took
     /// any. Since level 3.
     Archive(Vec<LogEntry>),
+    /// Gets the index of the first entry on the receiver's disk, if it has room for earlier ones. Since level 3.
+    ArchiveStart,
 }
 
 /// The links to the other replicas. Clones share them.
@@ -113,8 +113,8 @@ pub(super) enum Call {
 pub(crate) struct Peers {
     identity: Identity,
     directory: Arc<Directory>,
-    state: Arc<State>,
-    memory: Arc<Memory>,
+    pub(super) state: Arc<State>,
+    pub(super) memory: Arc<Memory>,
     idle: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
     /// See [`Peers::apart`].
     idle_apart: Arc<Mutex<HashMap<Label, Vec<Link>>>>,
@@ -444,7 +444,7 @@ impl Caller {
                     let end = candidate.sequence() + 1;
                     let response = self.send_image(&mut link, vote, candidate).await?;
                     // That can take minutes on a slow path, and new entries must not wait for it.
-                    tokio::spawn(self.clone().hand_on_archive(end));
+                    tokio::spawn(super::archive::send(self.peers.clone(), self.peer.clone(), end));
                     return Ok(response);
                 }
                 Decision::NotVouchedFor(applied) => theirs = applied,
@@ -452,22 +452,6 @@ impl Caller {
         }
         let (theirs, last) = theirs.zip(ledger.applied.clone()).ok_or(LinkError::Closed)?;
         self.send_archived(vote, theirs, last).await
-    }
-
-    /// Sends the entries before `end`. The peer may come to lead replicas that are behind its snapshot, with
-    /// nobody left to vouch for one.
-    async fn hand_on_archive(self, mut end: u64) {
-        let mut failures = 0;
-        while failures < ARCHIVE_ATTEMPTS {
-            let log = self.peers.memory.log();
-            let Ok(entries) = blocking(move || log.read_before(end)).await else { return };
-            let Some(earliest) = entries.last().map(|entry| entry.log_id.index) else { return };
-            match self.call(TRANSFER_TIMEOUT, Call::Archive(entries)).await {
-                Ok((_, true)) => end = earliest,
-                Ok((_, false)) => return,
-                Err(_) => failures += 1,
-            }
-        }
     }
 
     pub(super) async fn offer(

@@ -149,6 +149,7 @@ async fn answer(
             Ok(Vec::new())
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
+        Call::ArchiveStart => Ok(codec::encode(&node.log.start_if_room())),
         Call::Archive(entries) => {
             // Raft may answer for a snapshot before it has cut the log.
             let latest = entries.first().map(|entry| entry.log_id.clone());

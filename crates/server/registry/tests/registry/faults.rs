@@ -1,5 +1,7 @@
 //! Crashes, lost and old disks, and changes of replicas.
 
+use std::time::Duration;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -318,6 +320,34 @@ async fn replicas_that_joined_by_a_snapshot_bring_up_one_that_is_behind_it() {
         assert!(group.metric(at, "snapshots_received_total") > 0);
     }
     group.publish("/studio/a").await;
+    group.crash([0, 1]);
+    group.start_each([4]);
+    group.wait_until_healthy().await;
+    group.publish("/studio/b").await;
+}
+
+#[tokio::test]
+async fn the_entries_that_follow_a_snapshot_still_arrive_if_its_sender_restarts() {
+    let mut group = Group::start(5).await;
+    group.crash([4]);
+    // These make the transfer take a while.
+    let key = group.grant("studio", 1).await;
+    for number in 0..12 {
+        group.commit(&key, &files(&key, &format!("/studio/{number}"), 2000)).await.unwrap();
+    }
+    write_until_the_log_is_cut(&group).await;
+    for at in [2, 3] {
+        group.wipe(at);
+        let leader = group.leader().await;
+        group.start_each([at]);
+        while group.metric(at, "snapshots_received_total") == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        group.crash([leader]);
+        group.start_each([leader]);
+        group.wait_until_healthy().await;
+    }
+    tokio::time::sleep(2 * ridgeline_registry::limits::ARCHIVE_CHECK_PAUSE).await;
     group.crash([0, 1]);
     group.start_each([4]);
     group.wait_until_healthy().await;
