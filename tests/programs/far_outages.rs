@@ -80,7 +80,7 @@ fn no_request_waits_for_an_election_at_150_ms() {
     }
 }
 
-/// An election takes 1.6 s there. The goal is 0.5 s.
+/// An election takes 1.6 s there.
 #[test]
 #[ignore = "a measurement, for an idle machine"]
 fn the_longest_wait_for_a_lost_leader_at_150_ms() {
@@ -91,7 +91,7 @@ fn the_longest_wait_for_a_lost_leader_at_150_ms() {
         let pid = studio.node(leader).unwrap().pid.to_string();
         let waited = studio.longest_wait(|| run("kill", &["-s", signal, &pid]));
         println!("{leader} gets SIG{signal}: {waited:?}");
-        assert!(waited < Duration::from_millis(1400), "a request waited {waited:?}");
+        assert!(waited < Duration::from_millis(500), "a request waited {waited:?}");
         studio.resume(leader).unwrap();
     }
 }

@@ -317,3 +317,21 @@ fn no_path_that_a_node_takes_is_too_long_for_those_below_it() {
     // A core may stand in for the registry, whose own tree is no larger.
     assert!(2 * own <= core && core + own <= edge && edge + own <= NONCE_PATH_STEPS_MAX);
 }
+
+#[test]
+fn a_late_round_also_goes_to_the_near_origin_only_where_replicas_are_far() {
+    for (round_millis, is_origin_asked) in [(1, false), (150, true)] {
+        let mut core = Core::new();
+        core.rounds.set_near_origin(Some(parent(9)));
+        let (attempt, request) = core.next();
+        core.now += Duration::from_millis(round_millis);
+        core.reply(attempt, answer(&request, 0, 1)).unwrap();
+
+        core.rounds.hurry(Scope::Full);
+        let began = core.now;
+        assert_eq!(core.next().0.parent, parent(1));
+        assert_eq!(core.next().0.parent, parent(2));
+        assert_eq!(core.now - began, Duration::from_millis(250));
+        assert_eq!(core.next().0.parent == parent(9), is_origin_asked);
+    }
+}
