@@ -39,6 +39,26 @@ fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
 }
 
 #[test]
+fn delivery_resumes_after_a_restore_only_with_every_revocation_that_an_origin_saw() {
+    let mut overlay = one_replica();
+    let add_key = |_| overlay.line("key add studio").succeeds()["key_id"].take();
+    let keys = Vec::from_iter((0..60).map(add_key));
+    overlay.line("registry backup backup").succeeds();
+    for key in &keys {
+        overlay.line(&format!("key revoke {}", key.as_str().unwrap())).succeeds();
+    }
+    let rounds = || overlay.metrics("origin-0").unwrap().sum("follower_rounds_total");
+    let before = rounds();
+    eventually("the origin has heard", || rounds() > before + 2.0);
+
+    restore(&mut overlay, &[]);
+    eventually("delivery may resume", || overlay.line("registry redo").code == 0);
+    let listed = overlay.line("key list").succeeds()["keys"].take();
+    let revoked = listed.as_array().unwrap().iter().filter(|key| key["revoked"] == true);
+    assert_eq!(revoked.count(), keys.len());
+}
+
+#[test]
 fn relays_with_entries_that_a_restore_lost_come_back_to_a_longer_catalogue() {
     let mut overlay = one_replica();
     overlay.line("registry backup backup").succeeds();

@@ -90,6 +90,8 @@ pub(crate) struct Shared {
     pub children: Children,
     /// Only an origin has one.
     pub witness: Option<Witness>,
+    /// The latest era whose registry is known to have every revocation that this node has seen.
+    pub revocations_returned: Mutex<Option<u64>>,
     pub unreported: Unreported,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
@@ -179,6 +181,7 @@ impl Follower {
             poke: Notify::new(),
             late_replies: Semaphore::new(LATE_REPLIES_MAX),
             children: Children::default(),
+            revocations_returned: Mutex::default(),
             unreported: Unreported::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
@@ -236,11 +239,15 @@ impl Follower {
     }
 
     /// On an origin, the file with the changes that were lost when this era began. There is one only
-    /// if a restore or a recovery began it. `None` until the catalogue is of the latest view's era.
+    /// if a restore or a recovery began it. `None` until the catalogue is of the latest view's era, and
+    /// the registry has this node's revocations back. So delivery does not resume without those.
     pub fn lost_changes_file(&self) -> Option<PathBuf> {
         let era = self.view()?.bulletin.era;
         let has_switched = era == self.0.names.era.load(Ordering::Acquire);
-        has_switched.then(|| crate::lost::path(&self.0.folder.path, era))
+        if !has_switched || *self.0.revocations_returned.lock() != Some(era) {
+            return None;
+        }
+        Some(crate::lost::path(&self.0.folder.path, era))
     }
 
     /// See [`Witness::is_starting`].
@@ -445,5 +452,37 @@ impl Follower {
             let is_peer = |witness: &Witness| witness.is_peer(ip.to_canonical());
             shared.published.is_member(ip) || shared.witness.as_ref().is_some_and(is_peer)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::Credential;
+    use ridgeline_proof::Seating;
+    use ridgeline_proof::testing::{member, operator, replica, secret};
+
+    use super::*;
+    use crate::Mark;
+
+    /// A node saves its mark before it first saves its parents, and may be killed between the two.
+    #[test]
+    fn a_core_that_saved_no_parents_knows_the_witnessing_origins() {
+        let core = member("core-0", Role::Core, ([127, 0, 0, 1], 2).into());
+        let origin = member("origin-0", Role::Origin, ([127, 0, 0, 1], 3).into());
+        let members = [replica(0), replica(1), replica(2), origin.clone()];
+        let seating = Seating::of(None, 1, &members).with_witnesses(&members, None);
+        let folder = tempfile::tempdir().unwrap();
+        let mark = Some(Mark { era: 1, sequence: 1, catalogue_size: 0, replicas: 0 });
+        let (mut saved, _) = Saved::open(folder.path(), operator().public()).unwrap();
+        saved.update(folder.path(), |saved| Saved { mark, ..saved }).unwrap();
+
+        let credential = Credential::Node(operator().sign(&core));
+        let identity = Identity::new(operator().public(), secret("core-0"), credential);
+        let seeds = vec![replica(0).addresses.control];
+        let follower =
+            Follower::open(identity.unwrap(), folder.path(), seeds, &mut Registry::default());
+        let follower = follower.unwrap();
+        follower.require(&SignedSeating::sign(&operator(), seating));
+        assert!(follower.0.rounds.lock().route().parents().contains(&origin.addresses.control));
     }
 }

@@ -33,7 +33,9 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut views, mut saved, mut settled) = (shared.published.watch(), kept.len(), None);
     loop {
         let view = views.borrow_and_update().clone();
-        if let Some(view) = view.filter(|view| Some(view.bulletin.tables.keys) != settled) {
+        if let Some(view) =
+            view.filter(|view| Some((view.bulletin.era, view.bulletin.tables.keys)) != settled)
+        {
             for row in view.tables.keys.rows() {
                 if !kept.contains_key(&row.id)
                     && let Some(revocation) = row.proved_revocation(shared.identity.anchor())
@@ -44,11 +46,15 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             if saved < kept.len() && save(shared, kept.clone()).await.is_ok() {
                 saved = kept.len();
             }
-            if !give_back(shared, &kept, &view.tables).await || saved < kept.len() {
+            let has_all = give_back(shared, &kept, &view.tables).await;
+            if has_all {
+                *shared.revocations_returned.lock() = Some(view.bulletin.era);
+            }
+            if !has_all || saved < kept.len() {
                 sleep(DISK_RETRY_PAUSE).await;
                 continue;
             }
-            settled = Some(view.bulletin.tables.keys);
+            settled = Some((view.bulletin.era, view.bulletin.tables.keys));
         }
         views.changed().await.expect("`shared` holds the sender");
     }
