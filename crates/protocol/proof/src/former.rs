@@ -30,6 +30,11 @@ impl FormerPanel {
         self.panel.can_be_misled_by(self.panel.first(self.among(unaware)))
     }
 
+    /// Whether these could acknowledge a change under the earlier seating.
+    pub fn acknowledges(&self, holders: Places) -> bool {
+        self.panel.acknowledges(self.panel.first(self.among(holders)))
+    }
+
     /// Whether these could have the last copies of a change that was acknowledged under the earlier
     /// seating, because its other holders have lost their disks.
     pub fn may_depend_on(&self, unheard: Places) -> bool {

@@ -98,7 +98,8 @@ impl Witness {
         let covered = Position { sequence: 0, ..position }..=position;
         let words = words.iter().filter(|(position, _)| covered.contains(position));
         let words = BTreeMap::from_iter(words.map(|(_, word)| (usize::from(word.place), word)));
-        if !state.head.seating().panel().gives_lease(words.keys().copied().collect()) {
+        let rule = self.memory.lock().rule(state.head.seating());
+        if !rule.gives_lease(words.keys().copied().collect()) {
             return None;
         }
         let mut certificate = Certificate {

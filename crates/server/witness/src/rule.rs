@@ -10,6 +10,8 @@
 //! 3. A change that is on its way may not have reached any of them, while its sender has counted the
 //!    forgotten copy. So a witness changes its *stamp* when it starts, and when it answers one that has
 //!    forgotten. A sender counts only answers whose stamp it knew before it began to ask.
+//! 4. An earlier seating may go on acknowledging until something is acknowledged under a later one, since a
+//!    witness can forget that it had moved on. So until then a lease must include a holder under each.
 
 #[cfg(test)]
 mod model;
@@ -75,13 +77,20 @@ impl Rule {
             && !self.former.iter().any(|former| former.can_be_misled_by(unaware))
     }
 
+    /// Whether these, which count, include a holder of every acknowledged change. A relay can check only
+    /// the present panel, so whoever gathers their words checks the earlier ones.
+    pub fn gives_lease(&self, places: Places) -> bool {
+        self.panel.gives_lease(places)
+            && !self.former.iter().any(|former| former.acknowledges(places.complement()))
+    }
+
     /// Whether a witness that has copied from these has every acknowledged change that it may not lack.
     pub fn lets_count(&self, heard: &Heard) -> bool {
-        // What was acknowledged under the former seating is with one of those, and no more can be.
+        // What was acknowledged under the former seating is with one of those.
         let is_handed_over = |(panel, former): (Panel, Places)| {
             heard.counting.count() > 0 || panel.gives_lease(former)
         };
-        self.panel.gives_lease(heard.counting)
+        self.gives_lease(heard.counting)
             || heard.former.is_some_and(is_handed_over)
             // Without origins, the whole panel may have gone back to an earlier seating.
             || (self.panel.origins > 0 || heard.has_registry) && self.includes_a_holder(heard.all)

@@ -27,6 +27,8 @@ enum Variant {
     CountWithoutTheDeparted,
     /// One that is named again counts as if it had never left.
     ReturnUnchanged,
+    /// A lease under a new seating heeds no earlier one.
+    PresentLease,
     /// A witness of a new seating counts without asking anyone.
     NoHandOver,
 }
@@ -378,7 +380,9 @@ impl Model for Witnesses {
             let hides_it = |seating| {
                 let lacking =
                     world.places(seating, |one| one.counts_under(seating) && !one.has_revocation);
-                world.panel(seating).can_be_misled_by(lacking)
+                let settled =
+                    if model.variant == Variant::PresentLease { seating } else { world.settled };
+                world.rule(seating, settled).gives_lease(lacking)
             };
             !world.is_acknowledged || !(0..model.seatings).any(hides_it)
         };
@@ -390,11 +394,14 @@ impl Model for Witnesses {
     }
 }
 
+const THREADS: usize = 4;
+
 const SAFE: &str = "no lease hides an acknowledged revocation";
 
 fn holds_for(copying: Copying, panels: &[&str]) {
     for panel in panels {
-        let checked = Witnesses::new(panel, Variant::Real, copying).checker().spawn_bfs().join();
+        let checker = Witnesses::new(panel, Variant::Real, copying).checker();
+        let checked = checker.threads(THREADS).spawn_bfs().join();
         println!("{panel}: {} states", checked.unique_state_count());
         checked.assert_properties();
     }
@@ -456,14 +463,23 @@ fn each_weaker_rule_lets_one_be_hidden() {
         (Variant::IgnoreFormerPanels, "r r r -o"),
         (Variant::AllSuffice, "r r -r -o"),
         (Variant::CountWithoutTheDeparted, "r -r -r"),
-        (Variant::ReturnUnchanged, "r r r 101r"),
         (Variant::NoHandOver, "r r r +o"),
     ] {
-        let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker();
-        let checked =
-            checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
-        assert!(checked.discovery(SAFE).is_some(), "{variant:?}");
+        assert_hidden(variant, panel);
     }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn so_do_those_that_need_a_longer_story() {
+    assert_hidden(Variant::PresentLease, "r r r -o +o");
+    assert_hidden(Variant::ReturnUnchanged, "r r r 101r");
+}
+
+fn assert_hidden(variant: Variant, panel: &str) {
+    let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker().threads(THREADS);
+    let checked = checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    assert!(checked.discovery(SAFE).is_some(), "{variant:?}");
 }
 
 #[test]
