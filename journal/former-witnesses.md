@@ -26,11 +26,14 @@ since that is for stolen nodes, which are the likeliest to run on.
 A panel is two bit sets, and a departed witness about 50 bytes. Panels that a later one covers are dropped, and so are those before the latest seating under which the operator's folder has seen
 a change acknowledged. An offline folder sees none, so after 32 departures it asks for `overlay stopped`.
 
-The same kind had two more members. The model shows each, as a weaker rule that fails:
+The same kind had three more members. The model shows each, as a weaker rule that fails:
 
 - **The mirror image.** Those that are cut off acknowledge a revocation under the old seating. The rest then counted under the new one as soon as they had all heard each other, and gave leases without it.
   Now they wait while the unheard of an earlier panel, with the disks that may be lost, could have acknowledged.
 - **A drained replica that is resumed** could help two laggards to hand over from a seating that it had promised to leave. Now one that is named again starts as if it had forgotten.
+- **A hand-over can be forgotten.** Two of four move on to a new seating. One loses its disk, recovers from the other two, and acknowledges with them under the old seating, while the second gives leases with a newcomer.
+  Only the larger panels showed this, which had never been run to their end. A hand-over by a write quorum would end it, but then expelling a dead witness could stop delivery.
+  So until a seating is settled, whoever gathers words also checks that the rest of each earlier panel cannot acknowledge.
 
 ## A stolen witness
 

@@ -40,10 +40,11 @@ first column is the same program without seats, so with Raft's reads and one sig
 | `publish` of a small file | 1,063 ms | 1,363 ms |
 
 So each change takes two more round trips. At no distance the difference was within the noise. Under faults at 400 ms, the simulation's writers finish 1,497 commits in 300 seeds, from 2,438.
-The rate of commits under load, and a new player's first byte in five regions, have not been measured.
+The rate of commits under load has not been measured. A new player in five regions takes 4 ms longer than with 0.3.1. How much of that is the certificate is not known.
 
-When the leader dies, the longest wait for a request through a channel is 0.78 s, and 1.07 s when it freezes (one run each). That was 1.6 s, and **misses the goal of 0.5 s**.
-By reading, the rest is the core in the leader's region opening a far link. Keeping one open to a second replica should end it.
+When the leader died, requests through a channel still waited 0.78 s, and 1.07 s when it froze. The core of its region opened a link to a far replica, which then asked far witnesses.
+Keeping that link open would have left 300 ms of waiting and two round trips. Now a late round also goes to the region's witnessing origin, which needs one: 0.30 s and 0.41 s.
+Origins' bulletins are of no use to launchers of 0.3.1, so overlays with no distance do not take that shortcut. A region with no witnessing origin still takes the long way.
 
 These are blocked now, and were not before:
 
@@ -55,8 +56,7 @@ These are blocked now, and were not before:
 
 ## The model
 
-It explores one revocation under reboots, lost disks and one change of witnesses, with one witness copying at a time. The usual tests cover panels up to 3 and 3, and changes in panels up to four.
-Larger panels are an ignored test, which has not been run to its end. `rule/sums.rs` checks only the arithmetic, for panels up to 7 and 4 of which two of each kind leave.
+It explores one revocation under reboots, lost disks and changes of witnesses, with one witness copying at a time. [Former witnesses](former-witnesses.md#the-model) lists the panels.
 Six weaker rules each hide a revocation. The model found two holes in the first rules:
 
 - With two seats, one word gave a lease. A drained seat could then give leases alone. Two now need both.
@@ -79,3 +79,6 @@ Six weaker rules each hide a revocation. The model found two holes in the first 
 - Only a seat's word counts for what has been acknowledged, but one seat's is enough. Signed answers of the holders would prove it.
 - A player checks eight signatures for a bulletin. The issuer's two and a known seating's could be skipped.
 - An origin that asks the witnesses itself has its own address as a parent. Its pages then try that address too, which wastes a call and can log a refusal.
+- Launchers of 0.3.1 stop for every publisher while a revocation is unlogged, since their request names none. A replica could sign them a table that the log never had, but that is
+  code for old programs alone, and it helps only while the registry has no leader, when they stopped under 0.3.1 too.
+- The log's archive is bounded at 32 MiB. Growing it while a replica is down would only move the bound, and could fill every disk alike.
