@@ -33,7 +33,8 @@ The same kind had three more members. The model shows each, as a weaker rule tha
 - **A drained replica that is resumed** could help two laggards to hand over from a seating that it had promised to leave. Now one that is named again starts as if it had forgotten.
 - **A hand-over can be forgotten.** Two of four move on to a new seating. One loses its disk, recovers from the other two, and acknowledges with them under the old seating, while the second gives leases with a newcomer.
   Only the larger panels showed this, which had never been run to their end. A hand-over by a write quorum would end it, but then expelling a dead witness could stop delivery.
-  So until a seating is settled, whoever gathers words also checks that the rest of each earlier panel cannot acknowledge.
+  So until a seating is settled, whoever gathers words also checks that the rest of each earlier panel cannot acknowledge. That alone failed three steps later, when another change settled
+  the seating among witnesses that still lacked the revocation. So that change counts only holders with the same revocations as its asker.
 
 ## A stolen witness
 

@@ -132,6 +132,10 @@ impl Memory {
         Rule::new(seating, self.kept.settled)
     }
 
+    pub fn revocations_digest(&self) -> Hash {
+        self.revocations_digest
+    }
+
     pub fn acknowledged(&self) -> Acknowledged {
         self.acknowledged
     }
@@ -333,7 +337,10 @@ impl Memory {
         let Some((stored, held)) = self.stored.head.as_ref().zip(self.kept.head.as_ref()) else {
             return false;
         };
+        let is_level = self.rule(held.seating()).is_settled()
+            || self.stored.revocations.len() == self.kept.revocations.len();
         is_current
+            && is_level
             && match want {
                 Want::News | Want::Word(_) => false,
                 Want::State(position, size) => {

@@ -164,15 +164,16 @@ impl Witness {
 
     async fn ask_to_hold(&self, seating: &Seating, want: Want, state: Option<&State>) -> Spread {
         let rule = self.memory.lock().rule(seating);
+        let revocations = self.memory.lock().revocations_digest();
         let stamps = {
             let contacts = self.contacts.lock();
             let stamp = |key| Some(contacts.get(key)?.report?.0.stamp);
             Vec::from_iter(seating.witnesses_and_departed().map(|witness| stamp(&witness.key)))
         };
-        // One that has left only has to hear of that, as it does from any call.
+        // One that has left hears of that from any call, and has only to give up its revocations.
         let want_of = |place| match place < rule.panel.size() {
             true => Some(want),
-            false if rule.concerns(place) => Some(Want::Word(Hash::ZERO)),
+            false if rule.concerns(place) => Some(Want::News),
             false => None,
         };
         let mut answers = self.ask_all(seating, want_of, state);
@@ -181,6 +182,16 @@ impl Witness {
             let Some(Answer { reply, .. }) = answer else { continue };
             if !reply.report.can_help(&rule, place) {
                 continue;
+            }
+            // A revocation that was acknowledged under an earlier seating must be safe under this one.
+            if !rule.is_settled() {
+                if self.memory.lock().revocations_digest() != revocations {
+                    return Spread::UnderWay;
+                }
+                if place < rule.panel.size() && reply.news.holdings.revocations != Some(revocations)
+                {
+                    continue;
+                }
             }
             counting.insert(place);
             if reply.holds || place >= rule.panel.size() {

@@ -12,6 +12,7 @@
 //!    forgotten. A sender counts only answers whose stamp it knew before it began to ask.
 //! 4. An earlier seating may go on acknowledging until something is acknowledged under a later one, since a
 //!    witness can forget that it had moved on. So until then a lease must include a holder under each.
+//!    That first change also carries every revocation over: its holders must have all that any answer showed.
 
 #[cfg(test)]
 mod model;
@@ -49,6 +50,11 @@ impl Rule {
     pub fn new(seating: &Seating, settled: Rank) -> Self {
         let former = seating.former.iter().filter(|former| former.rank >= settled);
         Self { panel: seating.panel(), rank: seating.rank(), former: former.copied().collect() }
+    }
+
+    /// Whether no earlier panel matters any more.
+    pub fn is_settled(&self) -> bool {
+        self.former.is_empty()
     }
 
     /// Whether the answer of the witness at this place can matter.

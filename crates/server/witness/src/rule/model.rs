@@ -29,6 +29,8 @@ enum Variant {
     ReturnUnchanged,
     /// A lease under a new seating heeds no earlier one.
     PresentLease,
+    /// A seating is settled whichever revocations its witnesses have.
+    SettleUnlevel,
     /// A witness of a new seating counts without asking anyone.
     NoHandOver,
 }
@@ -255,9 +257,15 @@ impl Witnesses {
         copier.has_revocation |= source.has_revocation;
         copier.hold(source.held, self.variant);
         copier.report = Some((copier.held, copier.counted_under));
-        let Witness { held: seating, counted_under: former, is_named, .. } = *copier;
-        world.witnesses[from].is_steady &= former.is_some();
+        world.witnesses[from].is_steady &= copier.counted_under.is_some();
         world.witnesses[from].report = Some((source.held, source.counted_under));
+        Some(())
+    }
+
+    /// Lets the one that is copying count, if it has heard enough.
+    fn review(&self, world: &mut World) -> Option<()> {
+        let at = world.witnesses.iter().position(|witness| witness.is_copying)?;
+        let Witness { held: seating, counted_under: former, is_named, .. } = world.witnesses[at];
         let mut rule = world.rule(seating, world.settled);
         if self.variant == Variant::CountWithoutTheDeparted {
             rule.former.clear();
@@ -321,7 +329,9 @@ impl Model for Witnesses {
                 Step::LoseDisk(at),
                 Step::CopyFrom(at),
             ]);
-            if !is_anyone_copying && !witness.counts_under(witness.held) {
+            // One that knows that it has left for good asks nobody.
+            let may_count = witness.is_named[witness.held..].contains(&true);
+            if !is_anyone_copying && may_count && !witness.counts_under(witness.held) {
                 let sets = 1..1 << world.witnesses.len();
                 match self.copying {
                     Copying::CallByCall => steps.push(Step::BeginCopying(at)),
@@ -356,9 +366,17 @@ impl Model for Witnesses {
             Step::HearOfSeating(at, seating) => world.witnesses[at].hold(seating, self.variant),
             Step::Settle(seating) => {
                 let rule = world.rule(seating, world.settled);
-                let informed = |place, one: &Witness| is_informed(&rule, seating, place, one);
-                if rule.acknowledges(world.all_places(seating, informed)) {
-                    world.settled = seating;
+                // The asker has the revocation or lacks it, and counts only those that agree.
+                for is_known in [false, true] {
+                    let informed = |place, one: &Witness| {
+                        let agrees = one.has_revocation == is_known
+                            || is_known && !one.is_named[seating]
+                            || self.variant == Variant::SettleUnlevel;
+                        agrees && is_informed(&rule, seating, place, one)
+                    };
+                    if rule.acknowledges(world.all_places(seating, informed)) {
+                        world.settled = seating;
+                    }
                 }
             }
             Step::BeginCopying(at) => world.witnesses[at].is_copying = true,
@@ -367,9 +385,13 @@ impl Model for Witnesses {
                 for from in (0..world.witnesses.len()).filter(|from| set >> from & 1 == 1) {
                     self.copy(&mut world, from);
                 }
+                self.review(&mut world);
                 world.end_copying();
             }
-            Step::CopyFrom(from) => self.copy(&mut world, from)?,
+            Step::CopyFrom(from) => {
+                self.copy(&mut world, from)?;
+                self.review(&mut world)?;
+            }
         }
         world.witnesses.sort();
         Some(world)
@@ -473,6 +495,7 @@ fn each_weaker_rule_lets_one_be_hidden() {
 #[ignore = "takes minutes"]
 fn so_do_those_that_need_a_longer_story() {
     assert_hidden(Variant::PresentLease, "r r r -o +o");
+    assert_hidden(Variant::SettleUnlevel, "r r r -o +o");
     assert_hidden(Variant::ReturnUnchanged, "r r r 101r");
 }
 
