@@ -25,7 +25,7 @@ mod tokens;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -67,7 +67,7 @@ struct Shared {
     has_left: Mutex<bool>,
     is_receiving_short: AtomicBool,
     has_parents_queue: AtomicBool,
-    workers: AtomicUsize,
+    workers: Mutex<Vec<rustix::process::Pid>>,
 }
 
 /// Keeps forged segments away from one outgoing connection, until it is dropped.
@@ -134,9 +134,10 @@ impl Filter {
         self.0.has_parents_queue.store(true, Relaxed);
     }
 
-    /// Says how many workers the node has. It is never kept to fewer cores than that.
-    pub fn set_workers(&self, workers: usize) {
-        self.0.workers.store(workers, Relaxed);
+    /// Says that the calling thread is one of the node's workers. They are kept off the cores that
+    /// receive, if that leaves one for each.
+    pub fn note_worker_thread(&self) {
+        self.0.workers.lock().push(rustix::thread::gettid());
     }
 
     /// Whether the cores that receive its packets are short of time, or would be unless it sent

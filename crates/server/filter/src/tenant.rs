@@ -17,7 +17,7 @@ use crate::receiving::Balance;
 use crate::rules::Verdict;
 use crate::rules::limits::{CENSUS_LIFE, CLAIMS_PER_PORT};
 use crate::rules::packet::Address;
-use crate::rules::tables::{PortClaim, Role, Slot, Tables};
+use crate::rules::tables::{Duty, PortClaim, Role, Slot, Tables};
 use crate::rules::word::Word;
 use crate::sharing::{Attached, Membership};
 
@@ -111,9 +111,13 @@ impl Tenant {
         if self.place.may_be_tagged {
             return;
         }
-        self.slot().helps_parents.set_if_changed((!has_parents_queue).into());
-        for (group, helper) in self.slot().helpers.iter().enumerate() {
-            helper.set_if_changed(balance.helper(group).map_or(0, |core| core as u64 + 1));
+        for (group, words) in self.slot().helpers.iter().enumerate() {
+            let cores = balance.helpers(group);
+            for (duty, word) in words.iter().enumerate() {
+                let is_wanted = !(has_parents_queue && duty == Duty::Parents as usize);
+                let core = cores.filter(|_| is_wanted).map(|cores| cores[duty]);
+                word.set_if_changed(core.map_or(0, |core| core as u64 + 1));
+            }
         }
     }
 
@@ -154,7 +158,7 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
     slot.rations_until.set(0);
     slot.datagrams.source_interval.set(0);
     slot.census_until.set(0);
-    slot.helpers.iter().for_each(|helper| helper.set(0));
+    slot.helpers.iter().flatten().for_each(|helper| helper.set(0));
     for &(port, role) in &place.ports {
         let has_room = replace(&tables.ports[usize::from(port)], 0, PortClaim::new(number, role).0);
         ensure!(has_room, "{CLAIMS_PER_PORT} other addresses are filtered on port {port}");

@@ -178,7 +178,6 @@ impl Frontend {
             listen(address, Protocol::Https(certificate.acceptor()?))?;
         }
         let workers = serve.workers;
-        filter.set_workers(workers);
         let (inboxes, handed): (Vec<_>, Vec<_>) = (0..workers).map(|_| Inbox::new()).unzip();
         let start_log = |path: &PathBuf| {
             AccessLog::start(path, metrics.serve.access_log_dropped.clone())

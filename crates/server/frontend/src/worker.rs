@@ -108,6 +108,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn new(shared: Arc<Shared>, number: usize) -> Rc<Self> {
+        shared.filter.note_worker_thread();
         let pipe = Pipe::new()
             .inspect_err(|error| tracing::warn!(%error, "cannot splice, so every send copies"));
         let local = Rc::new(Local {

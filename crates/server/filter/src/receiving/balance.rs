@@ -1,7 +1,8 @@
 //! How receiving is shared out, decided from what each core has lately done.
 
-use crate::limits::BUSY_PACKETS_MIN;
+use crate::limits::{BUSY_PACKETS_MIN, REFUGE_PACKETS_MIN};
 use crate::rules::limits::HELPED_GROUPS;
+use crate::rules::tables::Duty;
 
 /// Sending is frugal once the receiving cores have less than this share of their time to spare.
 const SHORT: f64 = 0.4;
@@ -52,21 +53,33 @@ impl Balance {
         self.short_at.is_some()
     }
 
-    /// The core that helps with a group of connections, if one does.
-    pub fn helper(&self, group: usize) -> Option<usize> {
-        let helper = self.helpers.get(group.checked_rem(self.helpers.len())?);
-        helper.copied().filter(|_| group < self.helped)
+    /// The cores that help with a group of connections, if any do, in the order of [`Duty`].
+    pub fn helpers(&self, group: usize) -> Option<[usize; Duty::COUNT]> {
+        let all = &self.helpers[..];
+        if group >= self.helped || all.is_empty() {
+            return None;
+        }
+        let early = &all[..(all.len() / 2).max(1)];
+        let late = &all[all.len() / 2..];
+        Some([early, late, all].map(|cores| cores[group % cores.len()]))
     }
 
-    /// The cores that a node with this many workers should keep to, unless it may use all of its own.
+    /// The cores that this many workers should keep to, unless they may use all of the node's.
     pub fn refuge(&self, workers: usize) -> Option<&[usize]> {
-        Some(&self.helpers[..]).filter(|helpers| self.is_tight && helpers.len() >= workers.max(1))
+        Some(&self.helpers[..]).filter(|helpers| helpers.len() >= workers.max(1))
+    }
+
+    /// Whether the node's other threads should keep to those too.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
     }
 
     pub fn update(&mut self, Load { cores, lost }: &Load) {
         let packets: f64 = cores.iter().map(|core| core.packets).sum();
         if packets < BUSY_PACKETS_MIN {
             *self = Self::default();
+        }
+        if packets < REFUGE_PACKETS_MIN {
             return;
         }
         let most = cores.iter().map(|core| core.packets).fold(0.0, f64::max);
@@ -76,6 +89,9 @@ impl Balance {
         let spare = mean_spare(&receivers);
         let helpers_spare = mean_spare(&helpers);
         self.helpers = helpers.iter().map(|core| core.number).collect();
+        if packets < BUSY_PACKETS_MIN {
+            return;
+        }
 
         // Frugal sending ends the shortage, so it lasts until the load itself has halved.
         if spare < SHORT {
@@ -132,8 +148,9 @@ mod tests {
         ] {
             let mut balance = Balance::default();
             settle(&mut balance, packets, receivers_spare, workers_spare);
-            let helpers = [0, 1, HELPED_GROUPS - 1].map(|group| balance.helper(group));
-            let expected = if is_helped { [0, 1, 1].map(Some) } else { [None; 3] };
+            let helpers = [0, 1, HELPED_GROUPS - 1].map(|group| balance.helpers(group));
+            let expected =
+                if is_helped { [0, 1, 1].map(|parents| Some([0, 1, parents])) } else { [None; 3] };
             assert_eq!((balance.is_short(), helpers), (is_short, expected), "{receivers_spare}");
         }
     }
@@ -144,8 +161,20 @@ mod tests {
         settle(&mut balance, [1e6, 0.0], 0.0, 0.5);
         assert_eq!([2, 3].map(|workers| balance.refuge(workers)), [Some(&[0, 1][..]), None]);
         settle(&mut balance, [0.6e6, 0.0], 0.8, 0.5);
-        assert_eq!((balance.is_short(), balance.helper(0), balance.refuge(2)), (true, None, None));
+        assert_eq!(
+            (balance.is_short(), balance.helpers(0), balance.is_tight()),
+            (true, None, false)
+        );
         settle(&mut balance, [0.4e6, 0.0], 0.8, 0.5);
         assert!(!balance.is_short());
+    }
+
+    #[test]
+    fn workers_keep_off_the_receiving_cores_long_before_those_are_full() {
+        let mut balance = Balance::default();
+        for (packets, refuge) in [(1e6, Some(&[0, 1][..])), (3e3, Some(&[0, 1])), (1e3, None)] {
+            settle(&mut balance, [packets, 0.0], 0.9, 0.5);
+            assert_eq!((balance.refuge(2), balance.is_tight()), (refuge, false));
+        }
     }
 }

@@ -12,7 +12,7 @@ use std::sync::Weak;
 use std::sync::atomic::Ordering::Relaxed;
 use std::{io, thread};
 
-use rustix::thread::CpuSet;
+use rustix::process::Pid;
 
 pub(crate) use self::balance::Balance;
 use self::reading::Reading;
@@ -36,7 +36,8 @@ pub(crate) fn keep_balance(shared: &Weak<Shared>) {
             tracing::warn!(%error, "cannot tell how busy the cores are, and will keep trying");
         }
     }
-    let _ = follower.move_threads(None);
+    follower.balance = Balance::default();
+    let _ = follower.move_threads(&[]);
 }
 
 #[derive(Default)]
@@ -61,14 +62,21 @@ impl LoadFollower {
             tenant.set_helpers(&self.balance, shared.has_parents_queue.load(Relaxed));
         }
         shared.is_receiving_short.store(self.balance.is_short(), Relaxed);
-        self.move_threads(self.balance.refuge(shared.workers.load(Relaxed)).map(threads::set_of))
+        self.move_threads(&shared.workers.lock().clone())
     }
 
-    fn move_threads(&mut self, refuge: Option<CpuSet>) -> io::Result<()> {
-        if refuge.is_some() || !self.refuges.are_empty() {
-            let given = threads::given();
-            self.refuges.move_to(&refuge.unwrap_or(given), &given, &threads::all_but_main()?);
+    fn move_threads(&mut self, workers: &[Pid]) -> io::Result<()> {
+        let refuge = self.balance.refuge(workers.len()).map(threads::set_of);
+        if refuge.is_none() && self.refuges.are_empty() {
+            return Ok(());
         }
+        let given = threads::given();
+        let must_move = |thread| {
+            workers.contains(&thread) || self.balance.is_tight() && !threads::gives_way(thread)
+        };
+        let place = |thread| (thread, refuge.filter(|_| must_move(thread)).unwrap_or(given));
+        let places = Vec::from_iter(threads::all_but_main()?.into_iter().map(place));
+        self.refuges.move_to(&places, &given);
         Ok(())
     }
 }

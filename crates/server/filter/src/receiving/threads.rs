@@ -5,7 +5,7 @@
 
 use std::{fs, io};
 
-use rustix::process::{Pid, getpid};
+use rustix::process::{Pid, getpid, getpriority_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// The cores that the node was given. Its main thread always keeps them all, since it may start the node afresh.
@@ -29,6 +29,11 @@ pub(super) fn all_but_main() -> io::Result<Vec<Pid>> {
     Ok(threads)
 }
 
+/// Whether a thread has lowered its priority. Its work can wait, so it may use what time any core has left.
+pub(super) fn gives_way(thread: Pid) -> bool {
+    getpriority_process(Some(thread)).ok() > getpriority_process(Some(getpid())).ok()
+}
+
 /// The sets of cores to which threads may have been moved. A thread that has any other, and not all
 /// of the node's cores, was placed on purpose.
 #[derive(Default)]
@@ -40,11 +45,11 @@ impl Refuges {
         self.0.is_empty()
     }
 
-    /// Moves `threads` to the cores `wanted`. A thread that starts meanwhile inherits its parent's old
+    /// Moves each thread to its cores. A thread that starts meanwhile inherits its parent's old
     /// cores, so those are remembered until a call finds nobody to move.
-    pub fn move_to(&mut self, wanted: &CpuSet, given: &CpuSet, threads: &[Pid]) {
+    pub fn move_to(&mut self, places: &[(Pid, CpuSet)], given: &CpuSet) {
         let mut has_moved = false;
-        for &thread in threads {
+        for &(thread, ref wanted) in places {
             // Both calls fail if the thread has ended.
             let Ok(cores) = sched_getaffinity(Some(thread)) else { continue };
             if cores != *wanted && (cores == *given || self.0.contains(&cores)) {
@@ -54,8 +59,10 @@ impl Refuges {
         if !has_moved {
             self.0.clear();
         }
-        if wanted != given && !self.0.contains(wanted) {
-            self.0.push(*wanted);
+        for (_, wanted) in places {
+            if wanted != given && !self.0.contains(wanted) {
+                self.0.push(*wanted);
+            }
         }
     }
 }
@@ -93,7 +100,7 @@ mod tests {
         with_cores(|[all, first, second]| {
             let mut refuges = Refuges::default();
             for wanted in [first, first, second, all, all] {
-                refuges.move_to(&wanted, &all, &[gettid()]);
+                refuges.move_to(&[(gettid(), wanted)], &all);
                 assert_eq!(own(), wanted);
             }
             assert!(refuges.are_empty());
@@ -106,7 +113,7 @@ mod tests {
             sched_setaffinity(None, &second).unwrap();
             let mut refuges = Refuges::default();
             for wanted in [first, all] {
-                refuges.move_to(&wanted, &all, &[gettid()]);
+                refuges.move_to(&[(gettid(), wanted)], &all);
                 assert_eq!(own(), second);
             }
         });
@@ -119,9 +126,9 @@ mod tests {
             let parent = gettid();
             for wanted in [first, all] {
                 let child = || {
-                    refuges.move_to(&wanted, &all, &[parent]);
+                    refuges.move_to(&[(parent, wanted)], &all);
                     assert_ne!(own(), wanted);
-                    refuges.move_to(&wanted, &all, &[parent, gettid()]);
+                    refuges.move_to(&[(parent, wanted), (gettid(), wanted)], &all);
                     assert_eq!(own(), wanted);
                 };
                 thread::scope(|scope| drop(scope.spawn(child)));

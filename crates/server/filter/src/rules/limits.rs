@@ -19,6 +19,10 @@ pub const PROCESSORS: usize = 256;
 /// The groups into which connections are hashed, each of which may have a processor as its helper.
 pub const HELPED_GROUPS: usize = 32;
 
+/// Half of the helpers take all acknowledgements for 4 ms, and then the other half. So each is woken
+/// once in a shift, and not for every few packets. See journal/receiving.md.
+pub const HELPER_SHIFT: u64 = 1 << 22;
+
 /// Places for networks that are in debt.
 pub const DEBTS: usize = 1 << 18;
 

@@ -26,11 +26,11 @@ pub mod word;
 pub use ridgeline_kernel::note;
 
 use self::limits::{
-    DOUBTFUL, LATE_BYTES_MAX, POSITION_BYTES, REPEATED_SYNS, STRAYS, WINDOW_BYTES_MAX,
+    DOUBTFUL, HELPER_SHIFT, LATE_BYTES_MAX, POSITION_BYTES, REPEATED_SYNS, STRAYS, WINDOW_BYTES_MAX,
 };
 use self::memory::Trace;
 use self::packet::{ACK, Frame, Kind, Packet, RST, SYN};
-use self::tables::{PortClaim, Role, Slot, Tables};
+use self::tables::{Duty, PortClaim, Role, Slot, Tables};
 use self::word::blurred;
 
 /// What the rules need to know of the machine.
@@ -253,13 +253,17 @@ impl Case<'_> {
         if verdict != Verdict::Fits {
             return verdict;
         }
-        let Some(helper) = self.slot.helper(self.trace.hash) else { return verdict };
         let is_bare = self.packet.flags == ACK && !self.packet.has_data;
-        let can_wait = match self.claim.role() {
-            Role::Outgoing => self.slot.helps_parents.get() != 0,
-            _ => is_bare && self.trace.awaited() != 0,
+        let duty = match self.claim.role() {
+            Role::Outgoing => Duty::Parents,
+            _ if !is_bare || self.trace.awaited() == 0 => return verdict,
+            _ if (self.now / HELPER_SHIFT).is_multiple_of(2) => Duty::EarlyShift,
+            _ => Duty::LateShift,
         };
-        if can_wait && host.hand_over(helper) { Verdict::HandedOver } else { verdict }
+        match self.slot.helper(self.trace.hash, duty) {
+            Some(helper) if host.hand_over(helper) => Verdict::HandedOver,
+            _ => verdict,
+        }
     }
 
     /// Whether the packet is known to have no connection. Only a flood makes it worth trusting that:

@@ -75,14 +75,28 @@ pub struct Slot {
     pub(super) doubtful: Bucket,
     /// Which datagrams it takes.
     pub datagrams: DatagramRules,
-    /// For each group of connections, the number of its helper plus one, or zero.
-    pub helpers: [Word; HELPED_GROUPS],
-    /// Not zero if those also take what its parents send.
-    pub helps_parents: Word,
+    /// For each group of connections and each [`Duty`], the number of its helper plus one, or zero.
+    pub helpers: [[Word; Duty::COUNT]; HELPED_GROUPS],
     /// Where its cookies arrive.
     pub trials: Trials,
     /// The connections that it may have.
     pub sightings: Sightings,
+}
+
+/// What a helper takes.
+#[derive(Clone, Copy)]
+pub enum Duty {
+    /// Players' acknowledgements, in every second shift.
+    EarlyShift,
+    /// The same in the others.
+    LateShift,
+    /// What parents send. It must stay in order, so it keeps to one helper.
+    Parents,
+}
+
+impl Duty {
+    /// How many there are.
+    pub const COUNT: usize = 3;
 }
 
 #[repr(C)]
@@ -229,9 +243,9 @@ impl Slot {
 
     /// The processor that does the kernel's work for the connection with this hash, if one helps.
     #[inline(always)]
-    pub(super) fn helper(&self, connection: u64) -> Option<u32> {
+    pub(super) fn helper(&self, connection: u64, duty: Duty) -> Option<u32> {
         let group = (connection >> 32) as usize % HELPED_GROUPS;
-        (self.helpers[group].get() as u32).checked_sub(1)
+        (self.helpers[group][duty as usize].get() as u32).checked_sub(1)
     }
 
     /// A hash under its key.

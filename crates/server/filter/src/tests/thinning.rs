@@ -99,7 +99,12 @@ fn a_frugal_sender_still_hears_requests_and_windows_that_open() {
 #[test]
 fn a_helper_gets_only_the_bare_acknowledgements_of_distant_players() {
     downloading(10_000, |model, first| {
-        model.tables.slots.iter().flat_map(|slot| &slot.helpers).for_each(|helper| helper.set(1));
+        model
+            .tables
+            .slots
+            .iter()
+            .flat_map(|slot| slot.helpers.as_flattened())
+            .for_each(|helper| helper.set(1));
         assert_eq!(model.verdict(first), Fits, "a near player's socket has no note");
         model.connections[0].2.awaited = AWAITS_ANY;
         model.now += crate::rules::limits::POSITION_PERIOD;
