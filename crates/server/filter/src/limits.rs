@@ -30,6 +30,10 @@ pub const BALANCE_EVERY: Duration = Duration::from_millis(200);
 /// With fewer packets a second than this, receiving is not what keeps a core busy.
 pub const BUSY_PACKETS_MIN: f64 = 20_000.0;
 
+/// From this many, workers keep off the cores that receive. The kernel would often wake a worker on one
+/// of those, and leave it there beside an idle core.
+pub const REFUGE_PACKETS_MIN: f64 = 2000.0;
+
 /// The packets that can wait for a core that helps to receive: one or two for each download that it
 /// can carry. Past it they are dropped.
 pub const HELPER_QUEUE_PACKETS: u32 = 16_384;

@@ -204,7 +204,7 @@ impl Case<'_> {
             return Some(verdict);
         } else {
             is_progress = blurred(is_progress.into(), 1) != 0;
-            host.socket(packet)
+            thinning::with_end_awaited(host.socket(packet))
         };
         let is_listening =
             matches!(socket.state, State::Listening | State::Crowded | State::GaveCookie);
@@ -291,8 +291,8 @@ impl Case<'_> {
     #[inline(always)]
     fn by_position(&self, frame: &impl Frame, is_progress: &mut bool) -> Option<Verdict> {
         let Packet { seq, ack, flags, .. } = *self.packet;
-        let Socket { unacknowledged, sent, expected, awaited, .. } =
-            self.trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
+        let position = self.trace.position().filter(|_| flags & (SYN | ACK) == ACK)?;
+        let Socket { unacknowledged, sent, expected, awaited, .. } = position;
         if within(ack, unacknowledged, sent) && near(seq, expected, WINDOW_BYTES_MAX) {
             let step = thinning::step(sent.wrapping_sub(unacknowledged));
             let Some(reach) = thinning::reach(frame, self.packet) else {
@@ -301,8 +301,7 @@ impl Case<'_> {
             let before = self.trace.replace_reach(reach);
             if thinning::is_sparing(awaited) {
                 *is_progress = before < reach;
-                let is_early = *is_progress && thinning::leaves_over(reach, sent, awaited);
-                return is_early.then_some(Verdict::Thinned);
+                return if *is_progress { self.by_note(position, reach) } else { None };
             }
             let is_little = thinning::adds_little(before, reach, step);
             // Near the end of what was sent, only the socket knows whether more will be acknowledged.
@@ -311,6 +310,26 @@ impl Case<'_> {
         }
         let is_flooded = !self.slot.doubtful.has_one(DOUBTFUL, self.now);
         (is_flooded && !near(ack, sent, POSITION_BYTES)).then_some(Verdict::OutOfWindow)
+    }
+
+    /// The same for a frugal sender's acknowledgement that reaches further than the last. After one has
+    /// passed, the socket is next looked at half a burst later, when the kernel has probably had it.
+    #[inline(always)]
+    fn by_note(&self, position: Socket, reach: u32) -> Option<Verdict> {
+        let Socket { unacknowledged, sent, awaited, .. } = position;
+        if thinning::leaves_over(reach, sent, awaited) {
+            return Some(Verdict::Thinned);
+        }
+        if reach != self.packet.ack || reach == sent {
+            return None;
+        }
+        let passed = self.trace.passed();
+        if passed != unacknowledged && within(passed, unacknowledged, sent) {
+            let is_soon = reach.wrapping_sub(passed) < passed.wrapping_sub(unacknowledged) / 2;
+            return is_soon.then_some(Verdict::Thinned);
+        }
+        self.trace.note_passed(reach);
+        Some(Verdict::Fits)
     }
 
     /// Whether the congestion control has no use for this acknowledgement: it awaits a later one, or

@@ -7,10 +7,12 @@
 //! On a host that is short of time, the congestion control says which one it awaits, and the steps
 //! give way to that. About one passes for each burst.
 
+use super::Socket;
 use super::limits::{STEP_BYTES_MAX, STEP_BYTES_MIN, STEPS_IN_FLIGHT_MIN};
 use super::note::AWAITS_ANY;
 use super::options::{PADDING, SACK, TIMESTAMPS};
 use super::packet::{ACK, Frame, Packet};
+use super::word::blurred;
 
 /// A power of two, or 0 if so little is in flight that every acknowledgement is needed.
 #[inline(always)]
@@ -53,6 +55,16 @@ pub(super) fn adds_little(before: u32, reach: u32, step: u32) -> bool {
 #[inline(always)]
 pub(super) fn is_sparing(awaited: u32) -> bool {
     awaited != 0 && awaited != AWAITS_ANY
+}
+
+/// A frugal sender with nothing more to send, and one send at most in flight, awaits only the last
+/// acknowledgement. With more in flight, it may be waiting for room in its buffer.
+#[inline(always)]
+pub(super) fn with_end_awaited(socket: Socket) -> Socket {
+    let Socket { unacknowledged, sent, written, awaited, .. } = socket;
+    let more = (written ^ sent) | (sent.wrapping_sub(unacknowledged) / (2 * STEP_BYTES_MAX));
+    let awaited = if more == 0 && is_sparing(awaited) { 1 } else { awaited };
+    Socket { awaited: blurred(awaited as usize, u32::MAX as usize) as u32, ..socket }
 }
 
 /// Whether more than `bytes` of what was `sent` lie beyond `reach`.

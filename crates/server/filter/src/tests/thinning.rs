@@ -6,8 +6,10 @@ use super::frames::Segment;
 use super::model::{DATA_PORT, Model, in_both_families, node};
 use crate::Settings;
 use crate::rules::Verdict::{Fits, HandedOver, OutOfWindow, Thinned};
+use crate::rules::limits::HELPER_SHIFT;
 use crate::rules::note::AWAITS_ANY;
 use crate::rules::packet::{ACK, FIN};
+use crate::rules::tables::Duty;
 use crate::rules::{Socket, State};
 
 const TWO_PACKETS: usize = 2896;
@@ -83,6 +85,52 @@ fn only_the_awaited_one_passes_and_then_the_last() {
         socket.sent = 48_000;
         // This time the kernel never gets to the one that passes.
         assert_eq!(passed(model, &mut (24_000..=48_000).step_by(3000)), [33_000, 48_000]);
+    });
+}
+
+#[test]
+fn a_frugal_download_costs_one_look_at_its_socket_for_each_burst() {
+    const BURST: u32 = 15_000;
+    downloading(2 * BURST, |model, first| {
+        model.connections[0].2.awaited = BURST;
+        for ack in (3000..=100 * BURST).step_by(3000) {
+            let is_awaited = ack % BURST == 0;
+            assert_eq!(model.verdict(Segment { ack, ..first }) == Fits, is_awaited, "{ack}");
+            if is_awaited {
+                let socket = &mut model.connections[0].2;
+                socket.unacknowledged = ack;
+                socket.sent += BURST;
+                socket.written += BURST;
+            }
+        }
+        assert_eq!(model.lookups.get(), 100);
+    });
+}
+
+#[test]
+fn a_frugal_sender_that_has_run_dry_hears_only_the_last_unless_much_is_in_flight() {
+    for (sent, heard) in [(30_000, &[30_000][..]), (90_000, &[75_000, 90_000])] {
+        downloading(sent, |model, first| {
+            model.connections[0].2.awaited = 15_000;
+            model.connections[0].2.written = sent;
+            let passes = |&ack: &u32| model.verdict(Segment { ack, ..first }) == Fits;
+            assert_eq!(Vec::from_iter((3000..=sent).step_by(3000).filter(passes)), heard);
+        });
+    }
+}
+
+#[test]
+fn helpers_take_acknowledgements_in_shifts() {
+    downloading(10_000, |model, first| {
+        for duties in model.tables.slots.iter().flat_map(|slot| &slot.helpers) {
+            duties[Duty::LateShift as usize].set(1);
+        }
+        model.connections[0].2.awaited = AWAITS_ANY;
+        model.now = model.now.next_multiple_of(2 * HELPER_SHIFT);
+        for verdict in [Fits, Fits, HandedOver, HandedOver, Fits] {
+            assert_eq!(model.verdict(first), verdict);
+            model.now += HELPER_SHIFT / 2;
+        }
     });
 }
 
