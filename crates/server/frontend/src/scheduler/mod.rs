@@ -122,6 +122,7 @@ struct Period {
     since: Time,
     cost: Duration,
     given_bytes: usize,
+    sent_bytes: usize,
     has_emptied: bool,
 }
 
@@ -238,12 +239,14 @@ impl<T> Scheduler<T> {
         *ahead = owed
             .saturating_sub(cost.sent_bytes.next_multiple_of(SEGMENT_BYTES as u64))
             .min(ahead_max);
+        let sent_bytes = cost.sent_bytes as usize;
         let fetched_bytes = owed - *ahead;
         let cost = self.total(Cost { fetched_bytes, ..cost });
         let prepaid = &mut self.flows[id.0].prepaid;
         let covered = cost.min(*prepaid);
         *prepaid -= covered;
         self.period.cost += cost;
+        self.period.sent_bytes += sent_bytes;
         if cost > covered {
             self.bill(now, id.0, cost - covered);
         }
@@ -261,7 +264,9 @@ impl<T> Scheduler<T> {
         let period = std::mem::replace(&mut self.period, next);
         let elapsed = now - period.since;
         let has_stood = !(period.has_emptied || has_emptied) && period.given_bytes > 0;
-        self.rate = has_stood.then(|| period.given_bytes as f64 / elapsed.as_secs_f64());
+        // While a crowd uses up turns that it was given earlier, few new ones are given.
+        let bytes = period.given_bytes.max(period.sent_bytes);
+        self.rate = has_stood.then(|| bytes as f64 / elapsed.as_secs_f64());
         if has_stood || has_backlog || period.cost > elapsed / 2 {
             // Holding debtors back ends the shortage, so it counts for as long as a debt does.
             self.short_until = now + DEBT_FORGIVEN_IN;

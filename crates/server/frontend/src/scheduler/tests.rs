@@ -486,3 +486,18 @@ fn a_little_content_does_not_pay_for_many_false_names() {
     };
     assert!(amount(75) < 0.0 && amount(50) > 0.0);
 }
+
+#[test]
+fn a_worker_that_is_still_sending_earlier_turns_does_not_seem_to_stand_still() {
+    let mut scheduler = Scheduler::new(Time::ZERO, None);
+    let flows = Vec::from_iter(players(1000).map(|terms| scheduler.open(terms, ())));
+    for &flow in &flows[1..] {
+        scheduler.wait(Time::ZERO, flow, TURN_BYTES_MIN);
+    }
+    scheduler.tick(Time::ZERO, false);
+    assert!(scheduler.next_turn(Time::ZERO, Load::Busy).is_some());
+    let now = Time::ZERO + SWEEP_EVERY;
+    scheduler.charge(now, flows[0], Cost { sent_bytes: 100 << 20, ..Cost::default() });
+    scheduler.tick(now, false);
+    assert!((Duration::from_millis(1)..LAP_TIME).contains(&scheduler.expected_wait(flows[0])));
+}
