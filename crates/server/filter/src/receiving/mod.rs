@@ -66,15 +66,23 @@ impl LoadFollower {
     }
 
     fn move_threads(&mut self, workers: &[Pid]) -> io::Result<()> {
-        let refuge = self.balance.refuge(workers.len()).map(threads::set_of);
+        let given = threads::given();
+        let refuge = self.balance.refuge(workers.len());
+        let refuge = refuge.filter(|cores| threads::set_of(cores) != given);
         if refuge.is_none() && self.refuges.are_empty() {
             return Ok(());
         }
-        let given = threads::given();
-        let must_move = |thread| {
-            workers.contains(&thread) || self.balance.is_tight() && !threads::gives_way(thread)
+        let place = |thread| {
+            let worker = workers.iter().position(|&worker| worker == thread);
+            let cores = match (refuge, worker) {
+                (Some(cores), Some(number)) => threads::share_of(cores, number, workers.len()),
+                (Some(cores), None) if self.balance.is_tight() && !threads::gives_way(thread) => {
+                    threads::set_of(cores)
+                }
+                _ => given,
+            };
+            (thread, cores)
         };
-        let place = |thread| (thread, refuge.filter(|_| must_move(thread)).unwrap_or(given));
         let places = Vec::from_iter(threads::all_but_main()?.into_iter().map(place));
         self.refuges.move_to(&places, &given);
         Ok(())

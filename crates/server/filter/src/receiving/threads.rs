@@ -76,6 +76,12 @@ pub(super) fn set_of(cores: &[usize]) -> CpuSet {
     set
 }
 
+/// The part of `cores` that worker `number` has to itself. Beside the kernel's helping threads, two
+/// workers that may share a core often stay on it, while another is half idle.
+pub(super) fn share_of(cores: &[usize], number: usize, workers: usize) -> CpuSet {
+    set_of(&cores[number * cores.len() / workers..(number + 1) * cores.len() / workers])
+}
+
 #[cfg(test)]
 mod tests {
     use std::thread;
@@ -93,6 +99,12 @@ mod tests {
 
     fn own() -> CpuSet {
         sched_getaffinity(None).unwrap()
+    }
+
+    #[test]
+    fn each_worker_has_cores_of_its_own_and_none_is_left_over() {
+        let shares = [0, 1, 2].map(|number| share_of(&[1, 4, 5, 9], number, 3));
+        assert_eq!(shares, [set_of(&[1]), set_of(&[4]), set_of(&[5, 9])]);
     }
 
     #[test]

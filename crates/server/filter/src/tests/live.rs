@@ -126,8 +126,7 @@ fn a_parents_bytes_arrive_whole_by_way_of_a_helper() {
         eventually(|| {
             let ends = [TcpStream::connect(from).unwrap(), parent.accept().unwrap().0];
             let _guard = filter.guard(ends[0].local_addr().unwrap());
-            tenant.slot().helps_parents.set(1);
-            tenant.slot().helpers.iter().for_each(|group| group.set(helper + 1));
+            tenant.slot().helpers.iter().flatten().for_each(|duty| duty.set(helper + 1));
             exchange(&ends);
             counted(&filter, Verdict::HandedOver) > 100
         });
