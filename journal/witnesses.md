@@ -56,7 +56,7 @@ These are blocked now, and were not before:
 
 ## The model
 
-It explores one revocation under reboots, lost disks and changes of witnesses, with one witness copying at a time. [Former witnesses](former-witnesses.md#the-model) lists the panels.
+It explores one revocation under reboots, lost disks and changes of witnesses, with one witness copying at a time. [Former witnesses](former-witnesses.md) lists the panels.
 Six weaker rules each hide a revocation. The model found two holes in the first rules:
 
 - With two seats, one word gave a lease. A drained seat could then give leases alone. Two now need both.
