@@ -106,7 +106,7 @@ impl Session {
         let must_wait = self.asker.expected_wait() > patience
             || (is_miss_too_slow && !reader.has(&listed.file, span));
         if must_wait && !self.asker.is_member() {
-            self.note_turned_away();
+            self.shared().metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
             return Err(Refusal::Busy);
         }
         Ok(())
@@ -129,11 +129,6 @@ impl Session {
         self.asker.note_content(bytes);
         self.observe(self.download.note_content(bytes, Time::now));
         self.shared().metrics.serve.content_bytes.inc_by(bytes as u64);
-    }
-
-    /// Records that a download could not begin.
-    pub fn note_turned_away(&self) {
-        self.shared().metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
     }
 
     /// Records an ask for content, which may begin a download.

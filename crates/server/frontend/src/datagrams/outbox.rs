@@ -150,11 +150,6 @@ impl Outbox {
         end - start
     }
 
-    /// What a slow player's burst costs to send, in the dearer manner.
-    pub fn short_burst_cost(&self) -> Duration {
-        self.frame_times[0].max(self.frame_times[1]) * 2 * SEND_COST_FRAMES as u32
-    }
-
     /// What the work since the last call has cost, if it took `elapsed`. It pays for sending what it
     /// added, and not for the batches that it happened to end.
     pub fn cost_of(&mut self, elapsed: Duration) -> Duration {

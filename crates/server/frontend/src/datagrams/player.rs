@@ -20,9 +20,8 @@ use super::prefetch::prefetch;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
 use crate::limits::{
-    BURST_WAIT_MAX, DATAGRAM_BYTES, DATAGRAM_COST, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX,
-    OVERDRAFT_BYTES_MAX, QUIET_MAX, SPARE_TURN_BYTES, TURN_BYTES_MIN, UNCHARGED_TIME_MAX,
-    turn_bytes,
+    DATAGRAM_BYTES, DATAGRAM_COST, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX, OVERDRAFT_BYTES_MAX,
+    QUIET_MAX, SPARE_TURN_BYTES, UNCHARGED_TIME_MAX,
 };
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
@@ -78,7 +77,6 @@ impl Player {
         now: Time,
         (route, id): (Route, u64),
         body: &[u8],
-        burst_cost: Duration,
     ) -> Result<Self, Refusal> {
         let session = Session::new(local, now, route.peer.ip().to_canonical());
         let credential = match Request::decode_all(body).next() {
@@ -86,10 +84,6 @@ impl Player {
             _ => &[],
         };
         session.greet(now, credential)?;
-        if is_one_too_many(now, &session, burst_cost) {
-            session.note_turned_away();
-            return Err(Refusal::Busy);
-        }
         Ok(Self {
             id,
             route,
@@ -359,12 +353,4 @@ impl Player {
         }
         asker.settle(now, Progress::Stalled);
     }
-}
-
-/// Whether a full worker would have so little time for a new session that its requests and notices would
-/// cost about as much as its bursts.
-fn is_one_too_many(now: Time, session: &Session, burst_cost: Duration) -> bool {
-    let turns_for_a_burst = turn_bytes(burst_cost) as f64 / TURN_BYTES_MIN as f64;
-    session.asker.expected_wait().mul_f64(turns_for_a_burst) > BURST_WAIT_MAX
-        && !session.local.turns.is_uplink_full(now)
 }

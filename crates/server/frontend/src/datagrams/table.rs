@@ -104,7 +104,7 @@ impl Table {
             _ if header.challenge != NO_CHALLENGE => {
                 return self.dismiss(route, header, Notice::Closed, output);
             }
-            earlier => match self.open(output, (route, header.session), body, earlier) {
+            earlier => match self.open(now, (route, header.session), body, earlier) {
                 Ok(key) => key,
                 Err(why) => return self.dismiss(route, header, Notice::TurnedAway(why), output),
             },
@@ -146,12 +146,11 @@ impl Table {
     /// Opens a session, in place of the `earlier` one at its address.
     fn open(
         &mut self,
-        output: &Output,
+        now: Time,
         (route, id): (Route, u64),
         body: &[u8],
         earlier: Option<usize>,
     ) -> Result<usize, Refusal> {
-        let now = output.clock;
         let peer = route.peer.ip().to_canonical();
         let admitted = door::admit(&self.local, now, peer).and_then(|()| match earlier {
             Some(_) => Ok(()),
@@ -161,8 +160,7 @@ impl Table {
             self.local.shared.metrics.data_port.cut(reason);
             return Err(Refusal::Busy);
         }
-        let burst_cost = output.outbox.short_burst_cost();
-        let mut player = Player::open(self.local.clone(), now, (route, id), body, burst_cost)?;
+        let mut player = Player::open(self.local.clone(), now, (route, id), body)?;
         if let Some(key) = earlier {
             player.challenges = self.entries[key].player.challenges.for_next_session();
             self.remove(now, key, None);

@@ -80,9 +80,6 @@ pub const UNCHARGED_TIME_MAX: Duration = super::CONNECTION_COST.saturating_mul(2
 /// twice as late for lost.
 pub const IN_LINE_AFTER: Duration = Duration::from_millis(5);
 
-/// A full worker opens no session that it could send a burst less often than this.
-pub const BURST_WAIT_MAX: Duration = Duration::from_millis(100);
-
 /// A paced session that is served late makes up for this much: a few steps of the worker's clock.
 pub const PACING_SLACK: Duration = Duration::from_millis(3);
 
