@@ -388,6 +388,23 @@ fn an_intent_fetches_just_its_segments_and_only_so_far_ahead() {
 }
 
 #[test]
+fn a_new_player_that_states_a_slow_pace_has_little_fetched_ahead() {
+    let edge = Edge::start_with_memory(256);
+    edge.publish(PATCH, 8 * RUN_BYTES);
+    let mut player = Player::of(&edge);
+    let pacing = Pacing { burst: 12, micros_per_frame: 5000 };
+    let ask = FramesAsk { pacing, ..player.ask(PATCH, 0, 2..26) };
+    let intents = (0..8).map(|run| {
+        let span = Span::starting(run * 64..run * 64 + 64);
+        Request::Intent(Intent { number: 100 + run, name: name(PATCH).id(), span })
+    });
+    player.send(&Vec::from_iter(intents.chain([Request::Frames(ask)])));
+    player.until(|answer| answer.frames.len() == 24);
+    let fetched = edge.shelf.state().asked.len() * SEGMENT_BYTES;
+    assert!(fetched <= RUN_BYTES / 2, "{fetched}");
+}
+
+#[test]
 fn asks_past_the_bound_cost_no_answer_and_can_be_sent_again() {
     let edge = Edge::start();
     edge.publish(PATCH, RUN_BYTES);

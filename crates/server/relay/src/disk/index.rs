@@ -97,15 +97,6 @@ impl Index {
         ))
     }
 
-    /// How many of the first of `indexes` are here.
-    pub fn held(&self, content: u64, indexes: &Range<u32>) -> usize {
-        let mut rest = indexes.clone();
-        while let Some((_, count)) = self.payloads(content, &rest).filter(|_| !rest.is_empty()) {
-            rest.start += count;
-        }
-        indexes.len() - rest.len()
-    }
-
     /// Whether `place` is outside the part of a full cache that goes next.
     pub fn will_keep(&self, place: Place, quota: u64) -> bool {
         let mut numbers = self.logs.keys().copied();

@@ -5,6 +5,7 @@
 
 mod index;
 mod log_file;
+mod pieces;
 mod purge;
 mod record;
 mod upkeep;
@@ -30,6 +31,7 @@ use rustix::thread::gettid;
 
 use self::index::{Index, Place};
 use self::log_file::LogFile;
+use self::pieces::Pieces;
 pub use self::purge::Names;
 use self::purge::Retired;
 pub use self::record::Header;
@@ -64,6 +66,7 @@ struct Queue {
     records: Vec<Unwritten>,
     /// Their weight, and that of those being written.
     bytes: usize,
+    pieces: Pieces,
     closed: bool,
 }
 
@@ -163,6 +166,7 @@ impl Disk {
             return;
         }
         queue.bytes += record.weight();
+        queue.pieces.add(&record);
         queue.records.push(record);
         if queue.records.len() == 1 || (before < WRITE_BYTES_MIN && queue.bytes >= WRITE_BYTES_MIN)
         {
@@ -176,9 +180,10 @@ impl Disk {
     }
 
     fn shed_if(&self, is_shed: impl Fn(&BoundFile) -> bool) {
-        let Queue { records, bytes, .. } = &mut *self.queue.lock();
+        let Queue { records, bytes, pieces, .. } = &mut *self.queue.lock();
         for record in records.extract_if(.., |record| is_shed(record.run.file())) {
             *bytes -= record.weight();
+            pieces.remove(&record);
             self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
         }
     }
@@ -247,6 +252,14 @@ impl Store for Disk {
     ) -> io::Result<bool> {
         let content = content_tag(file, indexes.start / RUN_SEGMENTS);
         while !indexes.is_empty() {
+            let waiting = self.queue.lock().pieces.find(content, &indexes);
+            if let Some((run, held)) = waiting {
+                let bytes = run.bytes(&held);
+                let Some(room) = into.split_off_mut(..bytes.len()) else { return Ok(false) };
+                room.copy_from_slice(bytes);
+                indexes.start = held.end;
+                continue;
+            }
             let found = self.index.read().payloads(content, &indexes);
             let Some((place, count)) = found else { return Ok(false) };
             let length = into.len().min(count as usize * SEGMENT_BYTES);
@@ -259,7 +272,18 @@ impl Store for Disk {
     }
 
     fn held(&self, file: &BoundFile, indexes: Range<u32>) -> usize {
-        self.index.read().held(content_tag(file, indexes.start / RUN_SEGMENTS), &indexes)
+        let content = content_tag(file, indexes.start / RUN_SEGMENTS);
+        let mut rest = indexes.clone();
+        while !rest.is_empty() {
+            // A piece is in the index before it leaves the queue.
+            let waiting = self.queue.lock().pieces.find(content, &rest);
+            let written = || Some(self.index.read().payloads(content, &rest)?.1);
+            let Some(count) = waiting.map(|(_, held)| held.len() as u32).or_else(written) else {
+                break;
+            };
+            rest.start += count;
+        }
+        indexes.len() - rest.len()
     }
 
     fn damaged(&self, file: &BoundFile, number: u32) {

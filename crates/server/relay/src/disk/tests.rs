@@ -88,6 +88,21 @@ fn a_run_may_be_written_in_parts() {
 }
 
 #[test]
+fn pieces_can_be_read_while_they_wait_to_be_written() {
+    let folder = tempdir().unwrap();
+    let sample = file(0, 0, MIB);
+    let disk = open(folder.path(), 64 * MIB);
+    offer(&disk, &sample, 0..8);
+    offer(&disk, &sample, 8..60);
+    assert_eq!(disk.held(&sample.file, 4..64), 56);
+    let mut read = vec![0; 8 * SEGMENT_BYTES];
+    assert!(disk.payloads(&sample.file, 4..12, &mut read, false).unwrap());
+    assert!(read == sample.signed.payloads(4..12));
+    disk.shed();
+    assert_eq!(disk.held(&sample.file, 4..64), 0);
+}
+
+#[test]
 fn the_quota_holds_and_the_oldest_goes_first() {
     let folder = tempdir().unwrap();
     let files: Vec<_> = (0..20).map(|number| file(0, number, MIB)).collect();

@@ -51,8 +51,13 @@ impl<'a> Writer<'a> {
                 let of_key =
                     records.iter().take_while(|record| record.key() == first.key()).count();
                 let written = self.disk.timed(|| self.write_some(&mut scratch, &records[..of_key]));
-                let freed: usize = records.drain(..written).map(|record| record.weight()).sum();
-                self.disk.queue.lock().bytes -= freed;
+                let mut queue = self.disk.queue.lock();
+                for record in &records[..written] {
+                    queue.bytes -= record.weight();
+                    queue.pieces.remove(record);
+                }
+                drop(queue);
+                records.drain(..written);
             }
             if closed {
                 return self.keep_up(names);
