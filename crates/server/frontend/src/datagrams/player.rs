@@ -158,9 +158,7 @@ impl Player {
                 next = Next::Mute;
             } else if self.seen.insert(numbered.number()) {
                 self.asks.push(numbered);
-                if !is_debtor {
-                    self.in_line_notice_at = self.in_line_notice_at.min(Some(now + IN_LINE_AFTER));
-                }
+                self.in_line_notice_at = self.in_line_notice_at.min(Some(now + IN_LINE_AFTER));
             }
         }
         if !cancelled.is_empty() {
