@@ -55,9 +55,9 @@ impl Measured {
             return is_http_open
                 .then_some("A firewall blocks the edges' data port, so downloads use HTTP.");
         }
-        let has_rates = self.downloads.iter().any(|it| it.bytes_per_second.is_some());
-        let has_udp = self.downloads.iter().any(|it| it.transport == Some("udp"));
-        (has_rates && !has_udp)
+        let has_content = self.downloads.iter().any(|it| it.transport.is_some());
+        let has_udp = self.downloads.iter().any(|it| it.began_by_udp);
+        (has_content && !has_udp)
             .then_some("Nothing came by UDP, which may be blocked. Downloads use TCP.")
     }
 
@@ -103,6 +103,7 @@ mod tests {
         }
         Probe {
             transport: Some(transport),
+            began_by_udp: transport == "udp",
             wait_ms: Some(40.0),
             bytes_per_second: Some(rate),
             ..base

@@ -57,6 +57,8 @@ pub(super) struct Probe {
     pub via: &'static str,
     /// How most content came.
     pub transport: Option<&'static str>,
+    /// Whether its start came by UDP. A download from a near edge then moves to TCP.
+    pub began_by_udp: bool,
     /// Until the answer, or the first byte.
     pub wait_ms: Option<f64>,
     pub bytes_per_second: Option<f64>,
@@ -108,6 +110,8 @@ impl Probe {
         let length = file.len().min(DOWNLOAD_BYTES_MAX);
         let is_long_enough = length >= SAMPLE_BYTES_MIN;
         let repeats = if is_long_enough { DOWNLOAD_BYTES_MAX / length } else { 1 };
+        file.read(..length.min(1))?.next().await?;
+        self.began_by_udp = client.report().edges.iter().any(|sender| sender.transport == "udp");
         let mut reader = file.read_ranges((0..repeats).map(|_| 0..length))?;
         reader.next().await?;
         self.wait_ms = client.report().first_byte.map(milliseconds);
