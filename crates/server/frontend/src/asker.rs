@@ -145,6 +145,13 @@ impl Asker {
         }
     }
 
+    /// Notes that it is given the proof of a name or a channel.
+    pub fn note_look_up(&self) {
+        if self.content() == 0 {
+            self.conduct.borrow_mut().note_look_up();
+        }
+    }
+
     /// Notes that a request was for something that is not there.
     pub fn note_refusal(&self) {
         self.conduct.borrow_mut().note_refusal();

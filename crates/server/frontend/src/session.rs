@@ -83,11 +83,17 @@ impl Session {
 
     /// Answers any ask but one for a run.
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
-        match ask {
+        let record = match ask {
             Ask::Challenge => self.challenge().into(),
             Ask::Prove(proof) => self.prove(now, &proof).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),
+        };
+        if let (Ask::Entry { .. } | Ask::Channel { .. }, Lookup::Ready(Some(Ok(_)))) =
+            (ask, &record)
+        {
+            self.asker.note_look_up();
         }
+        record
     }
 
     /// Whether a download that starts with `span` can begin. One that would wait for longer than its

@@ -1,7 +1,8 @@
 //! Which part of one connection's cost was useful, and which was waste.
 //!
-//! Cost is useful once the peer has taken content for it. All else is waste: connecting and saying
-//! nothing, asking for what is not there, never reading, and having bytes fetched only to drop them.
+//! Cost is useful once the peer has taken content for it, or has looked up a true name whose content it takes
+//! from a cache. All else is waste: connecting and saying nothing,
+//! asking for what is not there, never reading, and having bytes fetched only to drop them.
 
 use std::time::Duration;
 
@@ -44,6 +45,8 @@ pub struct Conduct {
     /// All that it has earned.
     earned: f64,
     is_excused: bool,
+    /// Whether it has been given a proof, and no content, since it was last settled.
+    has_looked_up: bool,
 }
 
 impl Default for Conduct {
@@ -60,6 +63,7 @@ impl Default for Conduct {
             doubted,
             earned,
             is_excused: false,
+            has_looked_up: false,
         }
     }
 }
@@ -74,6 +78,13 @@ impl Conduct {
     /// Notes content that was handed to the connection.
     pub fn note_content(&mut self, bytes: u64) {
         self.ahead = self.ahead.saturating_sub(bytes);
+        self.has_looked_up = false;
+    }
+
+    /// Notes that it was given the proof of a name or a channel, and has had no content. That is all that
+    /// launchers beside a cache want, and the cache shares their address.
+    pub fn note_look_up(&mut self) {
+        self.has_looked_up = true;
     }
 
     /// Notes an ask or an HTTP request.
@@ -97,7 +108,13 @@ impl Conduct {
     }
 
     /// Judges what has happened since the last call. Gives the amount for its payer's account.
-    pub fn settle(&mut self, now: Time, progress: Progress) -> f64 {
+    pub fn settle(&mut self, now: Time, mut progress: Progress) -> f64 {
+        if std::mem::take(&mut self.has_looked_up)
+            && self.ahead == 0
+            && progress != Progress::Forfeited
+        {
+            progress = Progress::Taken;
+        }
         let (fresh, requests) = (std::mem::take(&mut self.fresh), self.requests.max(1));
         let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
         (self.requests, self.refusals) = (0, 0);
@@ -129,5 +146,29 @@ impl Conduct {
     /// What the connection's own record says of it.
     pub fn standing(&mut self, now: Time) -> Standing {
         self.account.standing(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn true_look_ups_are_useful_but_excuse_neither_false_names_nor_unread_content() {
+        for (false_names, unread, is_useful) in
+            [(0, 0, true), (3, 0, true), (100, 0, false), (0, 9, false)]
+        {
+            let mut conduct = Conduct::default();
+            for ask in 0..10 + false_names {
+                conduct.note_request();
+                conduct.note_cost(Duration::from_micros(20), 0);
+                if ask < 10 { conduct.note_look_up() } else { conduct.note_refusal() }
+            }
+            if unread > 0 {
+                conduct.note_content(unread);
+            }
+            let amount = conduct.settle(Time::ZERO, Progress::Stalled);
+            assert_eq!(amount > 0.0, is_useful, "{false_names} false names, {unread} bytes unread");
+        }
     }
 }
