@@ -97,6 +97,8 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     let before = fs::read(&latest).unwrap();
     let ahead = restore(&mut overlay, &["--above-era", &(7_u64 << 50).to_string()]);
     overlay.publish("/studio/lost", b"lost");
+    // Delivery waits for the origin, so that has heard of the era by then.
+    eventually("delivery has resumed", || overlay.get("/studio/lost", &[]).is_ok());
 
     fs::write(&latest, before).unwrap();
     overlay.wipe("registry-0");
