@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ridgeline_client::limits::{CACHE_PATIENCE, RENEW_AFTER};
+use ridgeline_client::limits::RENEW_AFTER;
 use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
 
 /// How often leases are looked at. Edges are asked only when one is due.
@@ -52,10 +52,6 @@ pub const LOANS_MAX: usize = 256;
 
 /// A loan is replaced by a later one when it has this long left.
 pub const LOAN_RENEWAL_SECONDS: u64 = 60;
-
-/// Turns are cut so that each launcher has two in this time. One that waits twice as long goes to the
-/// edges, and then takes the line that the cache needs.
-pub const LAUNCHERS_PATIENCE: Duration = CACHE_PATIENCE.checked_div(2).unwrap();
 
 /// Threads that serve launchers, on a host with that many cores.
 pub const WORKERS_MAX: usize = 4;

@@ -163,10 +163,6 @@ impl Directory for Source {
         true
     }
 
-    fn launchers_patience(&self) -> std::time::Duration {
-        crate::limits::LAUNCHERS_PATIENCE
-    }
-
     fn borrow(&self, ticket: &Held) {
         self.loans.offer(ticket);
     }

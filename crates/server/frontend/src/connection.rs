@@ -10,7 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use ridgeline_proof::Time;
 use ridgeline_relay::Payload;
-use ridgeline_wire::frame::ALIVE_EVERY;
+use ridgeline_wire::frame::{ALIVE_EVERY, IN_LINE_FOR};
 use tokio::net::TcpStream;
 
 use crate::activity::{Activity, Handed};
@@ -133,8 +133,7 @@ impl Connection {
     pub fn set_http(&self, is_http: bool) {
         self.is_http.set(is_http);
         // Some libraries give up on a response that stalls for half of that time.
-        let patience = if is_http { PATIENCE / 4 } else { self.directory().launchers_patience() };
-        self.asker.set_patience(patience);
+        self.asker.set_patience(if is_http { PATIENCE / 4 } else { IN_LINE_FOR });
     }
 
     /// Notes that it has sent something valid.

@@ -80,11 +80,6 @@ pub trait Directory: Send + Sync + 'static {
         false
     }
 
-    /// How long a launcher waits for its turn here before it goes elsewhere.
-    fn launchers_patience(&self) -> std::time::Duration {
-        ridgeline_wire::frame::IN_LINE_FOR
-    }
-
     /// Takes such a ticket, which has been checked.
     fn borrow(&self, _: &Held) {}
 
