@@ -37,3 +37,21 @@ One machine, the test profile, and two network namespaces joined by a link of 1 
 On loopback, 10 kB took 30 ms with a warm cache or with none, and 775 ms with a frozen one. The 315 MB took 0.29 s from the cache, and 0.36 s from an edge.
 
 Each launcher's own questions to edges cost up to 11 kB in the install. So with 200 of them, the goal of 1.1 copies is missed for a patch under about 22 MB. It has not run on a real cluster.
+
+### With a real game's files
+
+SuperTuxKart 1.4's tracks, on a Zen 5 in the test profile. Other work kept its load between 100 and 700, so these runs show faults and settle no figure. The cache and all 200 launchers had one address.
+All that edges sent went through 1 Gbit/s with no added delay.
+
+| Case | Copies | Failed updates |
+|---|---|---|
+| A patch of 26 MB in 54 names, at first | 9.5 and 18.7 | 1 or more, and 2 |
+| With true look-ups counted as useful | 30.7 | 0 |
+| The same, with launchers at idle priority, so that they starve the edges and the cache less | 1.9 | 0 |
+| The same, with a cache's turns cut to two in 0.36 s. Not kept | 1.8, 2.5 and 2.8 | 0 |
+| One file of 246 MB, at idle priority: with an edge's turns; with short ones | 4.1; 3.2, 3.6 and 6.7 | 0 |
+
+- **The café went into debt.** Its launchers take no content from edges, so all their cost was waste. Counting their look-ups cut an edge's debtors from 111-300 to 4-34. The price is that a bot which only looks up
+  true names is no debtor, and gets its network's share. No flood was run against that.
+- **Look-ups cost each launcher up to 100 kB,** since it asks two edges for each of the patch's names. That alone is most of a copy. The cache could pass proofs on, or the manifest could vouch for its files.
+- **Launchers leave a cache that is short of processor time.** One silence of 0.72 s is enough, and each that leaves takes its bytes through the line. Whether that happens on a quiet host has not been measured.

@@ -17,7 +17,8 @@ Accounts already reach every edge under the seats' signatures, and a cache can b
 A bearer token on the data port could be used by anyone in the same café. Encrypting the port would cost every byte, to protect a few hundred. So the token names a key, the edge sends a challenge, and the launcher signs it.
 The login service makes that key and hands both over as one string, so a launcher needs no new call before its login.
 
-Ordinary requests through a proxy have no session, so there the challenge is bound to the address. Browsers can sign nothing, and use a bearer token over HTTPS.
+Ordinary requests through a proxy have no session, so there the challenge is bound to the address. Others behind that proxy could then repeat a proof, so the key also signs each request's path.
+Browsers can sign nothing, and use a bearer token over HTTPS.
 
 ## Caches
 

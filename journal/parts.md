@@ -37,6 +37,17 @@ On loopback in the test profile, with files of 8 kB in ten equal shares, of whic
 
 The last is slower because a divided release does not take the short cut that reads only the record.
 
-## Not built
+## Giving way to the game
 
-A game's own reads do not go ahead of `--complete`. That needs priorities in the client's transport.
+Priorities among asks cannot pass bytes that are already queued on the player's line, and the game may be another process. So readers in the background share a window of one round trip and 20 ms.
+
+A C program opened a file and read 64 KiB of it again and again, while the same client added SuperTuxKart's 67 MB of music. The line had 100 Mbit/s, a queue of 200 ms and no added delay. It was a busy
+Zen 5 in the test profile, with three runs of each.
+
+| Beside | Median read | Slowest read | The part took |
+|---|---|---|---|
+| Nothing | 2-3 ms | 3-6 ms | |
+| An ordinary update | 151-363 ms | 587-1,055 ms | 5.9 s |
+| `--complete` | 76-77 ms | 85-88 ms | 6.1-6.2 s |
+
+A read in C takes three round trips, since it opens the name each time. The cost in rate on a long line has not been measured.
