@@ -18,9 +18,7 @@ Having an expelled origin refuse uploads for good would not do, since it may nev
 **Cost.** Up to 10 s for each such origin. A file does not say why its origin was expelled, so `submit` takes `--force` for a stolen one, and where
 it cannot read the others' metrics.
 
-**Still open.** If a restore has also lost such an origin's rotation, `sync` cannot send that, since the folder keeps only the latest record. The registry then admits the old key.
-The origin runs under its new one and says that it is healthy, but cores do not fetch from it and its receipts do not count. Its successors can still copy from it,
-and `sync` then succeeds. `status --check` fails meanwhile. `a_rotated_origin_serves_while_its_expulsion_is_held_back` is expected to fail. No fix was tried: it would take a new record
-between the two, which has no serial left.
+**A lost rotation.** If the restore had also lost such an origin's rotation, the registry admitted its old key meanwhile, and cores did not fetch from it. A new record between the two
+has no serial left. So the folder keeps the record that an expulsion replaces, and `sync` sends that.
 
 Found by: a tester of the operator's tools.

@@ -406,6 +406,7 @@ fn announce_again(operator: &Operator, members: &[Member], context: &Context) ->
         return sent;
     }
     let held = Held::among(&late, &crate::registry::as_operator(operator.config())?, context)?;
-    announce(operator, late.iter().filter(|it| !held.contains(&it.id)), context)?;
+    let due = late.iter().filter(|it| !held.contains(&it.id));
+    announce(operator, due.chain(&held.lost_records(operator)?), context)?;
     held.check_none("overlay expel ID --force").and(sent)
 }

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Result, anyhow};
-use ridgeline_overlay::Departure;
+use ridgeline_overlay::{Departure, Operator};
 use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::RegistryClient;
 
@@ -21,8 +21,8 @@ pub fn is_origins_expulsion(record: &Member) -> bool {
     record.role == Role::Origin && record.is_expelled()
 }
 
-/// The origins whose expulsion must wait, each with the reason.
-pub struct Held(Vec<(Label, String)>);
+/// The rows of the origins whose expulsion must wait, each with the reason.
+pub struct Held(Vec<(Member, String)>);
 
 impl Held {
     /// Judges those of the `expulsions` that are not in force by the origins that would stay.
@@ -46,13 +46,23 @@ impl Held {
                 let found = look(Departure::Expel, &origin, &staying, context)?;
                 hazards.extend(found.map(|why| (origin.group.clone(), why)));
             }
-            held.extend(hazards.get(&origin.group).map(|why| (origin.id, why.clone())));
+            held.extend(hazards.get(&origin.group).map(|why| (origin.clone(), why.clone())));
         }
         Ok(Self(held))
     }
 
     pub fn contains(&self, id: &Label) -> bool {
-        self.0.iter().any(|(held, _)| held == id)
+        self.0.iter().any(|(held, _)| held.id == *id)
+    }
+
+    /// Their last records, where the registry has lost those. It must not go on admitting a key that was replaced.
+    pub fn lost_records(&self, operator: &Operator) -> Result<Vec<Member>> {
+        let mut lost = Vec::new();
+        for (row, _) in &self.0 {
+            let last = operator.record_before_expulsion(&row.id)?;
+            lost.extend(last.filter(|last| last.serial > row.serial));
+        }
+        Ok(lost)
     }
 
     /// Fails if there are any. `forced` is the command that sends one all the same.
@@ -60,7 +70,7 @@ impl Held {
         if self.0.is_empty() {
             return Ok(());
         }
-        let lines = Vec::from_iter(self.0.iter().map(|(id, why)| format!("{id}: {why}")));
+        let lines = Vec::from_iter(self.0.iter().map(|(row, why)| format!("{}: {why}", row.id)));
         Err(Exit::Unavailable.because(anyhow!(
             "{}Keep them running, and run this again once the others have copied from them. If one \
              is stolen or gone for good, run `{forced}`",

@@ -267,7 +267,6 @@ fn an_expulsion_that_is_delivered_late_does_not_take_the_last_copy() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the registry still has its old key")]
 fn a_rotated_origin_serves_while_its_expulsion_is_held_back() {
     let (mut overlay, bytes) = (start([1, 1, 1, 1]), noise(1, 100_000));
     overlay.publish("/studio/replay", &bytes);
@@ -282,7 +281,7 @@ fn a_rotated_origin_serves_while_its_expulsion_is_held_back() {
     overlay.line("overlay sync").fails_with(5);
     overlay.wait_until_healthy("origin-0").unwrap();
     let is_served = overlay.get("/studio/replay", &[]) == Ok(bytes);
-    assert!(is_served, "known issue: the registry still has its old key");
+    assert!(is_served, "the registry still has its old key");
 }
 
 #[test]

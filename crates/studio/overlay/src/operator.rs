@@ -8,6 +8,7 @@
 //! seats-latest.toml    the latest seating that was signed
 //! seats-settled.toml   the latest under which a change is known to have been acknowledged
 //! members/ID.toml      the latest signed record of each node
+//! expelled/ID.toml     the record that each origin had before its expulsion
 //! members.lock         held by the command that is changing a node
 //! records.lock         held while records, and the files that follow from them, are written
 //! outbox.last          the number of the outbox's latest file
@@ -262,8 +263,35 @@ impl Operator {
     pub fn note(&self, member: &Member) -> Result<Option<Member>> {
         let _writing = self.lock_records();
         let before = self.check_latest(member)?;
+        if let Some(last) = before.as_ref().filter(|last| !last.is_expelled())
+            && member.role == Role::Origin
+            && member.is_expelled()
+        {
+            let comment = format!("The record of {} before its expulsion.", last.id);
+            file::write_toml(
+                &self.expelled_file(&last.id),
+                &comment,
+                &self.sign(last),
+                Access::Shared,
+            )?;
+        }
         self.config.save_member(&member.id, &self.sign(member))?;
         Ok(before)
+    }
+
+    /// The record that an origin's expulsion replaced, if this folder has kept it.
+    pub fn record_before_expulsion(&self, id: &Label) -> Result<Option<Member>> {
+        let path = self.expelled_file(id);
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let signed: Signed<Member> = file::read_toml(&path)?;
+        let record = signed.open(&self.config.anchor);
+        Ok(Some(record.with_context(|| format!("the root key did not sign {}", path.display()))?))
+    }
+
+    fn expelled_file(&self, id: &Label) -> PathBuf {
+        self.config.path().with_file_name("expelled").join(format!("{id}.toml"))
     }
 
     /// Undoes [`Operator::note`] of a record that the registry has refused.
