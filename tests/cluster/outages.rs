@@ -103,6 +103,14 @@ fn a_leader_that_reaches_too_few_witnesses_hands_over() {
     studio.play_once(2, "edge-0");
 }
 
+#[test]
+fn a_revocation_that_is_in_the_log_already_is_reported_as_logged() {
+    let overlay = Overlay::start();
+    for _ in 0..2 {
+        assert_eq!(overlay.line(&format!("key revoke {}", overlay.key)).succeeds()["logged"], true);
+    }
+}
+
 fn expel_the_origins(studio: &Studio) {
     for id in ORIGINS {
         studio.line(&format!("overlay expel {id} --force")).succeeds();

@@ -203,7 +203,12 @@ impl RegistryClient {
     async fn send(&self, id: ChangeId, change: Change) -> Result<(), Error> {
         let is_urgent = change.is_urgent();
         let is_record = change.is_record();
-        let mark = id.mark(&change);
+        let revocation = match &change {
+            Change::Revoke(signed) => signed.peek_unverified().ok(),
+            _ => None,
+        };
+        let mark =
+            revocation.map_or_else(|| id.mark(&change), |it| ChangeId::of_revocation(it.key));
         let request = match self.request(id, change).await? {
             Request::Change(id, change) if self.seating.is_some() => Request::Confirmed(id, change),
             request => request,

@@ -4,7 +4,7 @@
 //! that is run again may find its work done and send no change, so look-ups are confirmed too.
 
 use ridgeline_proof::catalogue::Cosignatures;
-use ridgeline_proof::{Hash, Name, PublicKey, Record, Seating, SignedSeating, codec};
+use ridgeline_proof::{Hash, KeyId, Name, PublicKey, Record, Seating, SignedSeating, codec};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -87,6 +87,12 @@ impl ChangeId {
     pub fn mark(self, content: &impl Serialize) -> Self {
         let hash = Hash::of(&codec::encode(&("ridgeline/1 mark", self, content)));
         Self(*hash.0.first_chunk().expect("a hash is longer than an id"))
+    }
+
+    /// The mark that seats confirm for as long as this key is revoked. A revocation is logged only once,
+    /// and a witness or an earlier command may have done that.
+    pub fn of_revocation(key: KeyId) -> Self {
+        Self(key.0)
     }
 }
 

@@ -8,6 +8,7 @@ use std::io;
 
 use futures_util::future::join_all;
 use ridgeline_durable::blocking;
+use ridgeline_proof::KeyId;
 use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
 use ridgeline_registry_client::limits::CONFIRMED_CHANGES_MAX;
 use ridgeline_registry_client::{ChangeId, Confirmation, Finding, Life, Question};
@@ -132,7 +133,10 @@ impl Node {
         let ledger = self.trusted_ledger().ok()?;
         match matter {
             Matter::Done(mut marks) => {
-                marks.retain(|mark| ledger.has_done(*mark));
+                // See `ChangeId::of_revocation`.
+                marks.retain(|mark| {
+                    ledger.has_done(*mark) || ledger.tables.is_revoked(KeyId(mark.0))
+                });
                 Some(Finding::Done(marks))
             }
             Matter::Question(question) => {

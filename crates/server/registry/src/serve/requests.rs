@@ -252,9 +252,13 @@ impl Desk {
 
     /// The seats are asked while the witnesses are, so their word adds no round trip.
     async fn acknowledge(&self, asker: &Asker, duty: Duty) -> Result<Answer, Unanswered> {
+        let mark = match duty {
+            Duty::Revocation(key) => Some(ChangeId::of_revocation(key)),
+            _ => asker.mark,
+        };
         let witnessed = async { duty.fulfil(&self.node).await.map_err(Unanswered::from) };
         let answer = async {
-            let Some(mark) = asker.mark.filter(|_| asker.wants_confirmation) else {
+            let Some(mark) = mark.filter(|_| asker.wants_confirmation) else {
                 return Ok(Answer::Done);
             };
             Ok(Answer::Confirmed(self.node.confirmer.change(mark).await.ok_or(NotLeading)?))
