@@ -36,6 +36,20 @@ The same kind had three more members. The model shows each, as a weaker rule tha
   So until a seating is settled, whoever gathers words also checks that the rest of each earlier panel cannot acknowledge. That alone failed three steps later, when another change settled
   the seating among witnesses that still lacked the revocation. So that change counts only holders with the same revocations as its asker.
 
+## The model
+
+`r` is a replica and `o` an origin. One after `-` leaves, one after `+` joins, and `101r` is drained and resumed. The usual tests have panels up to 3 and 3, and changes among up to four.
+`RIDGELINE_PANELS='r r r -o +o' cargo test --release -p ridgeline-witness nor_in_given -- --ignored` explores a larger one, at about 10,000 states a second on a busy machine.
+
+| Panel | States | Result |
+|---|--:|---|
+| `r r r o o o o` | 1.3 million | Holds |
+| `r r r r o o o` | 1.6 million | Holds |
+| `r r r -o -o` | 2.0 million | Holds |
+| `r r r -o +o` | 3.1 million | Holds. It failed twice first |
+| `r r r 101r` | 6.5 million | The same |
+| `r r r -o -o -o`, `r r r o +o`, `r r r o -o`, `r r -r +r o`, 5 and 3 | | Not run to their end. Since the last two above found holes, these should be |
+
 ## A stolen witness
 
 A lease and a change must share two witnesses, so that one is honest.
