@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs;
+#[cfg(unix)]
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -18,8 +19,7 @@ pub fn unfinished(files: &[PathBuf]) -> HashSet<PathBuf> {
     if let Some((newest, _)) = before.iter().flatten().max() {
         std::thread::sleep(STILL_TIME.saturating_sub(newest.elapsed().unwrap_or_default()));
     }
-    let open = open_for_writing(files);
-    let is_open = |file: &Path| identity(file).is_some_and(|identity| open.contains(&identity));
+    let is_open = open_for_writing(files);
     let unfinished =
         files.iter().zip(before).filter(|(file, before)| is_open(file) || look(file) != *before);
     unfinished.map(|(file, _)| file.clone()).collect()
@@ -30,12 +30,14 @@ fn look(file: &Path) -> Option<(SystemTime, u64)> {
     Some((metadata.modified().ok()?, metadata.len()))
 }
 
+#[cfg(unix)]
 fn identity(file: &Path) -> Option<(u64, u64)> {
     fs::metadata(file).ok().map(|metadata| (metadata.dev(), metadata.ino()))
 }
 
-/// Unless this is root, it sees only its own user's processes.
-fn open_for_writing(files: &[PathBuf]) -> HashSet<(u64, u64)> {
+/// Tells which of `files` a process has open for writing. Unless this is root, it sees only its own user's processes.
+#[cfg(unix)]
+fn open_for_writing(files: &[PathBuf]) -> impl Fn(&Path) -> bool {
     const OWNER_MAY_WRITE: u32 = 0o200;
     let list = |folder: PathBuf| {
         fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
@@ -47,5 +49,19 @@ fn open_for_writing(files: &[PathBuf]) -> HashSet<(u64, u64)> {
         fs::symlink_metadata(link).is_ok_and(|link| link.mode() & OWNER_MAY_WRITE != 0)
             && fs::read_link(link).is_ok_and(|file| names.contains(&file.file_name()))
     };
-    descriptors.filter(writes_one).filter_map(|link| identity(&link)).collect()
+    let open: HashSet<_> =
+        descriptors.filter(writes_one).filter_map(|link| identity(&link)).collect();
+    move |file| identity(file).is_some_and(|identity| open.contains(&identity))
+}
+
+/// Windows refuses to open such a file for a reader that will not share it with writers.
+#[cfg(windows)]
+fn open_for_writing(_: &[PathBuf]) -> impl Fn(&Path) -> bool {
+    use std::os::windows::fs::OpenOptionsExt;
+    const FILE_SHARE_READ: u32 = 1;
+    const ERROR_SHARING_VIOLATION: i32 = 32;
+    |file| {
+        let opened = fs::File::options().read(true).share_mode(FILE_SHARE_READ).open(file);
+        opened.is_err_and(|error| error.raw_os_error() == Some(ERROR_SHARING_VIOLATION))
+    }
 }
