@@ -18,6 +18,8 @@ link_packs() { for number in $(seq 2 "$packs"); do ln "$1" "$2/$number.pak"; don
 start_cluster --registries 1 --origins 1 --cores 1 --edges 1
 for version in 0 1; do
   target/release/examples/game_build tight "$scratch/$version" $version
+  # Once the origin has the pack, it needs no room for the links.
+  "$ridgeline" publish "$scratch/$version/00/00/0.pak" /studio/$version.pak >/dev/null
   link_packs "$scratch/0/00/00/0.pak" "$scratch/$version"
   timed "publish $version" "$ridgeline" publish "$scratch/$version" /studio/$version --channel /studio/stable
 done
