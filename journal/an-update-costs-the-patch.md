@@ -75,11 +75,25 @@ Chunks whose bytes are evenly spread, and that are either new or moved as they w
 
 The looser bound lost, since every player pays its 1.5%, and another zip file may cost more.
 
+| Later change, on a busy Zen 5 | Gain, from one or two runs |
+|---|---|
+| Cut a long file in stretches on all cores, guess its cuts from the base, and sign from the same pass. These were not timed apart | A patch to 1 GB: 9.5 to 7.5 processor seconds, and 3.6 to 2.1 s |
+| Grow no buffer for a short file, in the scan or the search for keys. A quarter of the samples were in glibc's allocator lock | A patch to 100,000 files: 87-103 to 46-49 processor seconds |
+
+A FastCDC cut depends on the byte after it. So a guessed chunk counts only once the next has matched too, or a release would depend on its base.
+
+## Memory
+
+An update held both manifests, encoded and decoded. Now the installed one stays on the disk and is decoded through a window, and the new one's bytes are freed once they are stored.
+With 100,000 files that took 208 MB to 172. Running steps side by side (the record and the manifest, the read-back and the sync, the two last checks) gained 20% of an update on tmpfs,
+but nothing that could be told from noise on ext4.
+
 ## What is left
 
 - **Publishing many small files** still compresses and sends every block, since each has an edited file. Keeping the old frames would make a release depend on its base, and a rerun must
-  give the same bytes. Shorter frames would lengthen every first install. Neither was built. About half of what is sent is the files' names.
-- **Publishing a pack** still reads it four times: to cut it, for its blocks, for the upload and for the last check. Cutting is only 14% of the time, so predicting cuts from the base was not built.
+  give the same bytes. Shorter frames would lengthen every first install. A frame must unpack to exactly its chunks, so an overlay of edits needs a format that launchers of 0.3.1 refuse. None was built. zstd is now about half of the time.
+- **Publishing a pack** still reads it over three times: to cut it, for its changed blocks, to cut it again into the longer chunks of origins, and for the last check. One size of chunk for both would save a pass.
 - **An update of many files** still decodes two manifests, checks every path twice and writes the whole record twice. A record of changed rows would end most of that.
-- **Memory:** two manifests are held both encoded and decoded, which is about 4.6 MB for each GB of the game. Less needs a manifest that is read in place.
+- **Memory:** two decoded manifests take about 2.3 MB for each GB of the game, and a first install also lists every chunk's place. `Places::find` is two thirds of the time of its plan.
+- **Nothing to do** once took the full plan with 200,000 files, and wrote nothing. The likely cause is one time of change that was by chance a multiple of 10 ms, which is never believed. Hashing such a file in `untouched` would do.
 - **Windows** was tried only under Wine. NTFS fills a file with zeros up to a write far ahead, which a fast download beside a slow copy may cause. ReFS's block cloning is not used.
