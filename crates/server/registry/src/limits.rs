@@ -344,8 +344,12 @@ pub const LAG_ROUND_TRIPS: u32 = (LAG_BYTES >> 12) as u32;
 /// A commit of this many names is paced while another publisher is at work. A batch of small files has fewer.
 pub const BULK_NAMES_MIN: usize = NAMES_MAX / 4;
 
-/// That pace, for all publishers together: 25,000 names a second. See journal/taking-uploads.md.
-pub const BULK_TIME_PER_NAME: Duration = Duration::from_micros(40);
+/// All such commits together then take one part in this many of the leader's time to apply changes. See
+/// journal/taking-uploads.md.
+pub const BULK_SHARE: u32 = 5;
+
+/// A commit that took longer than this for each name has waited for the disk, and must not slow the next.
+pub const APPLY_TIME_PER_NAME_MAX: Duration = Duration::from_micros(50);
 
 /// A publisher is at work for this long after a commit.
 pub const NEIGHBOUR_MEMORY: Duration = Duration::from_secs(10);

@@ -1,5 +1,7 @@
 //! Bounds the work that is in the log and not yet applied. Publishers take turns at it.
 
+use std::time::Duration;
+
 use parking_lot::Mutex;
 use ridgeline_control::Peer;
 use ridgeline_proof::Label;
@@ -7,7 +9,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
 
 use super::Lines;
-use crate::limits::{BACKLOG_NAMES_MAX, BULK_NAMES_MIN, BULK_TIME_PER_NAME, NEIGHBOUR_MEMORY};
+use crate::limits::{BACKLOG_NAMES_MAX, BULK_NAMES_MIN, BULK_SHARE, NEIGHBOUR_MEMORY};
 
 pub(super) struct Backlog {
     room: Semaphore,
@@ -28,7 +30,7 @@ struct BulkPace {
 
 impl BulkPace {
     /// When a commit of so many `names` that comes `now` may go on.
-    fn start(&mut self, now: Instant, publisher: &Label, names: usize) -> Instant {
+    fn start(&mut self, now: Instant, publisher: &Label, names: usize, work: Duration) -> Instant {
         if self.recent[0].as_ref().is_some_and(|(last, _)| last != publisher) {
             self.recent.swap(0, 1);
         }
@@ -38,7 +40,7 @@ impl BulkPace {
             return now;
         }
         let start = self.next_start.map_or(now, |next| next.max(now));
-        self.next_start = Some(start + BULK_TIME_PER_NAME * names as u32);
+        self.next_start = Some(start + BULK_SHARE * work);
         start
     }
 }
@@ -55,15 +57,15 @@ impl Default for Backlog {
 }
 
 impl Backlog {
-    /// Waits until a publisher may add so many `names`.
-    pub(super) async fn pace(&self, publisher: &Label, names: usize) {
+    /// Waits until a publisher may add so many `names`, which take `work` to apply.
+    pub(super) async fn pace(&self, publisher: &Label, names: usize, work: Duration) {
         // One at a time, or a publisher could book all the starts far ahead.
         let _first = match names < BULK_NAMES_MIN {
             true => None,
             false => Some(self.bulk_lines.alone(publisher.clone()).await),
         };
         let now = Instant::now();
-        let start = self.bulk.lock().start(now, publisher, names);
+        let start = self.bulk.lock().start(now, publisher, names, work);
         if start > now {
             sleep_until(start).await;
         }
@@ -92,18 +94,19 @@ mod tests {
         let [bulk, small] = ["bulk", "small"].map(|name| name.parse().unwrap());
         let mut pace = BulkPace::default();
         let now = Instant::now();
+        let work = Duration::from_millis(40);
         let later = now + NEIGHBOUR_MEMORY;
         for (at, publisher, names, expected) in [
             (now, &bulk, 4000, now),
             (now, &bulk, 4000, now),
             (now, &small, 1, now),
             (now, &bulk, 4000, now),
-            (now, &bulk, 4000, now + 4000 * BULK_TIME_PER_NAME),
+            (now, &bulk, 4000, now + BULK_SHARE * work),
             (now, &small, 1, now),
             (later, &bulk, 4000, later),
             (later, &bulk, 4000, later),
         ] {
-            assert_eq!(pace.start(at, publisher, names), expected);
+            assert_eq!(pace.start(at, publisher, names, work), expected);
         }
     }
 

@@ -60,7 +60,9 @@ impl Desk {
         if let Change::Commit(commit) | Change::Publish(commit, _) = &change
             && let Peer::Publisher(key) = &asker.peer
         {
-            asker.wait(self.backlog.pace(key.publisher(), commit.bindings.len())).await?;
+            let count = commit.bindings.len();
+            let work = self.node.state.time_to_apply(count);
+            asker.wait(self.backlog.pace(key.publisher(), count, work)).await?;
         }
         let kind = match change {
             Change::Commit(_) | Change::Publish(..) | Change::SignAgain(_) => pace::Kind::Commit,

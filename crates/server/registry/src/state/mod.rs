@@ -63,6 +63,7 @@ use self::rules::{Draft, Failure};
 use self::sections::Sections;
 pub(crate) use self::served::{Page, ServedBook};
 use crate::limits::DIGESTS_KEPT;
+use crate::limits::{APPLY_TIME_PER_NAME_MAX, BULK_NAMES_MIN};
 use crate::raft::{LogEntry, StoredMembership};
 
 /// The latest rules that this program can apply. Version 0.2 has level 0, and 0.3 has level 1. A
@@ -99,6 +100,8 @@ pub(crate) struct State {
     saved: ArcSwap<Ledger>,
     saving: Mutex<()>,
     unsaved_bytes: AtomicUsize,
+    /// What each entry of the last large change took to apply.
+    time_per_entry: Mutex<Duration>,
     logs: Logs,
     index: ArcSwap<Index>,
     /// Where the index is, if not at [`INDEX`].
@@ -163,6 +166,7 @@ impl State {
             ledger: ArcSwap::default(),
             saving: Mutex::default(),
             unsaved_bytes: AtomicUsize::new(0),
+            time_per_entry: Mutex::default(),
             logs,
             index: ArcSwap::from_pointee(index),
             trial_index,
@@ -281,7 +285,12 @@ impl State {
                 }
                 EntryPayload::Normal(change) => {
                     self.unsaved_bytes.fetch_add(change.len(), Ordering::Relaxed);
+                    let (began, size) = (Time::now(), ledger.catalogue.size);
                     outcome = self.apply_change(&mut ledger, change)?;
+                    let entries = ledger.catalogue.size - size;
+                    if entries >= BULK_NAMES_MIN as u64 {
+                        *self.time_per_entry.lock() = (Time::now() - began) / entries as u32;
+                    }
                 }
             }
             ledger.applied = Some(entry.log_id.clone());
@@ -289,6 +298,11 @@ impl State {
             self.announce(Arc::new(ledger));
             Ok(outcome)
         })
+    }
+
+    /// About how long a commit of so many names takes to apply.
+    pub(crate) fn time_to_apply(&self, names: usize) -> Duration {
+        (*self.time_per_entry.lock()).min(APPLY_TIME_PER_NAME_MAX) * names as u32
     }
 
     /// Makes `ledger` durable, unless a later one is already.
