@@ -252,9 +252,9 @@ impl Outline {
         Some(*start?..*end?).filter(|_| leaves.start <= leaves.end)
     }
 
-    /// Roughly the memory that this takes.
+    /// Roughly the memory that this takes, with its allocations and its slot in the cache.
     pub(super) fn memory_bytes(&self) -> u64 {
-        (256 + 100 * self.hashes.len() + size_of_val(&self.map.0[..])) as u64
+        (1024 + 100 * self.hashes.len() + size_of_val(&self.map.0[..])) as u64
     }
 }
 
