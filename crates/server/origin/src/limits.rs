@@ -127,15 +127,18 @@ pub const REPAIR_PAUSE_MAX: Duration = Duration::from_secs(30);
 /// Fetches from peers that run side by side. Each holds two trees in memory.
 pub const REPAIR_LINKS: usize = 3;
 
-/// A peer is far from this round trip on. Each fetch from it then takes up to [`STRIPES_MAX`] connections.
+/// A peer is far from this round trip on. Each fetch from it then takes up to [`FAR_STRIPES_MAX`] connections.
 pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(100);
 
 /// A fetch from a nearer peer takes as many connections as it needs for this rate, judging by its first
 /// tree. Together the fetches then fill 10 Gbit/s.
 pub const FETCH_BYTES_PER_SECOND: f64 = 1.25e9 / REPAIR_LINKS as f64;
 
-/// Enough to copy a full tree within a minute from 400 ms away, at 2% loss under CUBIC.
+/// But no more than these.
 pub const STRIPES_MAX: usize = 8;
+
+/// Enough to copy a full tree within a minute from 400 ms away, at 2% loss under CUBIC.
+pub const FAR_STRIPES_MAX: usize = 20;
 
 /// No tree is cut finer than this, since the peer reads its header for each stripe.
 pub const STRIPE_BYTES_MIN: u32 = 128 << 10;

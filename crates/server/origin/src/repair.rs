@@ -21,8 +21,8 @@ use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, 
 use tokio::time::{Instant, sleep};
 
 use crate::limits::{
-    FAR_ROUND_TRIP, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX, STRIPE_BYTES_MIN,
-    STRIPES_MAX, TWIN_BYTES_MIN, TWIN_PAUSE,
+    FAR_ROUND_TRIP, FAR_STRIPES_MAX, PEER_TIME_MAX, REPAIR_LINKS, REPAIR_PAUSE, REPAIR_PAUSE_MAX,
+    STRIPE_BYTES_MIN, TWIN_BYTES_MIN, TWIN_PAUSE,
 };
 use crate::store::{Arrival, Borrower, Commit, Flaw, Incoming, TreeRow, hooks, span};
 use crate::stripes::{self, Stripes};
@@ -247,7 +247,7 @@ impl Pass<'_> {
             let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
             absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
         }
-        let mut links_max = STRIPES_MAX;
+        let mut links_max = FAR_STRIPES_MAX;
         let mut after_first = Vec::new();
         if link.round_trip() < FAR_ROUND_TRIP {
             links_max = 1;
