@@ -42,8 +42,8 @@ impl Demand {
         let lengths =
             commit.bindings.iter().map(|binding| binding.length).fold(0, u64::saturating_add);
         let mut weights = None;
-        if counted(ledger, &quota).saturating_add(lengths) > quota.live.bytes || ledger.has_claims()
-        {
+        let taken = counted(ledger, &quota).saturating_add(ledger.claimed_bytes(&account.name));
+        if taken.saturating_add(lengths) > quota.live.bytes {
             weights =
                 Some(receipts_for(ledger, commit).filter_map(|receipt| receipt.weight).collect());
         }

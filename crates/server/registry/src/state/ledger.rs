@@ -134,10 +134,6 @@ impl Ledger {
         Hash::of(&bytes)
     }
 
-    pub(crate) fn has_claims(&self) -> bool {
-        !self.claims.is_empty()
-    }
-
     pub(crate) fn balance(&self, publisher: &Label) -> Balance {
         self.balances.get(publisher).copied().unwrap_or_default()
     }

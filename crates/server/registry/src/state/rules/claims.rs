@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Draft, Failure};
 use crate::limits::{CLAIM_IDLE_SECONDS, CLAIMS_PER_PUBLISHER_MAX};
+use crate::state::Ledger;
 
 /// What is left of a claim.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +23,14 @@ pub(in crate::state) struct Reservation {
     claim: UploadClaim,
     /// The claim, or its latest commit.
     last: Act,
+}
+
+impl Ledger {
+    /// The lengths that a publisher's claims have reserved, lapsed or not.
+    pub(crate) fn claimed_bytes(&self, publisher: &Label) -> u64 {
+        let own = self.claims.values().filter(|reservation| reservation.publisher == *publisher);
+        own.map(|reservation| reservation.claim.added.bytes).fold(0, u64::saturating_add)
+    }
 }
 
 impl Draft<'_> {
