@@ -14,6 +14,6 @@ Tens of thousands of rented hosts would each have that key.
 A request with no length has an empty body by HTTP's rules, and one with `Content-Range` or an encoding has other bytes than its sender
 means. A name is bound for good, so all three are refused.
 
-**Not done.** Its rate has not been measured. A gateway sends eight large uploads at a time, each three times over. Cluster tests kill a
-gateway and an origin under load, but `lab check` does not drive one. One valid token can take all of a gateway's connections, and fill its
+**Not done.** Its rate has not been measured. A gateway sends eight large uploads at a time, each three times over.
+One valid token can take all of a gateway's connections, and fill its
 temporary folder.

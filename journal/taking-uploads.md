@@ -27,5 +27,37 @@ A statement that says `is_live` lets the name's expiry delete its channel.
 
 ## Neighbours
 
-A publisher must leave a sixteenth of its own bytes free, so the biggest is refused first. Turns by publisher at the
-backlog gained nothing measurable: where a small publish waits beside a bulk one is still unknown.
+A publisher must leave a sixteenth of its own bytes free, so the biggest is refused first. Three things were tried against a bulk publisher, beside
+which a small publish took 94-303 ms in place of 11:
+
+| Change | Gain |
+|---|---|
+| Publishers take turns at the backlog | None that could be measured |
+| Large commits get a fifth of the leader's time while another publisher is at work, and origins index in shorter steps | None by itself: 129-134 ms against 14-19 (Zen 3, shared host, 3 runs) |
+| A commit is weighed only if its own publisher's claims may fill the quota | Not measured on a quiet host |
+
+The guess that a small publish waits behind large ones was incomplete. While anyone had a claim, every commit read the catalogue's recent entries once for each receipt.
+
+## Repair from afar
+
+Only trees over 128 KiB were striped, so all small ones shared one connection: about 1.5 a second at 350 ms and 2% loss. Each stripe now goes to the connection
+that has been asked for least. At 400 ms and 2% loss, in single runs on a busy Zen 5:
+
+| Connections for each fetch | 400 trees of 100 kB, BBR | 300 of them, CUBIC | One of 6 MiB, CUBIC |
+|--:|--:|--:|--:|
+| 8 | 43 s | 63 s | 38 s |
+| 20 | 41 s | 48 s | 24 s |
+
+So connections are no longer the limit. Trees are still received in order, and each fetch waits for its slowest handshake.
+
+## Millions of trees
+
+A start reads rows on eight threads, and sorts their extents before it counts them: 2.1 s for a million trees after a crash, where 0.3.1 took 5.7 s on another host.
+It still grows with the trees, since redb checks every page. A start that does not would need the summary stored with each commit, redb's quick repair, and
+checksums on the tables that have none. The peak of 1.1 GB while a million trees arrive is not explained.
+
+The collector's batches had 4,096 trees, which can be four million files to erase in one commit. They now end at 8,192 files. The gain is not measured.
+
+## A cold tier
+
+It is not built.
