@@ -34,7 +34,7 @@ which a small publish took 94-303 ms in place of 11:
 |---|---|
 | Publishers take turns at the backlog | None that could be measured |
 | Large commits get a fifth of the leader's time while another publisher is at work, and origins index in shorter steps | None by itself: 129-134 ms against 14-19 (Zen 3, shared host, 3 runs) |
-| A commit is weighed only if its own publisher's claims may fill the quota | Not measured on a quiet host |
+| A commit is weighed only if its own publisher's claims may fill the quota | From 117 ms to 44 and 66, against 23 alone (busy Zen 5, development build) |
 
 The guess that a small publish waits behind large ones was incomplete. While anyone had a claim, every commit read the catalogue's recent entries once for each receipt.
 
