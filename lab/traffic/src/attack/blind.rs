@@ -1,7 +1,8 @@
 //! Floods from attackers who get no answer: what their threads share, and one thread's paced loop.
 
 use std::net::{SocketAddr, SocketAddrV4};
-use std::sync::atomic::Ordering;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,9 @@ const BURST_MIN: usize = 8;
 #[derive(Debug)]
 pub(super) struct Blind {
     streams: Vec<Stream>,
+    /// When the first thread began, and the packets of each stream that threads have taken on since.
+    started: OnceLock<Instant>,
+    sent: Vec<AtomicU64>,
     pid: u32,
     /// The ports by which its connections to parents, or to other replicas, are known.
     parent_ports: Vec<SocketAddr>,
@@ -43,6 +47,8 @@ impl Blind {
         ports: Vec<SocketAddrV4>,
     ) -> Self {
         let aimed = Self {
+            started: OnceLock::new(),
+            sent: streams.iter().map(|_| AtomicU64::new(0)).collect(),
             streams,
             pid,
             parent_ports: (cluster.nodes.iter().filter_map(|node| node.udp))
@@ -75,28 +81,31 @@ impl Blind {
         self.spoofs.then(|| Injector::new(copies)).transpose()
     }
 
-    /// One thread's share of every stream.
+    /// Sends whatever is due, so that a thread with time makes up for one that has none.
     pub fn run(&self, injector: Option<Injector>, (plan, intel, progress): &Shared) -> Result<()> {
         let copies = injector.as_ref().map_or(1, Injector::copies);
         let mut spoofer = injector.map(Spoofer::new);
         let mut plain = Plain::new()?;
-        let (streams, threads) = (&self.streams, plan.threads as f64);
+        let Self { streams, sent, .. } = self;
         let (mut forge, mut payloads) = (Forge::new(intel), vec![Vec::new(); BATCH]);
-        let (started, mut sent) = (Instant::now(), vec![0_u64; streams.len()]);
+        let started = *self.started.get_or_init(Instant::now);
         while progress.goes_on(plan, started) {
             // A thread that cannot keep up still sends the kinds in proportion.
-            let reached = |at: usize| sent[at] as f64 * threads / streams[at].rate as f64;
+            let reached =
+                |at: usize| sent[at].load(Ordering::Relaxed) as f64 / streams[at].rate as f64;
             let Some(at) = (0..sent.len()).min_by(|&a, &b| reached(a).total_cmp(&reached(b)))
             else {
                 break;
             };
             let (Stream { kind, rate }, behind) =
                 (streams[at], started.elapsed().as_secs_f64() - reached(at));
-            let due = (behind * rate as f64 / threads).ceil() as usize;
+            let due = (behind * rate as f64).ceil() as usize;
+            let payloads = &mut payloads[..due.div_ceil(copies).min(BATCH)];
+            let taken_on = payloads.len() * copies;
+            sent[at].fetch_add(taken_on as u64, Ordering::Relaxed);
             if due < BURST_MIN * copies {
                 thread::sleep(Duration::from_micros(100));
             }
-            let payloads = &mut payloads[..due.div_ceil(copies).min(BATCH)];
             for payload in &mut *payloads {
                 payload.clear();
                 match kind {
@@ -113,7 +122,7 @@ impl Blind {
                 Some(spoofer) => spoofer.send(kind, &self.targets.read(), payloads)?,
                 None => plain.send(kind, self.targets.read().ports[0], payloads)?,
             };
-            sent[at] += count as u64;
+            sent[at].fetch_sub((taken_on - count) as u64, Ordering::Relaxed);
             progress.sent.fetch_add(count as u64, Ordering::Relaxed);
             progress.forged.fetch_add(count as u64, Ordering::Relaxed);
         }

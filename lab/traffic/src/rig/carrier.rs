@@ -3,27 +3,31 @@
 //! Once it has grown to its load it allocates nothing. The players share this process, and their
 //! changes to its memory would otherwise hold the lines up.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, HashMap};
+use std::collections::HashMap;
 use std::io::IoSlice;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use memmap2::{Advice, MmapMut};
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use tun_rs::SyncDevice;
 
+use super::calendar::Calendar;
 use super::segments::Send;
 use super::{Carried, Lines, player_number};
 use crate::line::Line;
 
 /// How often it looks at its device. The server never has to wake it. Each sleep costs up to 30 µs
 /// in a virtual machine, and a packet is half of this late on average.
-const TICK: Duration = Duration::from_micros(400);
+const TICK_MIN: Duration = Duration::from_micros(400);
 
-/// Sends that are read, or parts that are delivered, before the other direction has a turn.
+/// The same if every line takes at least twice as long over one packet.
+const TICK_MAX: Duration = Duration::from_micros(800);
+
+/// Sends that are read before the other direction has a turn.
 const BATCH: usize = 64;
 
 /// Packets that reach a player together, and so share an acknowledgement: every second one gets
@@ -33,7 +37,8 @@ const PACKETS_JOINED: usize = 2;
 /// Room for the largest send, with the device's header.
 const SEND_BYTES_MAX: usize = 65 << 10;
 
-const BLOCK_BYTES: usize = 1 << 20;
+/// One huge page.
+const BLOCK_BYTES: usize = 2 << 20;
 
 pub(super) struct Carrier {
     kinds: Lines,
@@ -43,26 +48,24 @@ pub(super) struct Carrier {
     /// By address, each with its round trip. There are at most a million addresses.
     lines: HashMap<u32, (Line, Duration)>,
     /// The lines' queues bound how many there are, and so how many blocks.
-    on_the_way: BinaryHeap<Reverse<Part>>,
+    on_the_way: Calendar<Part>,
     blocks: Vec<Block>,
     /// The block that is being filled.
     open: usize,
-    parts_made: u64,
 }
 
 /// Sends, one after another.
 struct Block {
-    bytes: Box<[u8]>,
+    bytes: MmapMut,
     filled: usize,
     /// The parts of them that are still on the way.
     parts: usize,
 }
 
-/// Packets of one send that arrive together. Parts sort by when they are due, and then in order.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Packets of one send that arrive together.
+#[derive(Clone, Copy)]
 struct Part {
     due: Time,
-    number: u64,
     block: usize,
     send_start: usize,
     send_end: usize,
@@ -78,23 +81,26 @@ impl Part {
 
 impl Block {
     fn new() -> Self {
-        Self { bytes: vec![0; BLOCK_BYTES].into(), filled: 0, parts: 0 }
+        let bytes = MmapMut::map_anon(BLOCK_BYTES).expect("the lines need memory");
+        // With small pages the lines only cost more.
+        let _ = bytes.advise(Advice::HugePage);
+        Self { bytes, filled: 0, parts: 0 }
     }
 }
 
 impl Carrier {
     /// Players whose numbers are `players` apart get lines that are alike.
     pub fn new(kinds: Lines, players: usize, device: SyncDevice) -> Self {
+        let tick = (kinds.shortest_packet_time() / 2).clamp(TICK_MIN, TICK_MAX);
         Self {
             kinds,
             players,
             device,
             random: fastrand::Rng::new(),
             lines: HashMap::new(),
-            on_the_way: BinaryHeap::new(),
+            on_the_way: Calendar::new(Time::now(), tick),
             blocks: vec![Block::new()],
             open: 0,
-            parts_made: 0,
         }
     }
 
@@ -103,11 +109,10 @@ impl Carrier {
         while !stop.load(Ordering::Relaxed) {
             let mut carried = carried.lock();
             let read = (0..BATCH).take_while(|_| self.read(&mut carried)).count();
-            let delivered =
-                (0..BATCH).take_while(|_| self.deliver(&mut headers, &mut carried)).count();
+            self.deliver(&mut headers, &mut carried);
             drop(carried);
-            if read.max(delivered) < BATCH {
-                thread::sleep(TICK);
+            if read < BATCH {
+                thread::sleep(self.on_the_way.next() - Time::now());
             }
         }
     }
@@ -140,22 +145,24 @@ impl Carrier {
                     part.due = due;
                 }
                 _ => {
-                    self.parts_made += 1;
                     block.parts += 1;
                     let next = Part {
                         due,
-                        number: self.parts_made,
                         block: self.open,
                         send_start,
                         send_end,
                         first_packet: packet,
                         packets: 1,
                     };
-                    self.on_the_way.extend(latest.replace(next).map(Reverse));
+                    if let Some(part) = latest.replace(next) {
+                        self.on_the_way.add(part.due, part);
+                    }
                 }
             }
         }
-        self.on_the_way.extend(latest.map(Reverse));
+        if let Some(part) = latest {
+            self.on_the_way.add(part.due, part);
+        }
         true
     }
 
@@ -172,21 +179,17 @@ impl Carrier {
         self.blocks[self.open].filled = 0;
     }
 
-    /// Hands over the next part, if it is due.
-    fn deliver(&mut self, headers: &mut Vec<u8>, carried: &mut Carried) -> bool {
-        let now = Time::now();
-        let Some(&Reverse(part)) = self.on_the_way.peek().filter(|next| next.0.due <= now) else {
-            return false;
-        };
-        self.on_the_way.pop();
-        let block = &mut self.blocks[part.block];
-        block.parts -= 1;
-        let send = Send::parse(&block.bytes[part.send_start..part.send_end]);
-        let rest = send.expect("it was parsed before").cut(part.packets(), headers);
-        // A packet that the kernel will not take is one more loss.
-        let _ = self.device.send_vectored(&[IoSlice::new(headers), IoSlice::new(rest)]);
-        carried.lateness += now - part.due;
-        carried.parts += 1;
-        true
+    /// Hands over the parts of one tick, if that is over.
+    fn deliver(&mut self, headers: &mut Vec<u8>, carried: &mut Carried) {
+        for part in self.on_the_way.take(Time::now()).into_iter().flatten() {
+            let block = &mut self.blocks[part.block];
+            block.parts -= 1;
+            let send = Send::parse(&block.bytes[part.send_start..part.send_end]);
+            let rest = send.expect("it was parsed before").cut(part.packets(), headers);
+            carried.lateness += Time::now() - part.due;
+            carried.parts += 1;
+            // A packet that the kernel will not take is one more loss.
+            let _ = self.device.send_vectored(&[IoSlice::new(headers), IoSlice::new(rest)]);
+        }
     }
 }

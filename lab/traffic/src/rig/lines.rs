@@ -47,6 +47,11 @@ impl Lines {
         Duration::from_secs_f64(millis / 1e3)
     }
 
+    /// How long the fastest line takes over a full packet.
+    pub(super) fn shortest_packet_time(&self) -> Duration {
+        time_on_line(1500, self.line_rate.most)
+    }
+
     /// The most content that a player's line can carry, in bytes a second.
     pub fn capacity(&self, player: usize) -> f64 {
         self.megabits(player) * 1e6 / 8.0 * CONTENT_SHARE

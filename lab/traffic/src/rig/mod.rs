@@ -10,6 +10,7 @@
 //! It needs root, `ip`, `tc`, `ethtool`, `nsenter` and `chrt`. It changes nothing outside its own
 //! namespaces, and they end with the process however that ends.
 
+mod calendar;
 mod card;
 mod carrier;
 mod last_mile;
