@@ -13,9 +13,12 @@ struct Launcher {
 }
 
 impl Launcher {
-    /// Compiles the example against the shared library that Cargo put beside this test.
     fn build() -> Self {
-        let overlay = Overlay::start_with(|plan| (plan.registries, plan.origins) = (1, 1));
+        Self::build_for(Overlay::start_with(|plan| (plan.registries, plan.origins) = (1, 1)))
+    }
+
+    /// Compiles the example against the shared library that Cargo put beside this test.
+    fn build_for(overlay: Overlay) -> Self {
         let (program, this) = (overlay.path("launcher"), std::env::current_exe().unwrap());
         let libraries = text(this.parent().unwrap());
         let mut cc = Command::new("cc");
@@ -244,4 +247,16 @@ fn a_c_program_has_its_place_in_a_rollout() {
         assert!(run("update").status.success());
         assert_eq!(fs::read_to_string(launcher.overlay.path(&id).join("game")).unwrap(), version);
     }
+}
+
+#[test]
+fn a_c_program_downloads_by_datagrams_or_around_a_path_that_drops_them() {
+    let Launcher { overlay, program } = Launcher::build_for(Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.edges) = (1, 1, 1);
+    }));
+    overlay.check_paths(|settings, name| {
+        let mut command = Command::new(&program);
+        command.current_dir(overlay.path("")).args([settings, "read", name, "0", "2000000"]);
+        command.output().unwrap().stdout
+    });
 }

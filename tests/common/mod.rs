@@ -6,6 +6,7 @@
 pub mod cache;
 #[cfg(unix)]
 pub mod failures;
+pub mod middlebox;
 mod mount;
 pub mod outages;
 

@@ -117,6 +117,23 @@ fn a_game_is_published_installed_updated_and_repaired_over_each_transport() {
 }
 
 #[test]
+fn the_c_library_downloads_by_datagrams_or_around_a_path_that_drops_them() {
+    let (overlay, library) = (start(), built("ridgeline_ffi.dll"));
+    let source = "crates/player/ffi/examples/launcher.c";
+    compile(
+        &overlay.path("launcher.exe"),
+        &[source, "-Icrates/player/ffi/include", text(&library)],
+    );
+    fs::copy(&library, overlay.path("ridgeline_ffi.dll")).unwrap();
+    overlay.check_paths(|settings, name| {
+        let line = format!("{settings} get {name} {settings}.got");
+        let output = overlay.wine("launcher.exe", &line).output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        fs::read(overlay.path(&format!("{settings}.got"))).unwrap()
+    });
+}
+
+#[test]
 fn an_edit_that_keeps_length_and_time_is_seen() {
     let overlay = start();
     overlay.write("build/rules", "gold=100");

@@ -2,7 +2,6 @@
 
 mod addresses;
 mod certificates;
-mod middlebox;
 #[cfg(feature = "program-tests")]
 mod namespaces;
 mod paths;

@@ -5,11 +5,11 @@ use std::num::NonZeroU64;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use ridgeline_client::{Client, Config, Name};
+use ridgeline_client::{Client, Config, Name, Via};
 use tokio::runtime::Runtime;
 
-use super::middlebox::{Middlebox, Treatment};
 use super::smallest;
+use crate::common::middlebox::{Middlebox, Treatment};
 use crate::common::{BINARY, Overlay, eventually, noise};
 
 const NAME: &str = "/studio/patch";
@@ -112,6 +112,36 @@ fn a_download_goes_on_by_tcp_when_its_path_begins_to_drop_them() {
 fn a_download_keeps_to_datagrams_when_its_port_or_its_address_changes() {
     for treatment in [Treatment::Rebind, Treatment::Move] {
         assert_eq!(through(IPV4, Treatment::Pass, treatment), ("udp", 1));
+    }
+}
+
+#[test]
+fn a_path_that_throttles_datagrams_is_left_for_tcp() {
+    assert_eq!(through(IPV4, Treatment::Throttle, Treatment::Throttle), ("tcp", 1));
+}
+
+#[test]
+fn a_large_download_from_a_near_edge_goes_by_tcp_unless_that_is_blocked() {
+    let overlay = lone_edge();
+    let sent = || overlay.metrics("edge-0").unwrap().sum("udp_sent_bytes") as usize;
+    for treatment in [Treatment::Pass, Treatment::BlockTcp] {
+        let mut config = Config::of(overlay.config()).unwrap();
+        let runtime = Runtime::new().unwrap();
+        let middlebox = runtime.block_on(Middlebox::start(IPV4, config.edges[0].udp, treatment));
+        config.edges[0].udp = middlebox.address;
+        let mut config = Config::new(config.anchor, config.edges);
+        config.via = Some(Via::Direct);
+        // On a busy machine the edge does not always seem near.
+        eventually("a download takes the expected way", || {
+            let before = sent();
+            let client = Client::new(config.clone()).unwrap();
+            let read = async { client.get(&NAME.parse().unwrap()).await?.to_vec().await };
+            assert!(runtime.block_on(read).unwrap() == patch());
+            match treatment {
+                Treatment::BlockTcp => client.report().edges[0].transport == "udp",
+                _ => client.report().edges[0].transport == "tcp" && sent() - before < 200_000,
+            }
+        });
     }
 }
 

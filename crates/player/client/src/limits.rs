@@ -267,6 +267,32 @@ pub const DATAGRAMS_FIRST_FOR: Duration = Duration::from_millis(100);
 /// The sessions of datagrams that a link may lose in quick succession. Then it keeps to a connection.
 pub const SESSIONS_LOST_MAX: u32 = 4;
 
+/// How long a connection that is to replace working datagrams may take to open, besides three round
+/// trips. Past it, datagrams are taken up again.
+pub const REPLACEMENT_WITHIN: Duration = Duration::from_millis(400);
+
+/// The time over which the rates of the two are measured, to compare them.
+pub const TRIAL_TIME: Duration = Duration::from_millis(1500);
+
+/// What the connection first gets to reach its rate, besides [`RATE_ROUND_TRIPS`].
+pub const TRIAL_START: Duration = Duration::from_millis(500);
+
+/// The share of the datagrams' rate with which it is kept behind a policer. Bursts are short there,
+/// and so dear for an edge.
+pub const POLICED_TRIAL_BAR: f64 = 0.8;
+
+/// The pause after such a trial that fails.
+pub const POLICED_TRIAL_EVERY: Duration = Duration::from_secs(120);
+
+/// How many times faster a connection must be on any other line.
+pub const ROUTINE_TRIAL_BAR: f64 = 1.5;
+
+/// How long datagrams flow there before the first trial, at least. It is at most twice that.
+pub const ROUTINE_TRIAL_AFTER: Duration = Duration::from_secs(60);
+
+/// The same before each further one. Trials so take half a percent of a long download.
+pub const ROUTINE_TRIAL_EVERY: Duration = Duration::from_secs(600);
+
 /// How long the data port may go unanswered before HTTP is tried too.
 pub const FALL_BACK_AFTER: Duration = Duration::from_millis(500);
 

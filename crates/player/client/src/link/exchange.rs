@@ -41,6 +41,10 @@ pub(super) struct Exchange {
     pub has_new_lengths: bool,
     /// Whether frames that anyone could have sent have turned out false.
     pub suspects_forgery: bool,
+    /// Set while datagrams are to make way for a connection, to the bytes a second that it must bring.
+    pub trial: Option<f64>,
+    /// Whether they have done so in vain.
+    pub has_tried_connection: bool,
     tally: Arc<Tally>,
     /// The last tick before which data had come.
     pub flowed: Time,
@@ -125,6 +129,8 @@ impl Exchange {
             sessions: watch::Sender::new(0),
             has_new_lengths: false,
             suspects_forgery: false,
+            trial: None,
+            has_tried_connection: false,
             writer: None,
             traffic: Traffic::default(),
             tally,

@@ -3,11 +3,13 @@
 //! A hello leaves first, and a connection follows shortly after unless it is answered. The same race
 //! is run again whenever a session is lost, which covers a NAT that changes ports, a change of
 //! network, an edge that restarts and a firewall that closes. Open asks carry on where they were.
+//!
+//! Working datagrams are left for a connection only on trial, and taken up again if it disappoints.
 
 use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,12 +22,13 @@ use tokio::time::{sleep, timeout};
 
 use super::carry::Carrier;
 use super::datagrams::{Ending, Greeted, Pace, greet};
+use super::doubt::Doubt;
 use super::exchange::Exchange;
 use super::opening::Opening;
 use super::{Plan, Transport};
 use crate::limits::{
-    DATAGRAMS_FIRST_FOR, DETOUR_FOR, REDIAL_FIRST, SESSIONS_LOST_MAX, STRIKES_CLEARED_BY_BYTES,
-    TICK,
+    DATAGRAMS_FIRST_FOR, DETOUR_FOR, RATE_ROUND_TRIPS, REDIAL_FIRST, REPLACEMENT_WITHIN,
+    SESSIONS_LOST_MAX, STRIKES_CLEARED_BY_BYTES, TICK, TRIAL_START, TRIAL_TIME,
 };
 
 /// What all of a client's links know about datagrams.
@@ -34,13 +37,18 @@ pub(crate) struct Datagrams {
     pace: Mutex<Pace>,
     /// Until then they are taken to be blocked, and no connection waits for them.
     blocked_until: Mutex<Time>,
-    /// Until then connections are known to do better, and no datagram is sent.
+    /// Until then connections are known to do better, and are tried first.
     outgrown_until: Mutex<Time>,
+    doubt: Mutex<Doubt>,
 }
 
 impl Datagrams {
     pub fn new(config: &crate::Config) -> Self {
         Self { pace: Mutex::new(Pace::new(config.line_rate)), ..Self::default() }
+    }
+
+    fn are_outgrown(&self) -> bool {
+        Time::now() < *self.outgrown_until.lock()
     }
 }
 
@@ -55,28 +63,34 @@ impl Journey<'_> {
     pub async fn run(&self) -> io::Result<()> {
         let mut sessions_lost = 0;
         let is_allowed = !self.plan.datagram_ports.is_empty()
-            && Time::now() >= *self.plan.datagrams.outgrown_until.lock()
             && self.exchange.lock().ticket.len() <= CREDENTIAL_BYTES_MAX;
+        let mut trial = self.plan.datagrams.are_outgrown().then_some(0.0);
         while is_allowed && sessions_lost < SESSIONS_LOST_MAX {
-            let Some(greeted) = Box::pin(self.race()).await? else { return Ok(()) };
+            let greeted = match trial.take() {
+                Some(bar) => Box::pin(self.try_connection(bar)).await?,
+                None => Box::pin(self.race()).await?,
+            };
+            let Some(greeted) = greeted else { return Ok(()) };
             let before = self.begin_session(&greeted);
             let began = Time::now();
-            let ending = greeted.carry(self.exchange, &self.plan.datagrams.pace).await;
+            let ending = tokio::select! {
+                biased;
+                never = self.doubt_datagrams() => never,
+                ending = greeted.carry(self.exchange, &self.plan.datagrams.pace) => ending,
+            };
             tracing::debug!(edge = self.plan.edge, "a session of datagrams is over: {ending:?}");
             let exchange = &mut *self.exchange.lock();
             let has_worked = exchange.traffic.received - before >= STRIKES_CLEARED_BY_BYTES;
             if has_worked || Time::now() - began >= DETOUR_FOR {
                 sessions_lost = 0;
             }
+            let bar = exchange.trial.take();
             match ending {
                 Ending::Failed(fault) => {
                     exchange.end(fault);
                     return Ok(());
                 }
-                Ending::Outgrown => {
-                    *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
-                    sessions_lost = SESSIONS_LOST_MAX;
-                }
+                Ending::Outgrown => trial = bar.or(Some(0.0)),
                 Ending::Flooded if exchange.traffic.received > before => {}
                 Ending::Silent if exchange.traffic.received == before => sessions_lost += 2,
                 Ending::Silent | Ending::Flooded | Ending::Forgotten => sessions_lost += 1,
@@ -86,35 +100,102 @@ impl Journey<'_> {
         Box::pin(self.connect_and_carry()).await
     }
 
-    /// Uses a connection until a hello is answered. `None` if the exchange has ended meanwhile.
+    /// Gives a hello a head start over a connection. `None` if the exchange has ended before any session.
     async fn race(&self) -> io::Result<Option<Greeted>> {
-        let in_turn = self.plan.datagram_ports.iter().zip(0..);
-        let greetings =
-            in_turn.map(|(&port, turn)| Box::pin(self.greet(port, REDIAL_FIRST * turn)));
-        let mut greeting = pin!(select_ok(greetings));
+        let mut greeting = pin!(self.greet_any());
         let blocked_until = &self.plan.datagrams.blocked_until;
         let is_blocked = Time::now() < *blocked_until.lock();
         let head_start = if is_blocked { Duration::ZERO } else { DATAGRAMS_FIRST_FOR };
-        let mut connection = pin!(self.connect_and_carry());
-        let greeted = match timeout(head_start, &mut greeting).await {
-            Ok(greeted) => greeted,
+        let connection = pin!(self.connect_and_carry());
+        match timeout(head_start, &mut greeting).await {
+            Ok(Some(greeted)) => Ok(Some(greeted)),
+            Ok(None) => connection.await.map(|()| None),
             Err(_) => {
                 *blocked_until.lock() = Time::now() + DETOUR_FOR;
-                tokio::select! {
-                    biased;
-                    greeted = greeting => greeted,
-                    ended = &mut connection => return ended.map(|()| None),
-                }
+                until_greeted(connection, greeting).await
             }
+        }
+    }
+
+    /// Like [`Self::race`], but no hello leaves if a connection opens and brings `bar` bytes a second.
+    async fn try_connection(&self, bar: f64) -> io::Result<Option<Greeted>> {
+        let mut connection = pin!(self.connect_and_carry());
+        let has_failed = tokio::select! {
+            biased;
+            ended = &mut connection => match ended {
+                Ok(()) => return Ok(None),
+                Err(_) => true,
+            },
+            () = self.disappointment(bar) => false,
         };
-        match greeted {
+        *self.plan.datagrams.outgrown_until.lock() = Time::ZERO;
+        self.plan.datagrams.doubt.lock().dispel(Time::now());
+        self.exchange.lock().has_tried_connection = true;
+        if has_failed {
+            return Box::pin(self.race()).await;
+        }
+        until_greeted(connection, self.greet_any()).await
+    }
+
+    /// Returns only if the connection that is being opened is late, or brings less than `bar`.
+    async fn disappointment(&self, bar: f64) {
+        let traffic = || (Time::now(), self.exchange.lock().traffic);
+        let round_trip = traffic().1.handshake.or(self.plan.dialler.round_trip).unwrap_or_default();
+        let mut ways = self.exchange.lock().sessions.subscribe();
+        if timeout(REPLACEMENT_WITHIN + 3 * round_trip, ways.changed()).await.is_err() {
+            return;
+        }
+        if bar > 0.0 {
+            sleep(TRIAL_START + RATE_ROUND_TRIPS * round_trip).await;
+            let (began, before) = traffic();
+            sleep(TRIAL_TIME).await;
+            let (now, after) = traffic();
+            let rate = (after.received - before.received) as f64 / (now - began).as_secs_f64();
+            tracing::debug!(edge = self.plan.edge, rate, bar, "a connection has had its trial");
+            if rate < bar {
+                return;
+            }
+        }
+        *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
+        pending().await
+    }
+
+    /// Tells the session when a connection is to have a trial.
+    async fn doubt_datagrams<T>(&self) -> T {
+        let Datagrams { pace, doubt, .. } = &*self.plan.datagrams;
+        let look = || {
+            let traffic = self.exchange.lock().traffic;
+            (traffic, pace.lock().flow(Time::now()))
+        };
+        loop {
+            let (before, flow_before) = look();
+            sleep(TRIAL_TIME).await;
+            let (after, flow) = look();
+            let is_hungry = before.drains == after.drains && after.queued > 0;
+            let trial = if !is_hungry || pace.lock().has_reached_limit() {
+                None
+            } else if self.plan.datagrams.are_outgrown() {
+                Some(0.0)
+            } else {
+                doubt.lock().weigh(flow_before, flow)
+            };
+            self.exchange.lock().trial = trial;
+        }
+    }
+
+    /// `None` if datagrams do not get through.
+    async fn greet_any(&self) -> Option<Greeted> {
+        let in_turn = self.plan.datagram_ports.iter().zip(0..);
+        let greetings =
+            in_turn.map(|(&port, turn)| Box::pin(self.greet(port, REDIAL_FIRST * turn)));
+        match select_ok(greetings).await {
             Ok((greeted, _)) => {
-                *blocked_until.lock() = Time::ZERO;
-                Ok(Some(greeted))
+                *self.plan.datagrams.blocked_until.lock() = Time::ZERO;
+                Some(greeted)
             }
             Err(error) => {
                 tracing::debug!(edge = self.plan.edge, "datagrams do not get through: {error}");
-                connection.await.map(|()| None)
+                None
             }
         }
     }
@@ -155,5 +236,17 @@ impl Journey<'_> {
             self.exchange.lock().handle_tick(Time::now());
         }
         pending().await
+    }
+}
+
+/// Uses a connection until a hello is answered. `None` if the exchange has ended meanwhile.
+async fn until_greeted(
+    connection: Pin<&mut impl Future<Output = io::Result<()>>>,
+    greeting: impl Future<Output = Option<Greeted>>,
+) -> io::Result<Option<Greeted>> {
+    tokio::select! {
+        biased;
+        Some(greeted) = greeting => Ok(Some(greeted)),
+        ended = connection => ended.map(|()| None),
     }
 }

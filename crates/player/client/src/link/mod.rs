@@ -4,6 +4,7 @@ mod buffers;
 mod carry;
 mod datagrams;
 mod dial;
+mod doubt;
 mod exchange;
 mod journey;
 mod opening;

@@ -101,6 +101,11 @@ impl Sent {
         matches!(self.state, State::Fetching(_) | State::InLine(_))
     }
 
+    /// Whether it is for content that nothing is known to hold up.
+    pub fn awaits_content(&self) -> bool {
+        !self.is_record && !self.is_held() && self.state != State::AwaitsLength
+    }
+
     pub fn is_answered(&self) -> bool {
         self.heard.is_some()
     }
@@ -169,6 +174,7 @@ fn bits(places: Range<u16>) -> u128 {
 #[derive(Debug, Default)]
 pub(super) struct Arrival {
     pub ask: u32,
+    pub is_record: bool,
     /// Whether it is the first frame of its request.
     pub is_first: bool,
     /// Whether it shows that its request was lost, since only the repeat was answered.
@@ -241,7 +247,8 @@ impl Flight {
         sent.expected = sent.expected.saturating_sub(1);
         let taken = now - sent.at;
         let is_late_original = sent.stretch.is_repair && taken < self.least * 7 / 8;
-        let mut arrival = Arrival { ask: sent.ask, ..Arrival::default() };
+        let mut arrival =
+            Arrival { ask: sent.ask, is_record: sent.is_record, ..Arrival::default() };
         let burst_of = |index: u16| index.saturating_sub(sent.stretch.frames.start) / sent.burst();
         let is_same_burst = burst_of(index) == burst_of(sent.latest_index);
         let is_next = index == sent.latest_index + 1;

@@ -42,7 +42,7 @@ pub const COPIES_MAX: u32 = 8;
 /// together are lost together.
 pub const COPIES_APART: Duration = Duration::from_micros(400);
 
-/// While copies are needed, a session repeats a request and bears silence this many times as long.
+/// While copies are needed, a session repeats a request this many times as often.
 pub const FLOOD_PATIENCE: u8 = 4;
 
 /// The requests that are answered in a row, after which one copy fewer is sent.

@@ -16,7 +16,7 @@ pub(super) struct Outbox {
     pub copies: Copies,
     /// Whether no later request will follow these. Only a time-out would show their loss.
     pub is_urgent: bool,
-    /// Whether several requests in a row have had no answer.
+    /// Whether an earlier try of these has had no answer.
     is_insistent: bool,
     pub last_sent: Time,
     credential: Bytes,
@@ -58,6 +58,12 @@ impl Outbox {
         }
         self.confirm();
         request.encode(&mut self.open);
+    }
+
+    /// The same for a request that has had no answer.
+    pub fn push_again(&mut self, request: &Request<'_>) {
+        self.push(request);
+        self.is_insistent = true;
     }
 
     /// Makes sure that a datagram leaves, which returns the edge's challenge.

@@ -64,10 +64,12 @@ pub(super) struct Session {
     flight: Flight,
     share: Share,
     last_number: u32,
-    /// Whether it only finishes the runs that it has begun.
+    /// Whether it only finishes the segments that it has begun.
     is_leaving: bool,
     /// From when on the edge's silence counts.
     silent_from: Time,
+    /// Until when the edge is known to have a line.
+    in_line_until: Time,
 }
 
 impl Session {
@@ -84,6 +86,7 @@ impl Session {
             last_number: 0,
             is_leaving: false,
             silent_from: at.now,
+            in_line_until: Time::ZERO,
         }
     }
 
@@ -93,17 +96,16 @@ impl Session {
         self.outbox.push(&Request::Close);
     }
 
-    /// Begins to leave a large download to TCP, if the edge is on the player's own network or the line is
-    /// faster than `rate_max` bytes a second. The system's TCP then costs both ends less. It stays while
-    /// requests are being lost, since TCP does worse in a flood.
+    /// Begins to leave a download to TCP: for a trial, or if it is large and the edge is on the player's
+    /// own network or the line is faster than `rate_max` bytes a second. The system's TCP then costs both
+    /// ends less. It stays while the edge is flooded or has a line, since TCP does worse there.
     pub fn leave_if_outgrown(&mut self, at: &Surroundings<'_>, rate_max: f64) {
-        let traffic = &at.exchange.traffic;
-        let is_large = traffic.received >= OUTGROWN_BYTES / 8 && traffic.queued >= OUTGROWN_BYTES;
         let is_near = self.flight.least < NEAR_ROUND_TRIP && !at.pace.is_limited();
-        self.is_leaving |= is_large
-            && (is_near || at.pace.bytes_per_second() > rate_max)
-            && !self.outbox.copies.are_needed()
-            && !self.wanted.values().any(Wanted::awaits_length);
+        let is_outgrown = (is_near || at.pace.bytes_per_second() > rate_max)
+            && !at.exchange.has_tried_connection
+            && at.exchange.has_to_bring(OUTGROWN_BYTES);
+        let is_on_trial = at.exchange.trial.is_some() && at.now >= self.in_line_until;
+        self.is_leaving |= (is_outgrown || is_on_trial) && !self.outbox.copies.are_needed();
     }
 
     /// Whether it is only the pace that keeps its asks waiting, and not the edge.
@@ -136,7 +138,11 @@ impl Session {
             }
             return Ok(());
         };
-        self.silent_from = self.silent_from.max(at.now);
+        if arrival.is_record {
+            self.note_short_datagram(at.now);
+        } else {
+            self.silent_from = self.silent_from.max(at.now);
+        }
         at.exchange.note_datagram();
         at.pace.count_frame(at.now, arrival.after);
         if arrival.needed_repeat && self.flight.is_prompt() {
@@ -154,6 +160,13 @@ impl Session {
             at.exchange.await_length(arrival.ask, wanted.preview());
         }
         self.hand_on(at, arrival.ask)
+    }
+
+    /// A path may pass these and drop full frames. So they break no silence while content is due.
+    fn note_short_datagram(&mut self, now: Time) {
+        if !self.flight.requests.iter().any(Sent::awaits_content) {
+            self.silent_from = self.silent_from.max(now);
+        }
     }
 
     /// Gives the exchange those parts of an ask that are whole and next in order.
@@ -186,11 +199,11 @@ impl Session {
             }
             Kind::Notices => {
                 self.outbox.header = Header { kind: Kind::Requests, ..header };
-                self.silent_from = self.silent_from.max(at.now);
                 at.exchange.note_datagram();
                 for notice in Notice::decode_all(body) {
                     self.receive_notice(at, notice.map_err(Fault::Lied)?)?;
                 }
+                self.note_short_datagram(at.now);
             }
             Kind::Hello | Kind::Requests => {}
         }
@@ -214,9 +227,13 @@ impl Session {
             Notice::Fetching(number) => {
                 let Some(sent) = self.flight.find(number) else { return Ok(()) };
                 sent.hold(State::Fetching(at.now + FETCHING_FOR));
+                if !sent.is_record {
+                    self.silent_from = at.now;
+                }
             }
             Notice::InLine { first, last } => {
-                self.silent_from = at.now + IN_LINE_FOR;
+                self.silent_from = at.now;
+                self.in_line_until = at.now + IN_LINE_FOR;
                 at.exchange.handle_frame(frame::Header::IN_LINE, Bytes::new())?;
                 for sent in &mut self.flight.requests {
                     let is_fetched = matches!(sent.state, State::Fetching(_));
@@ -234,14 +251,14 @@ impl Session {
 
     /// Fills the outbox, and says when to call again.
     pub fn poll(&mut self, at: &mut Surroundings<'_>) -> Result<Time, Ending> {
-        if self.flight.requests.iter().all(|sent| sent.state == State::AwaitsLength) {
+        if self.is_in_line()
+            || self.flight.requests.iter().all(|sent| sent.state == State::AwaitsLength)
+        {
             self.silent_from = at.now;
         }
         self.take_asks(at)?;
         self.review(at);
-        if self.is_leaving
-            && !self.wanted.values().any(|wanted| wanted.is_begun && wanted.is_paced())
-        {
+        if self.is_leaving && self.has_finished_segments() {
             return Err(Ending::Outgrown);
         }
         let turn = self.request_bursts(at);
@@ -253,9 +270,8 @@ impl Session {
             let idle_until = self.outbox.last_sent + IDLE_MAX;
             return if at.now < idle_until { Ok(idle_until) } else { Err(Fault::Closed.into()) };
         }
-        let silent_until = self.silent_from
-            + SESSION_SILENCE * self.patience().into()
-            + (self.flight.usual + self.flight.variation) * 2;
+        let silent_until =
+            self.silent_from + SESSION_SILENCE + (self.flight.usual + self.flight.variation) * 2;
         if at.now >= silent_until {
             if self.outbox.copies.are_needed() {
                 return Err(Ending::Flooded);
@@ -267,6 +283,16 @@ impl Session {
             self.outbox.confirm();
         }
         Ok(next.map_or(silent_until, |next| next.min(silent_until)))
+    }
+
+    fn is_in_line(&self) -> bool {
+        self.flight.requests.iter().any(|sent| matches!(sent.state, State::InLine(_)))
+    }
+
+    /// Whether it can end without any frame having been sent in vain.
+    fn has_finished_segments(&self) -> bool {
+        !self.flight.requests.iter().any(Sent::awaits_content)
+            && !self.wanted.values().any(Wanted::has_part_of_a_segment)
     }
 
     fn patience(&self) -> u8 {
@@ -315,7 +341,7 @@ impl Session {
         wanted.set_length(layout);
         self.flight.trim(at.now, id, &layout.frames());
         // An edge that lacks the segments fetches them all now, and not a burst at a time.
-        if wanted.frames_unrequested() > BURST_MAX as usize {
+        if wanted.frames_unrequested() > BURST_MAX as usize && !self.is_leaving {
             self.last_number += 1;
             wanted.intent = Some(self.last_number);
             self.outbox.push(&Request::Intent(Intent { number: self.last_number, name, span }));
@@ -366,7 +392,11 @@ impl Session {
         };
         // Under a new number, a download would be counted twice.
         let must_repeat = matches!(wanted.ask, Ask::Downloaded { .. });
-        let should_repeat = is_unheard && was_request_lost && sent.repeats < repeats_max;
+        // A repeat has many copies. If it is passed over, the edge has served the original.
+        let was_served =
+            sent.repeats > 0 && matches!(sent.state, State::Passed(_)) && !sent.is_record;
+        let should_repeat =
+            is_unheard && was_request_lost && !was_served && sent.repeats < repeats_max;
         if is_unheard {
             self.outbox.copies.note_silence();
             if self.flight.note_time_out(at.now, place) && self.flight.is_backing_off() {
@@ -376,10 +406,12 @@ impl Session {
         let sent = &mut self.flight.requests[place];
         if must_repeat || (should_repeat && sent.is_record) {
             sent.repeat(at.now, self.last_number);
-            return self.outbox.push(&request(sent, wanted.ask));
+            return self.outbox.push_again(&request(sent, wanted.ask));
         }
         if should_repeat {
-            sent.state = State::Unanswered;
+            if std::mem::replace(&mut sent.state, State::Unanswered) == State::OnTheWay {
+                at.pace.note_lost_request(at.now);
+            }
             return;
         }
         if sent.is_held() {
@@ -408,7 +440,12 @@ impl Session {
             return None;
         }
         let wanted = self.wanted.get_mut(&id)?;
-        let (stretch, expected) = wanted.take_request(most as u16)?;
+        let most = if self.is_leaving {
+            wanted.frames_to_tidy_end().min(most as u16)
+        } else {
+            most as u16
+        };
+        let (stretch, expected) = wanted.take_request(most)?;
         self.last_number += 1;
         let mut sent = Sent::new(now, self.last_number, id, wanted.label, stretch);
         // Frames that may not exist make no burst of their own.
@@ -440,7 +477,11 @@ impl Session {
     }
 
     fn next_unanswered(&self) -> Option<usize> {
-        self.flight.requests.iter().position(|sent| sent.state == State::Unanswered)
+        let place = self.flight.requests.iter().position(|sent| sent.state == State::Unanswered)?;
+        let Sent { ask, stretch, .. } = &self.flight.requests[place];
+        let repair = self.next_wanted().and_then(|id| Some((id, self.wanted[&id].next_repair()?)));
+        // The reader waits for the earlier of the two.
+        repair.is_none_or(|repair| repair > (*ask, stretch.frames.start)).then_some(place)
     }
 
     fn next_wanted(&self) -> Option<u32> {
@@ -451,8 +492,8 @@ impl Session {
         };
         let (&id, _) = self.wanted.iter().find(|&(&id, wanted)| {
             wanted.has_request()
-                && (wanted.is_begun || !self.is_leaving)
-                && (wanted.needs_repair() || !is_fetched(id))
+                && (!self.is_leaving || wanted.must_go_on())
+                && (wanted.next_repair().is_some() || !is_fetched(id))
         })?;
         Some(id).filter(|_| self.flight.requests.len() < REQUESTS_OPEN_MAX)
     }
@@ -471,7 +512,7 @@ impl Session {
                     break;
                 }
                 sent.repeat(at.now, self.last_number);
-                self.outbox.push(&request(sent, self.wanted[&sent.ask].ask));
+                self.outbox.push_again(&request(sent, self.wanted[&sent.ask].ask));
                 Some(sent)
             } else {
                 self.next_wanted().and_then(|id| self.request(at.now, id, left, pacing))

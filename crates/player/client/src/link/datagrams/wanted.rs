@@ -19,8 +19,6 @@ use super::limits::BLIND_FRAMES_EXTRA;
 pub(super) struct Wanted {
     pub ask: Ask,
     pub label: Label,
-    /// Whether any of its frames have been requested.
-    pub is_begun: bool,
     /// The number under which the edge was told of all its segments.
     pub intent: Option<u32>,
     /// The frames to request, the most urgent first.
@@ -118,7 +116,6 @@ impl Wanted {
         Self {
             ask,
             label,
-            is_begun: false,
             intent: None,
             unrequested: VecDeque::new(),
             extent,
@@ -169,8 +166,32 @@ impl Wanted {
         self.unrequested.iter().map(|stretch| stretch.frames.len()).sum()
     }
 
-    pub fn needs_repair(&self) -> bool {
-        self.unrequested.front().is_some_and(|next| next.is_repair)
+    /// The first frame that is to be requested again.
+    pub fn next_repair(&self) -> Option<u16> {
+        self.unrequested.front().filter(|next| next.is_repair).map(|next| next.frames.start)
+    }
+
+    /// Whether frames of content have come that cannot be handed on yet.
+    pub fn has_part_of_a_segment(&self) -> bool {
+        !self.segments.is_empty()
+    }
+
+    /// Whether even a session that is ending requests more of it. A record may hold a file's length.
+    pub fn must_go_on(&self) -> bool {
+        matches!(self.extent, Extent::Record)
+            || (self.has_part_of_a_segment() && self.frames_to_tidy_end() > 0)
+    }
+
+    /// How many of its next frames repair or finish what has been requested.
+    pub fn frames_to_tidy_end(&self) -> u16 {
+        match self.unrequested.front() {
+            Some(next) if next.is_repair => next.frames.len() as u16,
+            Some(next) => {
+                let requested = next.frames.start.saturating_sub(PROOF_FRAMES);
+                requested.next_multiple_of(SEGMENT_FRAMES) - requested
+            }
+            None => 0,
+        }
     }
 
     pub fn has_request(&self) -> bool {
@@ -199,7 +220,6 @@ impl Wanted {
             _ => expected_end,
         };
         next.frames.start = taken_end;
-        self.is_begun = true;
         let taken = Stretch { frames: start..taken_end, is_repair: next.is_repair };
         self.unrequested.pop_front_if(|next| next.frames.is_empty());
         Some((taken, expected_end - start))
@@ -221,7 +241,9 @@ impl Wanted {
                 self.head = Some(Part::default());
                 frames = self.proof_start()..frames.end.max(PROOF_FRAMES);
             }
-            self.unrequested.push_front(Stretch { frames, is_repair: true });
+            // The reader waits for the earliest.
+            let place = self.unrequested.partition_point(|next| next.frames.start < frames.start);
+            self.unrequested.insert(place, Stretch { frames, is_repair: true });
         }
     }
 

@@ -4,10 +4,11 @@ use std::task::Waker;
 use std::time::Duration;
 
 use bytes::Bytes;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::frame::{Kind, LEVEL_2, Request};
 use ridgeline_wire::{Ask, Span};
 
-use super::{Exchange, opening_words};
+use super::{Answer, Exchange, opening_words};
 use crate::error::Fault;
 use crate::link::Transport;
 
@@ -45,6 +46,17 @@ impl Exchange {
         for id in unrepeatable {
             self.close(id, Err(Fault::Left));
         }
+    }
+
+    /// Whether open asks lack so many bytes that are known to exist.
+    pub fn has_to_bring(&self, bytes: u64) -> bool {
+        let lacking = |answer: &Answer| {
+            let (_, span, _) = answer.ask.as_run().filter(|_| answer.end.is_none())?;
+            let next = u64::from(span.indexes().start + answer.segments) * SEGMENT_BYTES as u64;
+            Some(answer.file_length?.saturating_sub(next).min(answer.allowance as u64))
+        };
+        self.traffic.queued >= bytes
+            && self.answers.values().filter_map(lacking).sum::<u64>() >= bytes
     }
 
     pub fn is_open(&self, id: u32) -> bool {

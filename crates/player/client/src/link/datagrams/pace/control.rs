@@ -109,6 +109,11 @@ impl Control {
         burst * (frames / burst).max(1 + u32::from(frames > burst * 3 / 2))
     }
 
+    /// Whether the line carries a burst far faster than the download goes.
+    pub fn is_held_down(&self) -> bool {
+        3.0 * self.path.rate() < self.path.capacity()
+    }
+
     /// The most frames to have on the line.
     pub fn window(&mut self) -> u32 {
         let wanted = match self.phase {

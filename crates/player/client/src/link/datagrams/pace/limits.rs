@@ -111,6 +111,9 @@ pub const DOZE_FRAMES: f64 = 48.0;
 /// The longest that they wait for that.
 pub const DOZE_MAX: Duration = Duration::from_millis(60);
 
+/// The longest pause after a request of which nothing is on the line any more.
+pub const IDLE_PAUSE_MAX: Duration = Duration::from_millis(200);
+
 /// How long a link's turn is kept for it.
 pub const TURN_KEPT_FOR: Duration = Duration::from_millis(3);
 

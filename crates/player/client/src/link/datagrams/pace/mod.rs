@@ -20,9 +20,10 @@ use ridgeline_wire::datagram::{FRAME_PAYLOAD_BYTES, Pacing};
 use self::control::Control;
 pub(super) use self::limits::BURST_MAX;
 use self::limits::{
-    BURST_SLOW, DOZE_FRAMES, DOZE_MAX, LINE_KNOWN_FOR, ROUND_TRIP_MIN, TIMER_LATENESS_MAX,
-    TURN_KEPT_FOR,
+    BURST_SLOW, DOZE_FRAMES, DOZE_MAX, FULL_SHARE, IDLE_PAUSE_MAX, LINE_KNOWN_FOR, ROUND_TRIP_MIN,
+    TIMER_LATENESS_MAX, TURN_KEPT_FOR,
 };
+use crate::link::doubt::Flow;
 
 #[derive(Debug)]
 pub(crate) struct Pace {
@@ -32,6 +33,7 @@ pub(crate) struct Pace {
     /// Frames, of all sessions.
     in_flight: u32,
     delivered: u64,
+    lost: u64,
     /// An epoch lasts a round trip: it ends when a burst comes that was requested after this time.
     epoch_began: Time,
     /// When a frame last came. `None` while nothing is known of the line.
@@ -42,6 +44,8 @@ pub(crate) struct Pace {
     /// When the next burst may be requested, and the sessions that wait for that, in turn.
     due: Time,
     waiting: VecDeque<u32>,
+    /// When it may at the latest, if nothing is on the line. Heavy loss can make the rate seem near zero.
+    due_if_idle: Time,
     reference: Reference,
     sessions: u32,
     /// The frames of the files that were lately asked for before their length was known, on average.
@@ -120,11 +124,13 @@ impl Pace {
             limit: bytes_per_second / FRAME_PAYLOAD_BYTES as f64,
             in_flight: 0,
             delivered: 0,
+            lost: 0,
             epoch_began: Time::ZERO,
             flowed: None,
             mark: Mark::default(),
             unsaturated_until: None,
             due: Time::ZERO,
+            due_if_idle: Time::ZERO,
             waiting: VecDeque::new(),
             reference: Reference::default(),
             sessions: 0,
@@ -163,6 +169,9 @@ impl Pace {
         if share.in_flight + in_line > 0 && self.in_flight + in_line + frames > window {
             self.waiting.retain(|&session| session != share.session);
             return Turn::AfterArrivals;
+        }
+        if self.in_flight + in_line == 0 {
+            self.due = self.due.min(self.due_if_idle);
         }
         if now >= self.due + TURN_KEPT_FOR {
             self.waiting.retain(|&session| session == share.session);
@@ -210,6 +219,20 @@ impl Pace {
         self.limit.is_finite()
     }
 
+    /// Whether about that much comes.
+    pub(in crate::link) fn has_reached_limit(&self) -> bool {
+        self.control.path.rate() >= FULL_SHARE * self.limit
+    }
+
+    pub(in crate::link) fn flow(&self, now: Time) -> Flow {
+        Flow {
+            at: now,
+            bytes: self.delivered * FRAME_PAYLOAD_BYTES as u64,
+            lost_bytes: self.lost * FRAME_PAYLOAD_BYTES as u64,
+            is_held_down: self.control.is_held_down(),
+        }
+    }
+
     /// Whether frames come too fast to wait for a timer.
     pub(super) fn is_fast(&self) -> bool {
         self.control.path.frames_in(TURN_KEPT_FOR) > DOZE_FRAMES
@@ -232,6 +255,12 @@ impl Pace {
         let start = self.due.max(now.checked_sub(credit).unwrap_or(Time::ZERO));
         let least = Duration::from_secs_f64(f64::from(frames) / self.limit);
         self.due = start + self.control.take_pause(frames).max(least);
+        self.due_if_idle = start + IDLE_PAUSE_MAX.max(least);
+    }
+
+    /// Gives back the time that was kept for the answer to a request, which has left the line idle.
+    pub(super) fn note_lost_request(&mut self, now: Time) {
+        self.due = self.due.min(now);
     }
 
     pub(super) fn note_nothing_to_ask(&mut self, share: &Share) {
@@ -294,6 +323,7 @@ impl Pace {
     }
 
     pub(super) fn note_loss(&mut self, loss: Loss) {
+        self.lost += u64::from(loss.frames);
         self.control.note_loss(loss);
     }
 

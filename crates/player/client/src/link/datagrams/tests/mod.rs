@@ -95,6 +95,14 @@ fn requests_that_a_flood_displaces_are_not_taken_for_congestion() {
 }
 
 #[test]
+fn a_path_that_drops_frames_is_given_up_soon_whatever_else_it_passes_and_in_a_flood_too() {
+    for (seed, request_loss_percent) in [(0, 0.0), (1, 60.0), (2, 70.0)] {
+        let time = alone(Shape { request_loss_percent, ..HOME }).time_to_give_up(seed);
+        assert!(time.as_millis() < 650, "{time:?} at {request_loss_percent}%");
+    }
+}
+
+#[test]
 fn an_edge_that_is_late_is_not_given_more_work() {
     for (megabits, frames) in [(2.5, 11.0), (20.0, 36.0)] {
         check(Scene { stall_ms: 60, ..alone(usual(megabits, 50)) }, |got| {
@@ -125,6 +133,15 @@ fn a_shallow_queue_or_a_policer_is_filled_with_little_waste() {
         check(alone(Shape { policer_bytes, ..HOME }), |got| {
             got.percent > 92.0 && got.overflow_percent < 9.0
         });
+    }
+}
+
+#[test]
+fn neither_a_tight_policer_nor_a_flood_stalls_a_slow_download_for_a_second() {
+    let policed = Shape { megabits: 2.0, policer_bytes: 300_000, ..HOME };
+    let flooded = |round_trip_ms| Shape { request_loss_percent: 45.0, ..usual(1.0, round_trip_ms) };
+    for line in [policed, flooded(20), flooded(80)] {
+        check(alone(line), |got| got.longest_stall_ms < 1000);
     }
 }
 

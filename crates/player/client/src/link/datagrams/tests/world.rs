@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS};
 use ridgeline_proof::{NameId, Time};
-use ridgeline_wire::datagram::{FramesAsk, Header};
+use ridgeline_wire::datagram::{FramesAsk, Header, Kind};
 use ridgeline_wire::{Ask, Span};
 
 use super::super::copies::Copies;
@@ -47,6 +47,8 @@ pub struct Outcome {
     pub overflow_percent: f64,
     pub median_queue_ms: f64,
     pub files_per_second: f64,
+    /// The longest wait for the next bytes, from the very start.
+    pub longest_stall_ms: u128,
 }
 
 enum Event {
@@ -101,6 +103,11 @@ struct World {
     rival: Option<Rival>,
     rival_timer: Time,
     counts: Counts,
+    /// Whether the path has begun to drop long datagrams, and when a session then ended.
+    is_narrow: bool,
+    ended: Option<Time>,
+    progressed: Time,
+    longest_stall: Duration,
 }
 
 impl Scene {
@@ -111,7 +118,7 @@ impl Scene {
         world.line.waits.clear();
         world.line.overflowed = 0;
         world.run_until(self.warm_up + self.seconds);
-        let World { counts, line: Line { mut waits, overflowed, .. }, .. } = world;
+        let World { counts, longest_stall, line: Line { mut waits, overflowed, .. }, .. } = world;
         let percent = |bytes: f64| bytes * 8e-4 / self.line.megabits / self.seconds as f64;
         waits.sort();
         Outcome {
@@ -121,8 +128,24 @@ impl Scene {
             datagrams_per_burst: f64::from(counts.datagrams) / f64::from(counts.bursts),
             overflow_percent: 100.0 * f64::from(overflowed) / waits.len() as f64,
             median_queue_ms: waits[waits.len() / 2].as_secs_f64() * 1e3,
+            longest_stall_ms: longest_stall.as_millis(),
             files_per_second: f64::from(counts.files) / self.seconds as f64,
         }
+    }
+
+    /// How long a session lasts on a path that begins to pass only short datagrams, such as notices.
+    pub fn time_to_give_up(self, seed: u64) -> Duration {
+        let mut world = World::new(self, seed);
+        world.run_until(self.warm_up);
+        world.is_narrow = true;
+        let narrowed = world.now;
+        let mut notices = Vec::new();
+        Header { kind: Kind::Notices, ..Header::hello(1) }.encode(&mut notices);
+        for count in 1..10 {
+            world.schedule(narrowed + millis(300 * count), Event::Datagram(0, notices.clone()));
+        }
+        world.run_until(self.warm_up + 10);
+        world.ended.unwrap() - narrowed
     }
 
     fn file_length(&self) -> u64 {
@@ -160,6 +183,10 @@ impl World {
             rival: scene.rival.map(|control| Rival::new(control, near)),
             rival_timer: now,
             counts: Counts::default(),
+            is_narrow: false,
+            ended: None,
+            progressed: now,
+            longest_stall: Duration::ZERO,
         };
         world.schedule(now, Event::RivalTimer);
         world.read();
@@ -212,6 +239,7 @@ impl World {
                     }
                 }
             }
+            Event::Datagram(_, datagram) if self.is_narrow && datagram.len() > 1232 => {}
             Event::Datagram(link, datagram) => {
                 let Link { exchange, session, .. } = &mut self.links[link];
                 let before = exchange.traffic.received;
@@ -262,6 +290,10 @@ impl World {
         let now = self.now;
         let Link { exchange, session, timer, .. } = &mut self.links[link];
         let next = session.poll(&mut Surroundings { now, exchange, pace: &mut self.pace });
+        if self.is_narrow && next.is_err() {
+            self.ended.get_or_insert(now);
+            return;
+        }
         let next =
             next.unwrap_or_else(|ending| panic!("{ending:?} at {now:?} in {:?}", self.scene));
         let mut sent = Vec::new();
@@ -284,7 +316,12 @@ impl World {
     /// Checks what has come, and asks for more.
     fn read(&mut self) {
         let mut readings = std::mem::take(&mut self.readings);
+        let reached = readings.front().map(|first| first.offset);
         readings.iter_mut().for_each(|reading| self.take_parts(reading));
+        if readings.front().map(|first| first.offset) > reached {
+            let stall = self.now - std::mem::replace(&mut self.progressed, self.now);
+            self.longest_stall = self.longest_stall.max(stall);
+        }
         let mut is_in_order = true;
         readings.retain(|reading| {
             let exchange = &mut self.links[reading.link].exchange;

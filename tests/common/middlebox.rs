@@ -1,14 +1,17 @@
 //! A NAT in front of an edge's data port, which passes TCP as it is and can mistreat datagrams.
 
 use std::collections::HashMap;
+use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use ridgeline_proof::NameId;
+use ridgeline_proof::{Budget, NameId, Time};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{Datagram, Frame, Header, Kind, Label, Notice};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::sync::watch;
+
+use super::{Overlay, eventually, noise};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Treatment {
@@ -26,6 +29,10 @@ pub enum Treatment {
     Forge(NameId),
     /// Changes every frame of content, as only the edge or someone on the path could.
     Corrupt,
+    /// Passes datagrams from the edge at 2 Mbit/s, and drops the rest.
+    Throttle,
+    /// Passes datagrams, and answers no connection.
+    BlockTcp,
 }
 
 pub struct Middlebox {
@@ -82,7 +89,7 @@ impl Middlebox {
         };
         let middlebox =
             Self { address: front.local_addr().unwrap(), treatment: watch::Sender::new(first) };
-        tokio::spawn(pass_connections(listener, edge));
+        tokio::spawn(pass_connections(listener, edge, first));
         tokio::spawn(pass_requests(front, edge, middlebox.treatment.subscribe()));
         middlebox
     }
@@ -92,9 +99,12 @@ impl Middlebox {
     }
 }
 
-async fn pass_connections(listener: TcpListener, edge: SocketAddr) {
+async fn pass_connections(listener: TcpListener, edge: SocketAddr, treatment: Treatment) {
     while let Ok((mut player, _)) = listener.accept().await {
         tokio::spawn(async move {
+            if treatment == Treatment::BlockTcp {
+                std::future::pending::<()>().await;
+            }
             let mut edge = TcpStream::connect(edge).await?;
             player.set_nodelay(true).and(edge.set_nodelay(true))?;
             tokio::io::copy_bidirectional(&mut player, &mut edge).await
@@ -133,11 +143,43 @@ async fn pass_answers(
     current: watch::Receiver<Treatment>,
 ) {
     let mut buffer = [0; 2000];
+    let mut policer = Budget::new(180, 30);
     while let Ok(length) = back.recv(&mut buffer).await {
         let treatment = *current.borrow();
+        if treatment == Treatment::Throttle && !policer.take(Time::now()) {
+            continue;
+        }
         if treatment.mapping() == mapping && treatment.passes(&buffer[..length]) {
             for datagram in treatment.apply(&buffer[..length]) {
                 front.send_to(&datagram, player).await.unwrap();
+            }
+        }
+    }
+}
+
+impl Overlay {
+    /// Holds another program to the datagrams' promises. `get` has it fetch a name, by the settings in a file.
+    pub fn check_paths(&self, get: impl Fn(&str, &str) -> Vec<u8>) {
+        // It is too short to be left to TCP.
+        let bytes = noise(1, 2_000_000);
+        self.publish("/studio/paths", &bytes);
+        let edge = ridgeline_client::Config::of(self.config()).unwrap().edges[0].udp;
+        let settings = fs::read_to_string(self.config_path()).unwrap();
+        assert!(settings.contains(&edge.to_string()), "{settings}");
+        let sent = || self.metrics("edge-0").unwrap().sum("udp_sent_bytes") as usize;
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        for treatment in [Treatment::Block, Treatment::DropLarge, Treatment::Pass, Treatment::Lose]
+        {
+            let middlebox = runtime.block_on(Middlebox::start(edge.ip(), edge, treatment));
+            let diverted = settings.replace(&edge.to_string(), &middlebox.address.to_string());
+            let file = format!("{treatment:?}/ridgeline.toml");
+            fs::create_dir(self.path(&file).parent().unwrap()).unwrap();
+            fs::write(self.path(&file), diverted).unwrap();
+            let before = sent();
+            assert!(get(&file, "/studio/paths") == bytes, "{treatment:?}");
+            match treatment {
+                Treatment::Block | Treatment::DropLarge => assert!(sent() - before < 100_000),
+                _ => eventually("most came by UDP", || sent() - before > bytes.len() / 2),
             }
         }
     }
