@@ -1,5 +1,6 @@
 //! Ed25519 keys and signed records.
 
+use std::cell::RefCell;
 use std::fmt;
 use std::marker::PhantomData;
 
@@ -44,11 +45,28 @@ impl PublicKey {
     }
 
     pub(crate) fn verify(&self, message: &Hash, signature: &Signature) -> Result<(), Invalid> {
+        let claim = Some((self.0, message.0, signature.0));
+        let place = usize::from(signature.0[0]) % GOOD_SIGNATURES_KEPT;
+        if GOOD_SIGNATURES.with_borrow(|good| good[place] == claim) {
+            return Ok(());
+        }
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
         VerifyingKey::from_bytes(&self.0)
             .and_then(|key| key.verify_strict(&message.0, &signature))
-            .map_err(|_| Invalid::BadSignature)
+            .map_err(|_| Invalid::BadSignature)?;
+        GOOD_SIGNATURES.with_borrow_mut(|good| good[place] = claim);
+        Ok(())
     }
+}
+
+const GOOD_SIGNATURES_KEPT: usize = 128;
+
+/// A key, a message and a signature.
+type Claim = ([u8; 32], [u8; 32], [u8; 64]);
+
+thread_local! {
+    /// Some that this thread has lately verified. Every bulletin comes with the same few records.
+    static GOOD_SIGNATURES: RefCell<Vec<Option<Claim>>> = vec![None; GOOD_SIGNATURES_KEPT].into();
 }
 
 /// An Ed25519 private key. It has no `Serialize`, so it cannot slip into a message or a log.
