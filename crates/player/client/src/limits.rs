@@ -161,6 +161,9 @@ pub const TICK: Duration = Duration::from_millis(100);
 /// How often a call that waits considers asking another edge too.
 pub const REVIEW_EVERY: Duration = Duration::from_millis(40);
 
+/// The first such wait of a reader that has just had bytes. A slow line's next segment comes sooner.
+pub const FLOWING_REVIEW_AFTER: Duration = Duration::from_millis(220);
+
 /// The least time between two looks at all links, however many calls there are.
 pub const OBSERVE_EVERY: Duration = Duration::from_millis(5);
 

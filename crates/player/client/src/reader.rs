@@ -28,7 +28,8 @@ use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::lease_clock;
 use crate::limits::{
-    HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY, STRIPE_ROUND_TRIPS_MIN,
+    FLOWING_REVIEW_AFTER, HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY,
+    STRIPE_ROUND_TRIPS_MIN,
 };
 use crate::link::Asked;
 use crate::window::{Pending, Window};
@@ -58,8 +59,9 @@ pub struct Reader {
     /// The cache that all of the window is asked of, if it is not asked of edges.
     cache: Option<FromCache>,
     attempts: Attempts,
-    /// When the window is next reviewed.
+    /// When the window is next reviewed if nothing comes, and when it last was.
     review: Option<Pin<Box<Sleep>>>,
+    reviewed: Time,
     /// How many segments the window holds, and how many it should.
     ahead: usize,
     ahead_wanted: usize,
@@ -91,6 +93,7 @@ impl Reader {
             cache: None,
             attempts: Attempts::default(),
             review: None,
+            reviewed: Time::now(),
             ahead: 0,
             ahead_wanted: 1,
             in_budget: None,
@@ -280,14 +283,19 @@ impl Reader {
     ) -> Result<Option<Result<Bytes, Fault>>, Error> {
         let review = self.review.get_or_insert_with(|| Box::pin(sleep(REVIEW_EVERY)));
         let first = &mut self.window.pending[0];
+        // While parts keep coming, a review follows on those, which spares a wake for each.
+        let is_due = Time::now() - self.reviewed >= REVIEW_EVERY;
         let part = poll_fn(|context| match first.asked.poll_part(context) {
+            Poll::Pending if is_due => Poll::Ready(None),
             Poll::Pending => review.as_mut().poll(context).map(|()| None),
             part => part.map(Some),
         });
         let part = part.await;
         if part.is_none() {
             let now = Time::now();
-            review.as_mut().reset(Instant::now() + REVIEW_EVERY);
+            let wait = if is_due { FLOWING_REVIEW_AFTER } else { REVIEW_EVERY };
+            review.as_mut().reset(Instant::now() + wait);
+            self.reviewed = now;
             effort.time_left(now)?;
             self.review(now);
         }

@@ -47,9 +47,9 @@ impl Copies {
         self.has_lost = true;
     }
 
-    /// Takes note that a request was lost. Losses that follow each other closely count double.
+    /// Takes note that a request was lost. One that closely follows another doubles the copies.
     pub fn note_loss(&mut self) {
-        let step = if self.answered < COPIES_FADE_AFTER / 8 { 2 } else { 1 };
+        let step = if self.answered < COPIES_FADE_AFTER / 8 { self.count.max(2) } else { 1 };
         self.count = COPIES_MAX.min(self.count + step);
         self.answered = 0;
     }

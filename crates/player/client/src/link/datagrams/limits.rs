@@ -78,5 +78,8 @@ pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 /// The datagrams, or joined runs of them, that one system call reads.
 pub const READS_AT_ONCE: usize = 16;
 
+/// The further calls that empty the socket after a doze. Past them, the session has its turn first.
+pub const READS_AFTER_DOZE_MAX: usize = 16;
+
 const _: () = assert!(REQUESTS_OPEN_MAX < ASKS_OPEN_MAX);
 const _: () = assert!(REQUESTS_OPEN_MAX < NUMBERS_REMEMBERED as usize);

@@ -68,8 +68,6 @@ pub(super) struct Session {
     is_leaving: bool,
     /// From when on the edge's silence counts.
     silent_from: Time,
-    /// Until when the edge is known to have a line.
-    in_line_until: Time,
 }
 
 impl Session {
@@ -86,7 +84,6 @@ impl Session {
             last_number: 0,
             is_leaving: false,
             silent_from: at.now,
-            in_line_until: Time::ZERO,
         }
     }
 
@@ -104,7 +101,7 @@ impl Session {
         let is_outgrown = (is_near || at.pace.bytes_per_second() > rate_max)
             && !at.exchange.has_tried_connection
             && at.exchange.has_to_bring(OUTGROWN_BYTES);
-        let is_on_trial = at.exchange.trial.is_some() && at.now >= self.in_line_until;
+        let is_on_trial = at.exchange.trial.is_some() && !at.pace.is_crowded(at.now);
         self.is_leaving |= (is_outgrown || is_on_trial) && !self.outbox.copies.are_needed();
     }
 
@@ -233,7 +230,7 @@ impl Session {
             }
             Notice::InLine { first, last } => {
                 self.silent_from = at.now;
-                self.in_line_until = at.now + IN_LINE_FOR;
+                at.pace.note_crowd(at.now + IN_LINE_FOR);
                 at.exchange.handle_frame(frame::Header::IN_LINE, Bytes::new())?;
                 for sent in &mut self.flight.requests {
                     let is_fetched = matches!(sent.state, State::Fetching(_));

@@ -1,6 +1,8 @@
 //! A link's UDP socket: the greeting that shows that datagrams get through, and then its session's task.
 
 use std::cell::RefCell;
+use std::convert::Infallible;
+use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::{Pin, pin};
@@ -18,8 +20,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::copies::Copies;
 use super::limits::{
-    BUFFERED_TIME_MIN, COPIES_APART, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX, READS_AT_ONCE,
-    RECEIVE_BUFFER_BYTES,
+    BUFFERED_TIME_MIN, COPIES_APART, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX,
+    READS_AFTER_DOZE_MAX, READS_AT_ONCE, RECEIVE_BUFFER_BYTES,
 };
 use super::outbox::{Outbox, hello};
 use super::pace::Pace;
@@ -45,10 +47,17 @@ struct Received<'a> {
 /// It is connected, so the system drops what others send, and reports a port that is closed.
 #[derive(Debug)]
 struct Socket {
-    inner: UdpSocket,
+    inner: Inner,
     state: UdpSocketState,
     /// The bytes a second that it is good for.
     rate_max: f64,
+}
+
+#[derive(Debug)]
+enum Inner {
+    Watched(UdpSocket),
+    /// The runtime does not know of it, and so its thread is not woken for each datagram.
+    Unwatched(std::net::UdpSocket),
 }
 
 impl Socket {
@@ -65,12 +74,34 @@ impl Socket {
         let buffer = state.recv_buffer_size((&socket).into())? as f64;
         let rate_max = RATE_MAX.min(buffer / BUFFERED_TIME_MIN.as_secs_f64());
         socket.connect(edge)?;
-        Ok(Self { inner: UdpSocket::from_std(socket)?, state, rate_max })
+        Ok(Self { inner: Inner::Watched(UdpSocket::from_std(socket)?), state, rate_max })
+    }
+
+    fn watched(&self) -> Option<&UdpSocket> {
+        match &self.inner {
+            Inner::Watched(socket) => Some(socket),
+            Inner::Unwatched(_) => None,
+        }
+    }
+
+    fn toggle_watching(self) -> io::Result<Self> {
+        let inner = match self.inner {
+            Inner::Watched(socket) => Inner::Unwatched(socket.into_std()?),
+            Inner::Unwatched(socket) => Inner::Watched(UdpSocket::from_std(socket)?),
+        };
+        Ok(Self { inner, ..self })
+    }
+
+    fn bare(&self) -> SockRef<'_> {
+        match &self.inner {
+            Inner::Watched(socket) => socket.into(),
+            Inner::Unwatched(socket) => socket.into(),
+        }
     }
 
     /// A datagram for which the system has no room is one more loss.
     fn send(&self, datagram: &[u8]) -> io::Result<()> {
-        match SockRef::from(&self.inner).send(datagram) {
+        match self.bare().send(datagram) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(()),
             outcome => outcome.map(drop),
         }
@@ -86,7 +117,7 @@ impl Socket {
             let mut rooms: [_; READS_AT_ONCE] =
                 std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
             let mut reads = [RecvMeta::default(); READS_AT_ONCE];
-            let count = self.state.recv((&self.inner).into(), &mut rooms, &mut reads)?;
+            let count = self.state.recv((&*self.bare()).into(), &mut rooms, &mut reads)?;
             take(&mut rooms.iter().zip(&reads[..count]).flat_map(|(room, read)| {
                 let datagrams = room[..read.len].chunks(read.stride.max(1));
                 datagrams.map(|bytes| Received { bytes, date: read.timestamp })
@@ -95,15 +126,21 @@ impl Socket {
             let is_emptied = count < READS_AT_ONCE.min(BATCH_SIZE);
             if is_emptied { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
         };
-        match self.inner.try_io(Interest::READABLE, || INPUT.with_borrow_mut(read)) {
+        let outcome = match self.watched() {
+            Some(socket) => socket.try_io(Interest::READABLE, || INPUT.with_borrow_mut(read)),
+            None => INPUT.with_borrow_mut(read),
+        };
+        match outcome {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(false),
             outcome => outcome.map(|()| true),
         }
     }
 
-    /// Waits until the system hears that the edge's port is closed. Windows says so on a read instead.
+    /// Waits until the system hears that the edge's port is closed. On Windows, or if it is not watched,
+    /// a read says so instead.
     async fn refusal(&self) -> io::Error {
-        match self.inner.ready(Interest::ERROR).await {
+        let Some(socket) = self.watched() else { return std::future::pending().await };
+        match socket.ready(Interest::ERROR).await {
             Ok(_) => ErrorKind::ConnectionRefused.into(),
             Err(error) => error,
         }
@@ -118,7 +155,7 @@ impl Socket {
             _ => None,
         };
         loop {
-            self.inner.readable().await?;
+            self.watched().expect("a new socket is").readable().await?;
             let mut welcome = None;
             self.receive(|datagrams| welcome = datagrams.filter_map(answers).next())?;
             if let Some(welcome) = welcome {
@@ -179,24 +216,52 @@ impl Greeted {
             let outbox = Outbox::new(now, self.welcome, at.exchange.ticket.clone(), self.copies);
             Session::new(at, outbox, self.round_trip)
         };
-        let socket = &self.socket;
-        let mut carrier = Carrier {
-            socket,
+        let carrier = Carrier {
             session,
             exchange,
             pace,
             tick: None,
+            due: now,
             alarm: now,
             polled: now,
             has_dates: false,
             is_dozing: false,
         };
+        let mut open = Open { socket: Some(self.socket), carrier };
+        let Err(ending) = open.run().await;
+        ending
+    }
+}
+
+/// A session and its socket. Dropping it closes both.
+struct Open<'a> {
+    socket: Option<Socket>,
+    carrier: Carrier<'a>,
+}
+
+impl Open<'_> {
+    async fn run(&mut self) -> Result<Infallible, Ending> {
         let mut timer = pin!(sleep(Duration::ZERO));
-        tokio::select! {
-            biased;
-            ending = std::future::poll_fn(|context| carrier.poll(context, timer.as_mut())) => ending,
-            error = socket.refusal() => broken(error),
+        loop {
+            let socket = self.socket.as_ref().expect("it is put back below");
+            tokio::select! {
+                biased;
+                polled = poll_fn(|context| self.carrier.poll(socket, context, timer.as_mut())) => polled?,
+                error = socket.refusal() => return Err(broken(error)),
+            }
+            self.socket =
+                self.socket.take().map(Socket::toggle_watching).transpose().map_err(broken)?;
         }
+    }
+}
+
+impl Drop for Open<'_> {
+    fn drop(&mut self) {
+        let Carrier { session, pace, .. } = &mut self.carrier;
+        session.close(&mut pace.lock());
+        let Some(socket) = &self.socket else { return };
+        // If this is lost, the edge forgets the session later.
+        session.outbox.flush(Time::now(), |datagram| drop(socket.send(datagram)));
     }
 }
 
@@ -207,13 +272,13 @@ fn broken(error: io::Error) -> Ending {
 }
 
 struct Carrier<'a> {
-    socket: &'a Socket,
     session: Session,
     exchange: &'a Mutex<Exchange>,
     pace: &'a Mutex<Pace>,
     /// When the exchange's next tick is due, while it needs any.
     tick: Option<Time>,
-    /// What the timer is set to.
+    /// When the session is next needed, and what the timer is set to. A copy may be due sooner.
+    due: Time,
     alarm: Time,
     polled: Time,
     /// Whether the system says when each datagram came. Then a steady download can leave frames in the
@@ -223,52 +288,50 @@ struct Carrier<'a> {
 }
 
 impl Carrier<'_> {
-    fn poll(&mut self, context: &mut Context<'_>, timer: Pin<&mut Sleep>) -> Poll<Ending> {
-        match self.step(context, timer) {
-            Ok(()) => Poll::Pending,
-            Err(ending) => Poll::Ready(ending),
-        }
-    }
-
-    fn step(
+    /// Is ready when the socket is to be watched, or no longer.
+    fn poll(
         &mut self,
+        socket: &Socket,
         context: &mut Context<'_>,
         mut timer: Pin<&mut Sleep>,
-    ) -> Result<(), Ending> {
-        let has_more = self.receive()?;
-        if has_more && self.is_dozing && Time::now() - self.polled < TICK {
-            context.waker().wake_by_ref();
-            return Ok(());
+    ) -> Poll<Result<(), Ending>> {
+        let mut has_more = false;
+        if !self.is_dozing || Time::now() >= self.due || self.exchange.lock().has_woken_writer() {
+            has_more = self.receive(socket)?;
+            // Frames that have gathered must not pass for lost.
+            for _ in 0..READS_AFTER_DOZE_MAX {
+                has_more = has_more && (!self.is_dozing || self.receive(socket)?);
+            }
+            let now = Time::now();
+            self.due = self.poll_session(context, now, socket.rate_max)?;
+            let doze = self.session.may_doze.filter(|_| self.has_dates && !has_more);
+            self.due = doze.map_or(self.due, |time| self.due.min(now + time));
+            self.is_dozing = doze.is_some();
         }
         let now = Time::now();
-        let mut next = self.poll_session(context, now)?;
-        let doze = self.session.may_doze.filter(|_| self.has_dates && !has_more);
-        self.is_dozing = doze.is_some();
-        let has_more = match doze {
-            Some(time) => {
-                next = next.min(now + time);
-                false
-            }
-            None => self.socket.inner.poll_recv_ready(context).is_ready(),
-        };
         let mut sent = Ok(());
-        let echo = self.session.outbox.flush(now, |datagram| sent = self.socket.send(datagram));
-        next = echo.map_or(next, |echo| echo.min(next));
+        let echo = self.session.outbox.flush(now, |datagram| sent = socket.send(datagram));
         sent.map_err(broken)?;
+        let next = echo.map_or(self.due, |echo| echo.min(self.due));
         if next != self.alarm {
             self.alarm = next;
             timer.as_mut().reset(Instant::now() + (next - now));
         }
+        if self.is_dozing == socket.watched().is_some() {
+            return Poll::Ready(Ok(()));
+        }
+        let has_more =
+            socket.watched().map_or(has_more, |it| it.poll_recv_ready(context).is_ready());
         // Readers get their turn first, and verify the bytes while those are in the cache.
         if timer.poll(context).is_ready() || has_more {
             self.alarm = Time::ZERO;
             context.waker().wake_by_ref();
         }
-        Ok(())
+        Poll::Pending
     }
 
     /// Gives the session the datagrams of one system call. Says whether more may be waiting.
-    fn receive(&mut self) -> Result<bool, Ending> {
+    fn receive(&mut self, socket: &Socket) -> Result<bool, Ending> {
         let mut outcome = Ok(());
         let take = |datagrams: &mut dyn Iterator<Item = Received<'_>>| {
             let now = Time::now();
@@ -287,12 +350,17 @@ impl Carrier<'_> {
                 outcome = outcome.and_then(|()| self.session.receive(at, bytes));
             }
         };
-        let has_more = self.socket.receive(take).map_err(broken)?;
+        let has_more = socket.receive(take).map_err(broken)?;
         outcome.map(|()| has_more)
     }
 
     /// Says when it is needed again.
-    fn poll_session(&mut self, context: &Context<'_>, now: Time) -> Result<Time, Ending> {
+    fn poll_session(
+        &mut self,
+        context: &Context<'_>,
+        now: Time,
+        rate_max: f64,
+    ) -> Result<Time, Ending> {
         let exchange = &mut *self.exchange.lock();
         if !exchange.output.is_empty() || exchange.has_new_lengths {
             self.tick.get_or_insert(now + TICK);
@@ -308,16 +376,8 @@ impl Carrier<'_> {
         }
         exchange.writer = Some(context.waker().clone());
         let at = &mut Surroundings { now, exchange, pace: &mut self.pace.lock() };
-        self.session.leave_if_outgrown(at, self.socket.rate_max);
+        self.session.leave_if_outgrown(at, rate_max);
         let next = self.session.poll(at)?;
         Ok(self.tick.map_or(next, |tick| tick.min(next)))
-    }
-}
-
-impl Drop for Carrier<'_> {
-    fn drop(&mut self) {
-        self.session.close(&mut self.pace.lock());
-        // If this is lost, the edge forgets the session later.
-        self.session.outbox.flush(Time::now(), |datagram| drop(self.socket.send(datagram)));
     }
 }

@@ -59,6 +59,11 @@ impl Exchange {
             && self.answers.values().filter_map(lacking).sum::<u64>() >= bytes
     }
 
+    /// Whether there has been news for the writer since it left its waker.
+    pub fn has_woken_writer(&self) -> bool {
+        self.writer.is_none()
+    }
+
     pub fn is_open(&self, id: u32) -> bool {
         self.answers.get(&id).is_some_and(|answer| answer.end.is_none())
     }

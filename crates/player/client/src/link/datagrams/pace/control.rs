@@ -9,9 +9,10 @@ use ridgeline_proof::Time;
 
 use super::Loss;
 use super::limits::{
-    BOOST_MAX, BURST_MAX, BURST_SLOW, BY_CHANCE_MAX, CHANCE_FRAMES, CYCLE_EPOCHS, EDGE_CLOCK_STEP,
-    FLAT_EPOCHS, FULL_SHARE, PROBE_MAX, PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, REQUEST_FRAMES_MAX,
-    REQUEST_TIME, STARTING_GAIN,
+    BOOST_MAX, BURST_MAX, BURST_SLOW, BURST_TIME, BY_CHANCE_MAX, CHANCE_FRAMES,
+    CROWDED_REQUEST_BURSTS, CYCLE_EPOCHS, EDGE_CLOCK_STEP, FLAT_EPOCHS, FULL_SHARE, PROBE_MAX,
+    PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, RARE_REQUEST_TIME, REQUEST_FRAMES_MAX, REQUEST_TIME,
+    STARTING_GAIN,
 };
 use super::path::Path;
 use super::rivals::Rivals;
@@ -46,6 +47,8 @@ pub(super) struct Control {
     phase: Phase,
     /// Whether the pace can be set for several bursts ahead.
     pub is_steady: bool,
+    /// Whether it is an edge's line that sets the rate.
+    pub is_crowded: bool,
     epoch: Epoch,
     /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
     epochs: u32,
@@ -78,6 +81,7 @@ impl Control {
             rivals: Rivals::default(),
             phase: Phase::Starting,
             is_steady: false,
+            is_crowded: false,
             epoch: Epoch::default(),
             epochs: 0,
             window: BURST_SLOW.into(),
@@ -102,10 +106,13 @@ impl Control {
     pub fn request_frames(&self) -> u32 {
         let burst = self.burst();
         // An edge's clock is too coarse for a shallow queue.
-        if !self.is_steady || self.room.spare(&self.path) < self.path.frames_in(EDGE_CLOCK_STEP) {
+        if !(self.is_steady || self.is_crowded)
+            || self.room.spare(&self.path) < self.path.frames_in(EDGE_CLOCK_STEP)
+        {
             return burst;
         }
-        let frames = REQUEST_FRAMES_MAX.min(self.path.frames_in(REQUEST_TIME) as u32);
+        let least = if self.is_crowded { CROWDED_REQUEST_BURSTS * burst } else { 0 };
+        let frames = REQUEST_FRAMES_MAX.min(least.max(self.path.frames_in(REQUEST_TIME) as u32));
         burst * (frames / burst).max(1 + u32::from(frames > burst * 3 / 2))
     }
 
@@ -135,12 +142,24 @@ impl Control {
                 return pace.min((1.0 + 2.0 * PROBE_MIN) * self.path.sure_capacity());
             }
             Phase::Cruising if self.rivals.can_be_pressed() => PROBE_MAX,
+            Phase::Cruising if self.is_slow_and_clear() => {
+                (self.path.capacity() / self.path.rate() - 1.0).min(PROBE_MAX)
+            }
             Phase::Cruising if self.epochs == 0 => self.probe,
             Phase::Cruising | Phase::Dipping => 0.0,
         };
         let probing = self.path.rate() * (1.0 + raise);
         let boosted = (probing * (1.0 + self.boost)).min(self.path.sure_capacity());
         boosted.max(probing).min(self.rivals.pace_max(&self.path))
+    }
+
+    /// Whether the pace simply follows the spacing of frames. On a slow line a cycle takes seconds, and the
+    /// queue has no room for a probe beside a burst.
+    fn is_slow_and_clear(&self) -> bool {
+        self.path.time_for(BURST_SLOW.into()) >= BURST_TIME
+            && self.path.sure_capacity().is_finite()
+            && self.room.is_calm(1)
+            && !self.rivals.are_there()
     }
 
     /// The time from a burst that is requested now to the next.
@@ -169,7 +188,7 @@ impl Control {
         self.epoch.least = Some(self.epoch.least.map_or(round_trip, |least| least.min(round_trip)));
         let drained_since = self.drained.saturating_sub(drained);
         // A few round trips tell a queue from jitter, but long requests would not bring them in time.
-        let is_rare = self.path.time_for(self.request_frames().into()) > REQUEST_TIME / 2;
+        let is_rare = self.path.time_for(self.request_frames().into()) > RARE_REQUEST_TIME;
         let standing = if is_rare { round_trip } else { self.path.standing() };
         // However uneven the path is, a short queue must have room for the next burst.
         let tolerable = (self.room.spare(&self.path) / 2.0)

@@ -9,7 +9,7 @@ pub const BURST_TIME: Duration = Duration::from_millis(24);
 pub const BURST_TIME_MIN: Duration = Duration::from_micros(500);
 
 /// The frames of a burst on a slower line, unless its queue overflows. An edge's cost is by the burst.
-pub const BURST_SLOW: u32 = 13;
+pub const BURST_SLOW: u32 = 15;
 
 /// The same in a queue that keeps overflowing.
 pub const BURST_MIN: u32 = 2;
@@ -18,7 +18,13 @@ pub const BURST_MIN: u32 = 2;
 pub const BURST_MAX: u32 = 47;
 
 /// On a steady line a request is for the bursts of about this time. The edge spaces them.
-pub const REQUEST_TIME: Duration = Duration::from_millis(250);
+pub const REQUEST_TIME: Duration = Duration::from_millis(340);
+
+/// Requests that each cover more than this bring too few round trips to wait for several.
+pub const RARE_REQUEST_TIME: Duration = Duration::from_millis(125);
+
+/// The least bursts in a request while the edge has a line. Each request costs it as much as two bursts.
+pub const CROWDED_REQUEST_BURSTS: u32 = 5;
 
 /// By how much an edge may shorten the pause between two bursts, after it was late.
 pub const EDGE_CLOCK_STEP: Duration = Duration::from_millis(3);
@@ -108,8 +114,8 @@ pub const TIMER_LATENESS_MAX: Duration = Duration::from_millis(20);
 /// The frames that may gather before they are read. The smallest usual receive buffer holds twice as many.
 pub const DOZE_FRAMES: f64 = 48.0;
 
-/// The longest that they wait for that.
-pub const DOZE_MAX: Duration = Duration::from_millis(60);
+/// The longest that they wait for that. The link wakes as often anyway.
+pub const DOZE_MAX: Duration = crate::limits::TICK;
 
 /// The longest pause after a request of which nothing is on the line any more.
 pub const IDLE_PAUSE_MAX: Duration = Duration::from_millis(200);

@@ -46,6 +46,8 @@ pub(crate) struct Pace {
     waiting: VecDeque<u32>,
     /// When it may at the latest, if nothing is on the line. Heavy loss can make the rate seem near zero.
     due_if_idle: Time,
+    /// Until when an edge is known to have a line.
+    crowded_until: Time,
     reference: Reference,
     sessions: u32,
     /// The frames of the files that were lately asked for before their length was known, on average.
@@ -132,6 +134,7 @@ impl Pace {
             due: Time::ZERO,
             due_if_idle: Time::ZERO,
             waiting: VecDeque::new(),
+            crowded_until: Time::ZERO,
             reference: Reference::default(),
             sessions: 0,
             file_frames: BURST_SLOW as f32,
@@ -163,12 +166,15 @@ impl Pace {
         if self.flowed.is_none_or(|flowed| now - flowed > LINE_KNOWN_FOR) {
             self.start(now, share);
         }
+        self.control.is_crowded = self.is_crowded(now)
+            && self.control.path.sure_capacity().is_finite()
+            && !self.is_overflowing();
         let window = self.control.window();
         let frames = self.control.request_frames();
         // No edge can keep another waiting for good by holding the whole window.
         if share.in_flight + in_line > 0 && self.in_flight + in_line + frames > window {
             self.waiting.retain(|&session| session != share.session);
-            return Turn::AfterArrivals;
+            return if now < self.due { Turn::At(self.due) } else { Turn::AfterArrivals };
         }
         if self.in_flight + in_line == 0 {
             self.due = self.due.min(self.due_if_idle);
@@ -201,6 +207,7 @@ impl Pace {
         let pace = self.control.pace().max(self.control.path.rate());
         let most = if frames > burst { 1.05 * pace } else { 2.0 * pace };
         let pace = self.control.path.sure_capacity().clamp(pace, most);
+        let pace = if self.control.is_crowded { self.control.path.capacity() } else { pace };
         Pacing { burst: burst as u8, micros_per_frame: (1e6 / pace) as u16 }
     }
 
@@ -320,6 +327,14 @@ impl Pace {
             self.control.path.change_edge(self.reference.least, least);
         }
         self.reference = Reference { session: share.session, least, measured: now };
+    }
+
+    pub(super) fn note_crowd(&mut self, until: Time) {
+        self.crowded_until = until;
+    }
+
+    pub(super) fn is_crowded(&self, now: Time) -> bool {
+        now < self.crowded_until
     }
 
     pub(super) fn note_loss(&mut self, loss: Loss) {

@@ -38,7 +38,7 @@ impl Room {
         let wanted = BURST_SLOW.max(path.frames_in(BURST_TIME) as u32);
         let least = path.frames_in(BURST_TIME_MIN).max(path.pipe() / 128.0) as u32;
         wanted
-            .min((0.78 * self.frames(path)) as u32)
+            .min((0.8 * self.frames(path)) as u32)
             .min(self.left_free)
             .max(least)
             .clamp(BURST_MIN, BURST_MAX)
