@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::Priority;
 
 use crate::limits::{
@@ -125,6 +126,16 @@ impl Asker {
     /// Uses up part of its turn.
     pub fn spend(&self, bytes: usize) {
         self.credit.spend(bytes);
+    }
+
+    /// Whether it is owed its first content out of turn. On a full worker, opening a download costs as
+    /// much as seconds of its share, and it would otherwise have to wait those out.
+    pub fn may_start_out_of_turn(&self, now: Time) -> bool {
+        let turns = &self.local.turns;
+        self.content() < 2 * SEGMENT_BYTES as u64
+            && !self.credit.is_awaited()
+            && !turns.is_uplink_full(now)
+            && turns.scheduler().is_hardly_ahead(self.flow)
     }
 
     /// What is left of its turn.

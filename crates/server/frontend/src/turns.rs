@@ -86,6 +86,14 @@ impl Credit {
         self.largest.update(|largest| largest.max(bytes));
     }
 
+    /// Whether its connection is in line for more.
+    pub fn is_awaited(&self) -> bool {
+        let waiting = self.waiting.take();
+        let is_awaited = waiting.is_some();
+        self.waiting.set(waiting);
+        is_awaited
+    }
+
     /// Adds bytes that no turn has given.
     pub fn lend(&self, bytes: usize) {
         self.bytes.update(|left| left + bytes as isize);

@@ -20,8 +20,8 @@ use super::prefetch::prefetch;
 use super::socket::Route;
 use crate::eviction::{Claim, Holder, Loss};
 use crate::limits::{
-    DATAGRAM_BYTES, DATAGRAM_COST, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX, OVERDRAFT_BYTES_MAX,
-    QUIET_MAX, SPARE_TURN_BYTES, UNCHARGED_TIME_MAX,
+    DATAGRAM_BYTES, DATAGRAM_COST, FIRST_TURN_BYTES, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX,
+    OVERDRAFT_BYTES_MAX, QUIET_MAX, SPARE_TURN_BYTES, UNCHARGED_TIME_MAX,
 };
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
@@ -222,15 +222,22 @@ impl Player {
     /// While nobody waits, it does not go through the line, which costs as much as a send.
     fn answer(&mut self, cx: &mut Context, now: Time, output: &mut Output) -> Pause {
         let Self { session, route, challenges, .. } = self;
-        let mut lent = 0;
-        if !session.asker.is_debtor() && session.local.turns.is_line_empty(now) {
-            lent = output.spare_bytes.min(SPARE_TURN_BYTES);
-            session.asker.credit().lend(lent);
+        let credit = session.asker.credit();
+        let wanted = if !session.asker.is_debtor() && session.local.turns.is_line_empty(now) {
+            SPARE_TURN_BYTES
+        } else if session.asker.may_start_out_of_turn(now) {
+            credit.overdraft() + FIRST_TURN_BYTES
+        } else {
+            0
+        };
+        let lent = output.spare_bytes.min(wanted);
+        if lent > 0 {
+            credit.lend(lent);
         }
         let outbox = &mut output.outbox;
         let mut answering = Answering { now, session, route: *route, outbox, challenges };
         let pause = self.asks.answer(cx, &mut answering);
-        output.spare_bytes -= session.asker.credit().take_back(lent);
+        output.spare_bytes -= credit.take_back(lent);
         pause
     }
 

@@ -46,6 +46,9 @@ pub const SPARE_BYTES: usize = turn_bytes(super::BURST);
 /// The most of that which a session gets at once.
 pub const SPARE_TURN_BYTES: usize = super::TURN_BYTES_MAX / 2;
 
+/// What a session gets of it for its first content: two or three copied bursts.
+pub const FIRST_TURN_BYTES: usize = 4 * super::TURN_BYTES_MIN;
+
 /// The part of a turn that so much of the worker's time uses up.
 pub const fn turn_bytes(time: Duration) -> usize {
     time.as_nanos() as usize * super::BYTES_PER_NANOSECOND

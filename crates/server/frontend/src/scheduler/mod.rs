@@ -221,6 +221,12 @@ impl<T> Scheduler<T> {
         self.players.waiting() > 0
     }
 
+    /// Whether its network is no further ahead than the start of one download explains.
+    pub fn is_hardly_ahead(&self, id: FlowId) -> bool {
+        let Flow { terms, seat, .. } = self.flows[id.0];
+        !terms.is_debtor && self.players.lead_of(seat) <= 2 * WASTE_ALLOWED
+    }
+
     /// When a debtor that waits will be due a turn.
     pub fn wake_at(&mut self) -> Option<Time> {
         Some(self.next_debtor_at()?.min(self.short_until))
