@@ -62,12 +62,6 @@ The loss in `flood/core` does come with them, since TCP gave 61.7 on the same ma
 - **A limit for each address was no defence against true tokens.** 4,000 bots each stayed under it, and the socket lost five datagrams in six. Sessions past their bounds are now muted in XDP.
 - **Telling players of a late timetable** showed no gain, in runs whose players' cores were full. It is `experiments/late-timetable/`.
 
-## What is left
+## What came next
 
-These are from runs on a host that took up to a fifth of the cores, before the timetable made up for stalls. They need measuring again.
-
-- A full worker collapsed. With 5,000 slow players on one, lines fell to 6%, as players shortened their bursts and repeated their requests.
-- 500,000 junk datagrams a second from 2,048 bots with true tokens left 2,500 players 44% of their lines, and 18 downloads failed. The socket still overflowed,
-  perhaps with the players' own repeats: beside 20 players, 334,000 junk datagrams a second cost the edge's process 0.07 of a core, and the players nothing.
-- Bots that take all they can, or never confirm, left them 18%.
-- With no UDP segmentation a byte cost 1.5 s/GB. The edge does not yet choose its transport by its card.
+[Datagrams take turns](datagram-turns.md) has bots and overload, and [the cost of a burst](burst-cost.md) has later figures and a full roofline.

@@ -49,3 +49,7 @@ It did repeat, before and after, on a worker that got a sixth of a core on a mac
   says hello and asks again four times a second, which costs more. 10,000 players on that worker got 3.9 Gbit/s, and 1,411 downloads failed. The rule also
   turned players away from a worker that was only just full.
 - **Not telling debtors at once that they wait.** It saved notices to bots. Honest players in debt then take the silence for loss, and ask again.
+- **Letting players who are under their share skip a line that is not empty** (`experiments/skipping-the-line/`). 5,000 players, a tenth of them cold, overloaded one
+  worker on a busy Zen 5. They got 46, 55 and 65% of their lines with it, and 63% twice without. Turns three times as long, with it, gave 32%.
+- **Making newcomers wait out the cost of their start.** In that crowd a fair share is 200 µs a second, and opening a cold download can cost several times that.
+  So a session's first 32 KiB now need no turn, unless its network is over 2 ms ahead. In one pair of runs, the first byte's p99 fell from 3.4 to 1.5 s.
