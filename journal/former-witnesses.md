@@ -46,9 +46,10 @@ The same kind had three more members. The model shows each, as a weaker rule tha
 | `r r r o o o o` | 1.3 million | Holds |
 | `r r r r o o o` | 1.6 million | Holds |
 | `r r r -o -o` | 2.0 million | Holds |
+| `r r r o +o` | 3.3 million | Holds |
 | `r r r -o +o` | 3.1 million | Holds. It failed twice first |
 | `r r r 101r` | 6.5 million | The same |
-| `r r r -o -o -o`, `r r r o +o`, `r r r o -o`, `r r -r +r o`, 5 and 3 | | Not run to their end. Since the last two above found holes, these should be |
+| `r r r -o -o -o`, `r r r o -o`, `r r -r +r o`, 5 and 3 | | Not run to their end. Since the last two above found holes, these should be |
 
 ## A stolen witness
 

@@ -111,6 +111,28 @@ fn a_revocation_that_is_in_the_log_already_is_reported_as_logged() {
     }
 }
 
+#[test]
+fn a_change_of_replicas_makes_no_witnesses_of_origins_that_have_never_run() {
+    let mut studio = Studio::on(Overlay::start_with(|plan| plan.origins = 1));
+    for number in 1..4 {
+        let place =
+            format!("--region region-0 --host 127.0.0.1 --port {}", studio.claim_ports().unwrap());
+        studio.line(&format!("overlay add origin-{number} --role origin {place}")).succeeds();
+    }
+    for change in ["drain", "resume"] {
+        studio.line(&format!("overlay {change} registry-2")).succeeds();
+        if change == "drain" {
+            eventually("it has no vote", || {
+                metric(&studio, "registry-0", "registry_voters") == 2.0
+            });
+        }
+        studio
+            .line(&format!("channel set /studio/{change} /studio/game-1 --no-estimate"))
+            .succeeds();
+    }
+    studio.play(1, REVOCATION_WINDOW);
+}
+
 fn expel_the_origins(studio: &Studio) {
     for id in ORIGINS {
         studio.line(&format!("overlay expel {id} --force")).succeeds();

@@ -58,8 +58,25 @@ impl Ledger {
             let is_new = |seat: &Seat| in_force.witness_place(&seat.key).is_none();
             let only_adds = in_force.seats == offered.seats
                 && in_force.witnesses().all(|seat| offered.witness_place(&seat.key).is_some());
-            only_adds
-                && offered.witnesses().any(|seat| is_new(seat) && self.incarnation(&seat.id) == 0)
+            let has_never_run = |seat: &Seat| is_new(seat) && self.incarnation(&seat.id) == 0;
+            let is_ready = |(place, seat): &(usize, &Seat)| match *place < offered.seats.len() {
+                true => can_sign(seat),
+                false => !has_never_run(seat),
+            };
+            let ready = offered.witnesses().enumerate().filter(is_ready).map(|(place, _)| place);
+            let ready = ready.collect();
+            let staying = in_force.witnesses().filter_map(|seat| offered.witness_place(&seat.key));
+            let panel = offered.panel();
+            // A newcomer counts once it has copied from enough for a lease, or from nearly all.
+            let can_count = panel.gives_lease(staying.collect())
+                || panel.others(ready).count() <= panel.unheard_max();
+            let are_too_few = !can_count || !panel.acknowledges(ready);
+            // An expulsion or a new key must not wait.
+            let ends_a_key = in_force.witnesses().any(|seat| {
+                offered.witness_place(&seat.key).is_none() && !offered.drained.contains(seat)
+            });
+            (only_adds || are_too_few && !ends_a_key)
+                && offered.origins.iter().any(|origin| has_never_run(&origin.seat))
         });
         if are_voters_settled
             && !awaits_an_origin
