@@ -63,7 +63,7 @@ impl Doubt {
         Some(bar * bytes as f64 / time.as_secs_f64())
     }
 
-    /// Takes note that a connection did no better.
+    /// Puts the next trial off as one begins, so that it is not repeated however it ends.
     pub fn dispel(&mut self, now: Time) {
         self.routine_in = ROUTINE_TRIAL_EVERY;
         self.policed_trial_at = now + POLICED_TRIAL_EVERY;

@@ -27,8 +27,8 @@ use super::exchange::Exchange;
 use super::opening::Opening;
 use super::{Plan, Transport};
 use crate::limits::{
-    DATAGRAMS_FIRST_FOR, DETOUR_FOR, RATE_ROUND_TRIPS, REDIAL_FIRST, REPLACEMENT_WITHIN,
-    SESSIONS_LOST_MAX, STRIKES_CLEARED_BY_BYTES, TICK, TRIAL_START, TRIAL_TIME,
+    DATAGRAMS_FIRST_FOR, DETOUR_FOR, NUDGE_AFTER, RATE_ROUND_TRIPS, REDIAL_FIRST,
+    REPLACEMENT_WITHIN, SESSIONS_LOST_MAX, STRIKES_CLEARED_BY_BYTES, TICK, TRIAL_START, TRIAL_TIME,
 };
 
 /// What all of a client's links know about datagrams.
@@ -85,6 +85,9 @@ impl Journey<'_> {
                 sessions_lost = 0;
             }
             let bar = exchange.trial.take();
+            if bar.is_some() && ending == Ending::Outgrown {
+                self.plan.datagrams.doubt.lock().dispel(Time::now());
+            }
             match ending {
                 Ending::Failed(fault) => {
                     exchange.end(fault);
@@ -120,21 +123,22 @@ impl Journey<'_> {
     /// Like [`Self::race`], but no hello leaves if a connection opens and brings `bar` bytes a second.
     async fn try_connection(&self, bar: f64) -> io::Result<Option<Greeted>> {
         let mut connection = pin!(self.connect_and_carry());
-        let has_failed = tokio::select! {
+        let before = self.exchange.lock().traffic.received;
+        let ended = tokio::select! {
             biased;
-            ended = &mut connection => match ended {
-                Ok(()) => return Ok(None),
-                Err(_) => true,
-            },
-            () = self.disappointment(bar) => false,
+            ended = &mut connection => Some(ended),
+            () = self.disappointment(bar) => None,
         };
-        *self.plan.datagrams.outgrown_until.lock() = Time::ZERO;
-        self.plan.datagrams.doubt.lock().dispel(Time::now());
-        self.exchange.lock().has_tried_connection = true;
-        if has_failed {
-            return Box::pin(self.race()).await;
+        let has_worked = self.exchange.lock().traffic.received - before >= STRIKES_CLEARED_BY_BYTES;
+        if ended.is_none() || !has_worked {
+            *self.plan.datagrams.outgrown_until.lock() = Time::ZERO;
         }
-        until_greeted(connection, self.greet_any()).await
+        self.exchange.lock().has_tried_connection = true;
+        match ended {
+            Some(Ok(())) => Ok(None),
+            Some(Err(_)) => Box::pin(self.race()).await,
+            None => until_greeted(connection, self.greet_any()).await,
+        }
     }
 
     /// Returns only if the connection that is being opened is late, or brings less than `bar`.
@@ -156,7 +160,18 @@ impl Journey<'_> {
                 return;
             }
         }
-        *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
+        // A path may pass a connection's greeting and drop its content.
+        let before = traffic().1;
+        sleep(REPLACEMENT_WITHIN + 3 * round_trip).await;
+        let after = traffic().1;
+        if after.received > before.received {
+            *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
+            if bar > 0.0 {
+                *self.plan.datagrams.doubt.lock() = Doubt::default();
+            }
+        } else if after.silent > NUDGE_AFTER {
+            return;
+        }
         pending().await
     }
 
