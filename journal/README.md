@@ -14,6 +14,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Level 2 of the data port: say it, so that nobody has to guess](data-port-level-2.md) | Stands |
 | [Transport: TCP for all bulk data](transport.md) | Stands in part |
 | [The player keeps the pace](receiver-driven.md) | Stands |
+| [Cheaper players, and when they leave datagrams](cheaper-players.md) | Stands |
 | [Sending to real players](real-players.md) | Stands |
 | [Receiving is what a crowd uses up](receiving.md) | Stands |
 | [A queue for parents](parents-queue.md) | Stands |

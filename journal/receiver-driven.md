@@ -59,5 +59,3 @@ opening race again, and its asks carry on.
 - In a queue of half a round trip, the simulated BBR leaves the player 12%, and the simulated CUBIC keeps 16-42%.
 - Beside BBR in a full queue, and behind a policer, bursts have two frames. Such a player costs the edge several times as much.
 - The share of 45% does not depend on the number of rivals. Only one rival was tried.
-- The client does not compare its rate with what TCP would get, so it stays on a network that throttles UDP.
-- A reader still wakes every 40 ms, and a link every 100 ms. Those timers are the next thing to take from the players' cost.
