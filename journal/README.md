@@ -16,7 +16,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [The player keeps the pace](receiver-driven.md) | Stands |
 | [Cheaper players, and when they leave datagrams](cheaper-players.md) | Stands |
 | [Sending to real players](real-players.md) | Stands |
-| [Receiving is what a crowd uses up](receiving.md) | Stands |
+| [Receiving is what a crowd uses up](receiving.md) | Overtaken in part |
+| [Helpers work in shifts](helpers-in-shifts.md) | Stands |
 | [A queue for parents](parents-queue.md) | Stands |
 | [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
 | [Pieces: memory for slow readers](pieces.md) | Stands in part |

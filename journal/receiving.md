@@ -1,5 +1,7 @@
 # Receiving is what a crowd uses up
 
+> Overtaken in part: [helpers now work in shifts](helpers-in-shifts.md).
+
 ## The problem
 
 10,000 plain HTTP players at 1-5 Mbit/s got 6 to 8 Gbit/s from four cores with no attack, and thousands failed. The two receive cores were full and lost over half of all packets, while the workers were half idle.
