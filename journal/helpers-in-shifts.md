@@ -19,17 +19,18 @@ Single runs of `target/10000-http` on a Zen 3, in peace and under 3 million forg
 | C: half of the helpers take all acknowledgements for 4 ms, then the other half | 16.3; 11.5 | 34% | 2; 69 |
 | C: one look at the socket for each burst, and a dry socket awaits only its last acknowledgement | 18.6; 13.5 | 27% | 0; 56 |
 | C: that with bursts of 13 packets, from 10. Three times as many were sent again. Not kept | 16.7; 12.5 | 38% | 0; 76 |
-NEWROWS
+| D: bursts of 10, and each worker has its own core. On a very busy host | 21.2; 12.6 | 44% | 0; 308 |
 
 The first change cut stalled downloads from 676 to 94, and does nothing for the rate in peace. Shifts cut the switches from 14,000 a second to about 2,000, and the receive cores' time in
 waking helpers from 9% to 1%. They also freed time that nobody used: both workers stayed on one core while the other was up to 60% idle.
+With a core each, neither core was over 3% idle, and 2% of sockets were dry in peace, from 12%. In the flood three in ten still were. That build has yet to run on a quiet host.
 
-Up to 19 of the failures in C were refusals. The worker estimated its rate from the turns that it gave, and gave few while the crowd used up earlier ones.
+Up to 19 of the failures in C were refusals. The worker estimated its rate from the turns that it gave, and gave few while the crowd used up earlier ones. It now counts what it sends too, and D had no refusal.
 
 ## Why turns are not slowed when the queue loses packets
 
 In the flood, players' acknowledgements are a sixth of what arrives. Stopping every download would leave the queue overrun, so slower turns would lose goodput and save few newcomers.
-In peace the queue loses under 3% with these players. The helpers share the workers' cores and go first, so more acknowledgements already mean fewer turns.
+In peace the queue loses about 3% with these players. The helpers share the workers' cores and go first, so more acknowledgements already mean fewer turns.
 
 ## What is left
 

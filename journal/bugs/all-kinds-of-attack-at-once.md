@@ -30,6 +30,8 @@ So it does not seem to be what the scheduler gives to bots that is lost. None wa
 **Found later:** without any forged packet the other kinds left 50%, with both workers full. The floods of connections fill the table, and each newcomer then looked at sixteen
 connections that were in no cache. That was an eighth of a worker, which no account was charged for. The search now ends at the first debtor that has been silent for 2 s.
 
+A later profile on a quiet host, at 47% kept, had all four cores full and 44% of packets lost in the queues. No function of ours stood out.
+
 **Open:** `lab rows flood/all-kinds`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
 
 Found by: the audit of 0.3.0.
