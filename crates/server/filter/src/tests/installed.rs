@@ -164,6 +164,8 @@ fn download_in_a_flood(link: &Veth, counter: &str) -> String {
         });
         while count(counter) < 2000 {
             assert!(started.elapsed() < PATIENCE, "no flood was seen:\n{}", metrics());
+            // A new node sends cookies on trust, until players have shown whether they arrive.
+            link.outside(download);
         }
         let before = count(counter);
         let times: Vec<_> = (0..10).map(|_| link.outside(download)).collect();
