@@ -72,6 +72,22 @@ fn link_to_edge(overlay: &Overlay, credential: &[u8]) -> RawLink {
 }
 
 #[test]
+fn a_paid_folder_inside_a_release_is_not_given_away_by_its_blocks() {
+    let (overlay, ..) = start(1);
+    overlay.line("publisher set studio --require-ticket /studio/game-1/maps").succeeds();
+    fs::create_dir_all(overlay.path("build/maps")).unwrap();
+    fs::write(overlay.path("build/maps/harbor.txt"), "sold").unwrap();
+    overlay.line("publish build /studio/game-1 --channel /studio/stable").succeeds();
+    overlay.line("publish build /studio/game-10").succeeds();
+
+    assert_eq!(by_http(&overlay, "/studio/game-1/.ridgeline/block-0", ""), 403);
+    assert_eq!(by_http(&overlay, "/studio/game-10/.ridgeline/block-0", ""), 200);
+    let ticket = mint(&overlay, "--names /studio/game-1");
+    overlay.line(&format!("update /studio/stable game --ticket {ticket}")).succeeds();
+    assert_eq!(fs::read(overlay.path("game/maps/harbor.txt")).unwrap(), b"sold");
+}
+
+#[test]
 fn a_paid_name_needs_a_ticket_that_covers_it_on_every_transport() {
     let (overlay, bytes, ticket) = start(3_000_000);
     // The same bytes are free under another name, and so are in every cache.

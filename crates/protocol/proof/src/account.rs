@@ -47,9 +47,13 @@ pub struct Paywall {
 }
 
 impl Paywall {
-    /// Whether `name` needs a ticket.
+    /// Whether `name` needs a ticket. A release's blocks and deltas mix the bytes of all its files,
+    /// so they need one if any of those files may.
     pub fn covers(&self, name: &Name) -> bool {
-        self.folders.iter().any(|folder| name.is_within(folder))
+        self.folders.iter().any(|folder| {
+            name.is_within(folder)
+                || folder.rmatch_indices('/').any(|(at, _)| name.is_part_of(&folder[..at]))
+        })
     }
 }
 

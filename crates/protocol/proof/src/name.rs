@@ -131,6 +131,16 @@ impl Name {
         self.0.strip_prefix(path).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
     }
 
+    /// The folder in which a release keeps its blocks and deltas. It may gain some after it is published.
+    pub const PARTS_FOLDER: &str = ".ridgeline";
+
+    /// Whether this name is under the [`Self::PARTS_FOLDER`] of `release`.
+    pub fn is_part_of(&self, release: &str) -> bool {
+        let steps = [release, "/", Self::PARTS_FOLDER, "/"];
+        steps.into_iter().try_fold(self.as_str(), |rest, step| rest.strip_prefix(step)).is_some()
+            && split(release).is_some()
+    }
+
     /// The names that this one is under, nearest first.
     pub fn folders(&self) -> impl Iterator<Item = Self> {
         let folders = self.0.rmatch_indices('/').map(|(at, _)| &self.0[..at]);

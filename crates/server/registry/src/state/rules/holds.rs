@@ -14,9 +14,6 @@ use super::{Draft, Failure, Stage};
 use crate::limits::PLAIN_FOLDERS_KEPT;
 use crate::state::records::Release;
 
-/// The folder in which a release keeps its own parts. It may gain some after it is published.
-pub(super) const PARTS_FOLDER: &str = ".ridgeline";
-
 /// How far a name is taken back.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Withdrawal {
@@ -195,7 +192,7 @@ impl Draft<'_> {
                 !can_go && record.membership(self.names, &file.name, file_first)?.may_be_needed()
             } else {
                 // Nothing was recorded yet, but a release's files are bound before it is.
-                folder.join(PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
+                folder.join(Name::PARTS_FOLDER).is_ok_and(|parts| file.name.is_under(&parts))
                     || file_first < first
                     || self.stage >= Stage::Vetted && self.names.was_bound(&file.name, first)?
             };

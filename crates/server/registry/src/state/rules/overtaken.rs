@@ -10,7 +10,6 @@ use ridgeline_proof::{Kind, Name, UploadId};
 use ridgeline_registry_client::{Known, Life, Refusal, Span};
 
 use super::Failure;
-use super::holds::PARTS_FOLDER;
 use crate::limits::OVERTAKING_ENTRIES_MAX;
 use crate::state::{Ledger, Names, Stored};
 
@@ -30,7 +29,7 @@ impl Stake {
             return Some(Self::Files(releases, since));
         }
         let has_all = |folder: &Name| {
-            let parts = folder.join(PARTS_FOLDER);
+            let parts = folder.join(Name::PARTS_FOLDER);
             parts.is_ok_and(|parts| bindings.iter().all(|it| it.name.is_under(&parts)))
         };
         bindings.first()?.name.folders().find(has_all).map(|release| Self::Parts(release, *upload))
