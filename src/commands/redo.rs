@@ -115,7 +115,14 @@ fn answers<T>(all: Vec<(Label, Result<T, Fault>)>, silent: &mut Vec<String>) -> 
 fn describe_account(account: &Publisher) -> String {
     let mut text = format!("{} gets its account back", account.name);
     if let Some(paywall) = &account.paywall {
-        text += &format!(", with its last ticket keys for: {}", paywall.folders.join(", "));
+        text += &format!("\n  paid folders: {}", paywall.folders.join(", ").escape_debug());
+        text += &format!("\n  ticket keys: {}", paywall.keys.escape_debug());
+    }
+    for group in &account.pool.added {
+        text += &format!("\n  added group: {group}");
+    }
+    for handover in &account.pool.handovers {
+        text += &format!("\n  group {} is drained into {}", handover.from, handover.to);
     }
     text + "\n"
 }
