@@ -244,3 +244,21 @@ fn a_restore_that_forgets_a_handover_loses_nothing() {
     assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
     overlay.assert_replays(0..8);
 }
+
+#[test]
+fn a_purge_reaches_a_group_that_a_restore_has_forgotten() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --add-group c").succeeds();
+    overlay.set_full(&ORIGINS, true);
+    overlay.publish_replays([0]);
+    assert_eq!(overlay.settle_groups(2), [1, 0, 1]);
+    overlay.set_full(&ORIGINS, false);
+
+    overlay.restore_registry();
+    overlay.line("registry redo").succeeds();
+    overlay.publish_replays([0]);
+    overlay.line(&format!("retire {} --now", replay(0))).succeeds();
+    eventually("that group has deleted it", || overlay.metric(C[0], "origin_trees") == 0);
+}

@@ -56,14 +56,12 @@ impl Origins {
         })
     }
 
-    /// Like [`Origins::new`], with those of the groups that it may have had earlier. The tables show
-    /// only whether its account has ever changed.
+    /// Like [`Origins::new`], with those of every other group. The tables do not show which it had
+    /// earlier, and after a restore not even whether it had any.
     pub fn ever_of(identity: &Identity, tables: &Tables, publisher: &Label) -> Result<Self, Error> {
         let mut origins = Self::new(identity, tables, publisher)?;
-        if tables.publishers.get(publisher).is_some_and(|account| account.serial > 1) {
-            let is_origin = |it: &&Member| it.role == Role::Origin && !it.is_expelled();
-            origins.members = tables.members.rows().filter(is_origin).cloned().collect();
-        }
+        let is_origin = |it: &&Member| it.role == Role::Origin && !it.is_expelled();
+        origins.members = tables.members.rows().filter(is_origin).cloned().collect();
         Ok(origins)
     }
 
