@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
@@ -48,7 +48,8 @@ struct Received<'a> {
 #[derive(Debug)]
 struct Socket {
     inner: Inner,
-    state: UdpSocketState,
+    /// `None` if the system refuses its options, as Wine does. Datagrams are then read one by one.
+    state: Option<UdpSocketState>,
     /// The bytes a second that it is good for.
     rate_max: f64,
 }
@@ -68,10 +69,11 @@ impl Socket {
             Ipv6Addr::UNSPECIFIED.into()
         };
         let socket = std::net::UdpSocket::bind((source.unwrap_or(any), 0))?;
-        let state = UdpSocketState::new((&socket).into())?;
+        socket.set_nonblocking(true)?;
+        let state = UdpSocketState::new((&socket).into()).ok();
         // A smaller buffer only loses more when this process is held up.
-        let _ = state.set_recv_buffer_size((&socket).into(), RECEIVE_BUFFER_BYTES);
-        let buffer = state.recv_buffer_size((&socket).into())? as f64;
+        let _ = SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES);
+        let buffer = SockRef::from(&socket).recv_buffer_size()? as f64;
         let rate_max = RATE_MAX.min(buffer / BUFFERED_TIME_MIN.as_secs_f64());
         socket.connect(edge)?;
         Ok(Self { inner: Inner::Watched(UdpSocket::from_std(socket)?), state, rate_max })
@@ -117,13 +119,22 @@ impl Socket {
             let mut rooms: [_; READS_AT_ONCE] =
                 std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
             let mut reads = [RecvMeta::default(); READS_AT_ONCE];
-            let count = self.state.recv((&*self.bare()).into(), &mut rooms, &mut reads)?;
+            let (count, batch) = match &self.state {
+                Some(state) => {
+                    (state.recv((&*self.bare()).into(), &mut rooms, &mut reads)?, BATCH_SIZE)
+                }
+                None => {
+                    reads[0].len = (&*self.bare()).read(&mut rooms[0])?;
+                    reads[0].stride = reads[0].len;
+                    (1, 1)
+                }
+            };
             take(&mut rooms.iter().zip(&reads[..count]).flat_map(|(room, read)| {
                 let datagrams = room[..read.len].chunks(read.stride.max(1));
                 datagrams.map(|bytes| Received { bytes, date: read.timestamp })
             }));
             // A short batch has emptied the socket, which spares the call that would say so.
-            let is_emptied = count < READS_AT_ONCE.min(BATCH_SIZE);
+            let is_emptied = count < READS_AT_ONCE.min(batch);
             if is_emptied { Err(ErrorKind::WouldBlock.into()) } else { Ok(()) }
         };
         let outcome = match self.watched() {
