@@ -32,6 +32,11 @@ The kernel's parts are from the call graph of an earlier run, scaled to this one
 | Cold players' bytes came from the disk, and none from the parent | Each new player had 4 MiB fetched on trust, which was evicted before its use. The patch was held twice, which left cold content a twentieth of the cache | Trust goes by the stated pace. A framed run's plain copy leaves first | 3% from the disk |
 | A copied burst took a timer and a visit to its session | Only ready frames could wait in the timetable | All can | Not measured by itself |
 
+With these and the player's longer requests, the tenth-cold row gives 21.2 Gbit/s in peace and 15.0 in the flood.
+
+In the flood a warm byte costs the workers 0.51 s/GB at half the size, but 0.80 at the whole, where it costs 0.52 in peace. The cause is not known. The players' cores were full
+there, and once a worker has a line, each request also costs a turn and a notice.
+
 ## A card with no UDP segmentation
 
 240 fast players cost 1.11 s/GB there. The kernel's cutting is 40% of the edge's time, the rig's link 32%, and all of our code under 10%. So no change of ours reaches

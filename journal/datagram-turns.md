@@ -52,4 +52,10 @@ It did repeat, before and after, on a worker that got a sixth of a core on a mac
 - **Letting players who are under their share skip a line that is not empty** (`experiments/skipping-the-line/`). 5,000 players, a tenth of them cold, overloaded one
   worker on a busy Zen 5. They got 46, 55 and 65% of their lines with it, and 63% twice without. Turns three times as long, with it, gave 32%.
 - **Making newcomers wait out the cost of their start.** In that crowd a fair share is 200 µs a second, and opening a cold download can cost several times that.
-  So a session's first 32 KiB now need no turn, unless its network is over 2 ms ahead. In one pair of runs, the first byte's p99 fell from 3.4 to 1.5 s.
+  So a session's first 32 KiB now need no turn, unless its network is over 2 ms ahead. In three pairs of runs, the first byte's p99 fell from 3.4, 15.5 and 4.2 s
+  to 1.5, 2.5 and 1.0. Downloads still failed in each.
+
+## What is left
+
+On the final build, `tokens/overload` keeps 77% of the goodput, and 1,011 downloads fail though the first byte's p99 is 0.8 s. So downloads that have begun stall for 5 s.
+The cause is not known. One suspect is that an overdue session gets only 12 frames each 1.5 s, which need not complete a segment, and that overdue turns share a sixteenth of the worker.
