@@ -23,7 +23,7 @@ enum Variant {
     IgnoreFormerPanels,
     /// All the present witnesses together can always acknowledge.
     AllSuffice,
-    /// One that has heard all the present witnesses counts, whoever has left.
+    /// As `PresentLease`, and one that has heard all the present witnesses counts, whoever has left.
     CountWithoutTheDeparted,
     /// One that is named again counts as if it had never left.
     ReturnUnchanged,
@@ -31,7 +31,7 @@ enum Variant {
     PresentLease,
     /// A seating is settled whichever revocations its witnesses have.
     SettleUnlevel,
-    /// A witness of a new seating counts without asking anyone.
+    /// As `PresentLease`, and a witness of a new seating counts without asking anyone.
     NoHandOver,
 }
 
@@ -402,8 +402,14 @@ impl Model for Witnesses {
             let hides_it = |seating| {
                 let lacking =
                     world.places(seating, |one| one.counts_under(seating) && !one.has_revocation);
-                let settled =
-                    if model.variant == Variant::PresentLease { seating } else { world.settled };
+                let settled = if matches!(
+                    model.variant,
+                    Variant::PresentLease | Variant::CountWithoutTheDeparted | Variant::NoHandOver
+                ) {
+                    seating
+                } else {
+                    world.settled
+                };
                 world.rule(seating, settled).gives_lease(lacking)
             };
             !world.is_acknowledged || !(0..model.seatings).any(hides_it)
@@ -484,9 +490,14 @@ fn each_weaker_rule_lets_one_be_hidden() {
         (Variant::TwoUnheard, "r r r o o o"),
         (Variant::IgnoreFormerPanels, "r r r -o"),
         (Variant::AllSuffice, "r r -r -o"),
-        (Variant::CountWithoutTheDeparted, "r -r -r"),
-        (Variant::NoHandOver, "r r r +o"),
     ] {
+        assert_hidden(variant, panel);
+    }
+    // In panels this small, a lease that heeds the earlier panel makes up for these, and they for it.
+    for (variant, panel) in
+        [(Variant::CountWithoutTheDeparted, "r -r -r"), (Variant::NoHandOver, "r r r +o")]
+    {
+        assert!(!is_hidden(Variant::PresentLease, panel), "{panel}");
         assert_hidden(variant, panel);
     }
 }
@@ -500,9 +511,13 @@ fn so_do_those_that_need_a_longer_story() {
 }
 
 fn assert_hidden(variant: Variant, panel: &str) {
+    assert!(is_hidden(variant, panel), "{variant:?}");
+}
+
+fn is_hidden(variant: Variant, panel: &str) -> bool {
     let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker().threads(THREADS);
     let checked = checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
-    assert!(checked.discovery(SAFE).is_some(), "{variant:?}");
+    checked.discovery(SAFE).is_some()
 }
 
 #[test]
