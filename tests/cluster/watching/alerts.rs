@@ -104,7 +104,8 @@ fn a_drained_edge_does_not_hide_that_no_other_serves() {
 #[test]
 fn every_query_of_the_dashboard_finds_a_number_while_players_download() {
     let mut overlay = Overlay::start_with(|it| (it.registries, it.origins, it.cores) = (1, 1, 1));
-    overlay.publish("/studio/patch", &crate::common::noise(1, 4 << 20));
+    // Long enough to give a rate, and too short for a client on loopback to turn to TCP.
+    overlay.publish("/studio/patch", &crate::common::noise(1, 1_900_000));
     let prometheus = Prometheus::start(&mut overlay);
     let dashboard = include_str!("../../../packaging/ridgeline-grafana.json");
     let dashboard = dashboard.replace("$region", ".*").replace("$__rate_interval", "1m");
@@ -122,7 +123,7 @@ fn every_query_of_the_dashboard_finds_a_number_while_players_download() {
         eventually(&query, || {
             overlay.curl("edge-0", "/studio/patch", &[]);
             for via in ["direct", "tcp"] {
-                overlay.get("/studio/patch", &["--via", via]).unwrap();
+                overlay.get("/studio/patch", &["--via", via, "--edge", "edge-0"]).unwrap();
             }
             prometheus.finds(&query)
         });
