@@ -17,7 +17,7 @@ use super::{Indexed, Mark, Purpose, Snapshot, Summary};
 /// The first bytes of the roots that one thread reads.
 const SHARE: u8 = 32;
 
-/// Good copies of one publisher and purpose.
+/// Copies of one publisher and purpose.
 #[derive(Default)]
 struct Copies {
     count: i64,
@@ -25,7 +25,8 @@ struct Copies {
     extents: Vec<Extent>,
 }
 
-type Sorted = BTreeMap<(Label, Purpose), Copies>;
+/// Damaged copies are under `None`. They count for nobody, but their rows still list their bytes.
+type Sorted = BTreeMap<Option<(Label, Purpose)>, Copies>;
 
 /// Reads every row. Also gives the extents that they list.
 pub(super) fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
@@ -41,10 +42,12 @@ pub(super) fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
         sum.extents.extend(copies.extents);
     }
     let mut listed = Vec::new();
-    for ((publisher, purpose), Copies { count, uncharged, mut extents }) in all {
+    for (kind, Copies { count, uncharged, mut extents }) in all {
         join_neighbours(&mut extents);
-        summary.count_bytes(&publisher, purpose, &extents, 1);
-        summary.count_trees(&publisher, purpose, count, uncharged);
+        if let Some((publisher, purpose)) = kind {
+            summary.count_bytes(&publisher, purpose, &extents, 1);
+            summary.count_trees(&publisher, purpose, count, uncharged);
+        }
         listed.extend(extents);
     }
     Ok((summary, listed))
@@ -79,8 +82,9 @@ fn read(
             summary.list(root, &row, now);
             summary.missing.change(root, (None, Some(&row)), 0);
         }
-        if let Some(copy) = row.intact() {
-            let copies = sorted.entry((row.publisher.clone(), row.purpose())).or_default();
+        if let Some(copy) = &row.stored {
+            let kind = row.intact().map(|_| (row.publisher.clone(), row.purpose()));
+            let copies = sorted.entry(kind).or_default();
             copies.count += 1;
             copies.uncharged += i64::from(copy.uncharged);
             copies.extents.extend(copy.extents());

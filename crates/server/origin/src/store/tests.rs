@@ -136,6 +136,23 @@ fn rot_anywhere_in_a_record_is_found_and_a_new_copy_replaces_it() {
 }
 
 #[test]
+fn a_damaged_copy_keeps_its_bytes_through_a_restart_until_it_is_replaced() {
+    let (folder, file) = (tempfile::tempdir().unwrap(), random(1, 100_000));
+    let store = open(&folder);
+    file.upload(&store);
+    overwrite(&first_pack(folder.path()), 50_000);
+    assert!(matches!(file.check(&store), Loaded::Damaged(1)));
+    drop(store);
+
+    let store = open(&folder);
+    store.salvage().unwrap();
+    assert!(disk_bytes(folder.path()) >= 100_000);
+    file.upload(&store);
+    file.assert_served(&store);
+    file.delete(&store);
+}
+
+#[test]
 fn salvage_finds_whole_trees_around_a_torn_one_when_the_index_is_gone() {
     let (folder, files) = (tempfile::tempdir().unwrap(), [1, 2, 3].map(|it| random(it, 100_000)));
     let store = open(&folder);
