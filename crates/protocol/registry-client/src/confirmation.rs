@@ -8,7 +8,7 @@ use ridgeline_proof::{Hash, KeyId, Name, PublicKey, Record, Seating, SignedSeati
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::limits::{CONFIRMED_CHANGES_MAX, NAMES_MAX, RETRY_PAUSE, back_off};
+use crate::limits::{CONFIRMED_CHANGES_MAX, NAMES_MAX, QUESTION_BYTES, RETRY_PAUSE, back_off};
 use crate::{
     Answer, ChangeId, Error, Life, NameState, Query, RegistryClient, Request, Span, Survey,
 };
@@ -129,9 +129,16 @@ impl RegistryClient {
         states: &[NameState],
     ) -> Result<bool, Error> {
         let known = names.iter().zip(states).filter(|(_, state)| **state != NameState::Unknown);
-        let (names, states): (Vec<_>, Vec<_>) =
-            known.map(|(name, state)| (name.clone(), state)).unzip();
-        Ok(names.is_empty() || self.confirms(Question::States(names), &states).await?)
+        let known = Vec::from_iter(known);
+        let longest = known.iter().map(|(name, _)| name.as_str().len()).max().unwrap_or(1);
+        for batch in known.chunks(QUESTION_BYTES.div_ceil(longest)) {
+            let (names, states): (Vec<_>, Vec<_>) =
+                batch.iter().map(|&(name, state)| (name.clone(), state)).unzip();
+            if !self.confirms(Question::States(names), &states).await? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// One page of a survey. It is read as of one size of the catalogue, or the seats would never

@@ -76,6 +76,10 @@ pub(crate) const DIAL_TIMEOUT: Duration = Duration::from_secs(1);
 /// out, so that a paused leader is left soon and a slow one is still heard.
 pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// The seats are asked about this many bytes of names at a time. The leader must pass them on, perhaps
+/// over a far and lossy link, while the client waits for its reply.
+pub(crate) const QUESTION_BYTES: usize = 32 << 10;
+
 /// How often a client looks whether a long request or reply is moving. Time in which it is does not
 /// count against [`PATIENCE`].
 pub(crate) const PROGRESS_PAUSE: Duration = Duration::from_secs(1);
