@@ -63,7 +63,7 @@ fn an_installed_edge_serves_newcomers_during_a_flood_of_syns() {
     tag("nic", NODE[0]);
     run("printf '[filter]\\ninterfaces = [\"nic\"]\\n' >> /etc/ridgeline/edge-0/node.toml");
     restart(&link);
-    println!("a VLAN: {}", download_in_a_flood(&link, LEFT_TO_KERNEL));
+    println!("a VLAN: {}", download_in_a_flood(&link, COOKIES));
 }
 
 /// The other nodes run beyond the link. The edge is installed by the guide's own commands.
@@ -164,8 +164,6 @@ fn download_in_a_flood(link: &Veth, counter: &str) -> String {
         });
         while count(counter) < 2000 {
             assert!(started.elapsed() < PATIENCE, "no flood was seen:\n{}", metrics());
-            // A new node sends cookies on trust, until players have shown whether they arrive.
-            link.outside(download);
         }
         let before = count(counter);
         let times: Vec<_> = (0..10).map(|_| link.outside(download)).collect();
