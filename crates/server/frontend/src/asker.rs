@@ -277,7 +277,7 @@ impl Asker {
         let drops_fetches = own == Standing::Debtor && self.conduct.borrow().awaits_fetch();
         self.suspect(|suspicion| {
             if drops_fetches {
-                suspicion.confirm();
+                suspicion.note_dropped_fetch();
             }
         });
         if terms.is_debtor && !before.is_debtor {

@@ -39,7 +39,13 @@ impl Suspicion {
         self.is_bot |= now - *self.unread_since.get_or_insert(now) >= UNREAD_ALLOWED_FOR;
     }
 
-    /// Notes that it is in debt for what was fetched for it, or has left with all its content unread.
+    /// Notes that it is in debt for what was fetched for it. One ask proves nothing: a player tries a
+    /// second edge when the first is slow, and drops the later answer.
+    pub fn note_dropped_fetch(&mut self) {
+        self.is_bot |= self.uncounted > 1;
+    }
+
+    /// Notes that it has left with all its content unread.
     pub fn confirm(&mut self) {
         self.is_bot = true;
     }
@@ -71,6 +77,15 @@ mod tests {
         assert_eq!(bot.take_bot_asks(), JUNK_ASKS_ALLOWED + 1);
         bot.note_junk();
         assert_eq!(bot.take_bot_asks(), 1);
+    }
+
+    #[test]
+    fn one_dropped_fetch_shows_no_bot() {
+        for (asks, counted) in [(1, 0), (2, 2)] {
+            let mut suspicion = after_junk(asks);
+            suspicion.note_dropped_fetch();
+            assert_eq!(suspicion.take_bot_asks(), counted);
+        }
     }
 
     #[test]
