@@ -39,3 +39,9 @@ the log, like a commit and an abort.
 The first test for a damaged index spoiled each page before a start, and passed on the faulty build:
 redb checks every page when it opens. The panic needs a page that rots afterwards and is not cached.
 That also means that a flipped bit could be read as data, so each row now has a checksum of its own.
+
+## Damaged copies are listed too
+
+Reading the index on several threads first collected the extents of good copies only, since only those count towards a quota. But the row of a damaged copy
+still lists its bytes. The start freed them, and replacing the copy then took a user from bytes that had none. The checker found it, as an overflow in a
+debug build after rot and a restart. A release build wraps around in silence, so runs of the checker on one had passed.
