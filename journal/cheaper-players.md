@@ -19,6 +19,10 @@ These were not measured apart. [The rows](../docs/performance/rows.md) have what
 | Each forging thread had a fixed share of the flood, though two share their cores with the rig | Any thread sends what is due |
 | The lines sorted every packet, and looked every 400 µs | A list for each tick, huge pages, and 800 µs if every line is slow |
 
+On a Zen 3 the same 20 cores then carried 23.6 Gbit/s, in one run, and were still full. The edge had got cheaper too.
+**A wrong guess:** that the flood fell short because of fixed shares. It still reaches only 2.6 to 2.7 million, and `target/800` had 2.8 before.
+The attackers' cores have not been profiled.
+
 We rejected joining more than two packets on a line. It would cut the kernel's work most, but would change the spacing that the client measures.
 
 | Simulated, 2.5 Mbit/s | Frames a burst | Requests a burst | Of the line, if the edge stalls 60 ms in 370 |
