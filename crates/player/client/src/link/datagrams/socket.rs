@@ -166,12 +166,18 @@ impl Socket {
             _ => None,
         };
         loop {
-            self.watched().expect("a new socket is").readable().await?;
+            let ready = self.watched().expect("a new socket is").ready(Interest::READABLE).await?;
             let mut welcome = None;
             self.receive(|datagrams| welcome = datagrams.filter_map(answers).next())?;
             if let Some(welcome) = welcome {
                 return Ok(welcome);
             }
+            // No read clears this readiness, so the wait above would never wait again.
+            if ready.is_read_closed() {
+                return Err(ErrorKind::ConnectionRefused.into());
+            }
+            // Nor may any other cause of waking keep the caller's time limit from running out.
+            tokio::task::yield_now().await;
         }
     }
 }
