@@ -16,7 +16,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [The player keeps the pace](receiver-driven.md) | Stands |
 | [Cheaper players, and when they leave datagrams](cheaper-players.md) | Stands |
 | [Sending to real players](real-players.md) | Stands |
-| [Receiving is what a crowd uses up](receiving.md) | Overtaken in part |
+| [Receiving is what a crowd uses up](receiving.md) | Stands in part |
 | [Helpers work in shifts](helpers-in-shifts.md) | Stands |
 | [A queue for parents](parents-queue.md) | Stands |
 | [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
@@ -61,7 +61,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
-| [Seats](seats.md) | Stands, but for how a bulletin is shown to be fresh |
+| [Seats](seats.md) | Stands in part |
 | [Witnesses](witnesses.md) | Stands |
 | [Former and stolen witnesses](former-witnesses.md) | Stands |
 | [A stolen leader](stolen-leader.md) | Stands |
@@ -95,7 +95,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Retiring, purging and undoing by record](retiring-by-record.md) | Stands |
 | [The formats of 0.4, and the record of a publish](formats-0.4.md) | Stands |
 | [What a rerun of a publish may undo](reruns.md) | Stands |
-| [Counting what edges serve](usage.md) | Stands |
+| [Counting what edges serve](usage.md) | Stands in part |
 
 ## Releases and installs
 

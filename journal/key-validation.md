@@ -1,6 +1,7 @@
 # Key validation: one tree of nonces, not a second signature
 
-> Overtaken in part: a player may now start on a [local bulletin](distance.md).
+> Overtaken in part: a player may now start on a [local bulletin](distance.md). [Seats](seats.md) certify each bulletin, and
+> [witnesses](witnesses.md) show that it is fresh.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What `update` may change, and how it backs out
 
+> Overtaken in part: an install now has [one row for each path](install-record.md), and long files are [patched in place](an-update-costs-the-patch.md).
+
 Version 0.1.0 could be killed at any point and finished by the next run. It could still lose a
 player's data in ordinary use. Each of these was reproduced on it, and is now a test under
 `tests/cluster/releases/`: an edited save was overwritten, an add-on's channel deleted the game, and an error

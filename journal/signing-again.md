@@ -1,6 +1,6 @@
 # Signing again after a theft
 
-*Partly overtaken: `key undo` also signs whatever is older than `--since`. See [undoing](undoing.md).*
+> Overtaken in part: [`key undo`](undoing.md) also signs again, and [the owner can vouch](retiring-by-record.md) for names that the record lacks.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Transport: TCP for all bulk data
 
 > Overtaken in part: nodes now use [a congestion control of their own](real-players.md) in place of BBR, and a download may
-> use [several edges](a-region-is-one-cache.md).
+> use [several edges](a-region-is-one-cache.md). Launchers now download by [datagrams](datagram-edge.md) where they can.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Counting what edges serve
 
+> Overtaken in part: a launcher now [says when it has downloaded a release](data-port-level-2.md).
+
 ## The problem
 
 Nobody could say how many players had a patch, or bill a publisher. The figures must outlive an edge that
