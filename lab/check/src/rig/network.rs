@@ -38,7 +38,6 @@ pub struct Network {
     fronted: &'static [&'static str],
     cuts: watch::Sender<Cuts>,
     gates: Option<Runtime>,
-    _subnet: TcpListener,
 }
 
 impl Network {
@@ -52,7 +51,7 @@ impl Network {
         fronted: &'static [&str],
         is_far: bool,
     ) -> Result<(Self, Operator)> {
-        let ([b, c], subnet) = claim_subnet()?;
+        let [b, c] = claim_subnet()?;
         let counts = [
             (Role::Registry, plan.registries),
             (Role::Origin, plan.origins),
@@ -83,8 +82,7 @@ impl Network {
         let hosts = hosts.chain([(USERS.to_owned(), users)]).collect();
         let mut gates = tokio::runtime::Builder::new_multi_thread();
         let gates = Some(gates.worker_threads(1).enable_io().build()?);
-        let network =
-            Self { hosts, fronted, cuts: watch::Sender::default(), gates, _subnet: subnet };
+        let network = Self { hosts, fronted, cuts: watch::Sender::default(), gates };
         for member in operator.members()? {
             let behind = network.behind(&member);
             network.open(member.addresses.control, behind.addresses.control, true)?;
@@ -186,10 +184,14 @@ impl Drop for Parted<'_> {
 }
 
 /// A loopback /24 that no other run uses, held by listening on its last address.
-fn claim_subnet() -> Result<([u8; 2], TcpListener)> {
+///
+/// It is held until the process ends, since a cluster's nodes can outlive their [`Network`].
+fn claim_subnet() -> Result<[u8; 2]> {
     let claim = |_| {
         let [b, c] = [fastrand::u8(200..250), fastrand::u8(..)];
-        Some(([b, c], TcpListener::bind((Ipv4Addr::new(127, b, c, 254), FIRST_PORT)).ok()?))
+        let lock = TcpListener::bind((Ipv4Addr::new(127, b, c, 254), FIRST_PORT)).ok()?;
+        std::mem::forget(lock);
+        Some([b, c])
     };
     (0..100).find_map(claim).context("cannot listen on loopback addresses beyond 127.0.0.1")
 }
