@@ -131,6 +131,49 @@ fn a_launcher_goes_on_without_a_dead_or_frozen_cache_and_returns_to_it() {
 }
 
 #[test]
+fn a_launcher_stays_with_a_cache_that_waits_for_the_origin_as_edges_do() {
+    let (overlay, _) = start(1);
+    let cache = Cache::start(&overlay);
+    let runtime = Runtime::new().unwrap();
+    let mut number = 1;
+    // On a busy machine the cache itself may be too slow at times.
+    eventually("all of a cold file comes from the cache", || {
+        number += 1;
+        let name = format!("/studio/cold-{number}");
+        let bytes = noise(number, 2_000_000);
+        overlay.publish(&name, &bytes);
+        // The cache can get no new bulletin while the origin is paused.
+        let later = format!("{name}-later");
+        overlay.publish(&later, b"later");
+        let client = Client::new(cache.launcher(&overlay)).unwrap();
+        runtime.block_on(fetch(&client, &later)).unwrap();
+        let file = runtime.block_on(client.open(&name.parse().unwrap())).unwrap();
+        overlay.pause("origin-0").unwrap();
+        let download = runtime.spawn(file.read(..).unwrap().to_vec());
+        std::thread::sleep(Duration::from_millis(1500));
+        overlay.resume("origin-0").unwrap();
+        assert!(runtime.block_on(download).unwrap().unwrap() == bytes);
+        from_caches(&client) >= bytes.len() as u64
+    });
+}
+
+#[test]
+fn a_refusal_that_edges_repeat_is_not_held_against_the_cache() {
+    let (overlay, patch) = start(3_000_000);
+    crate::paid::sell(&overlay, 1000);
+    let cache = Cache::start(&overlay);
+    fill(&overlay, &cache, &patch);
+    let runtime = Runtime::new().unwrap();
+    eventually("the next download comes from the cache", || {
+        let client = Client::new(cache.launcher(&overlay)).unwrap();
+        let refused = runtime.block_on(fetch(&client, crate::paid::PAID));
+        assert!(matches!(refused, Err(Error::NotEntitled { .. })));
+        assert!(runtime.block_on(fetch(&client, PATCH)).unwrap() == patch);
+        from_caches(&client) >= patch.len() as u64
+    });
+}
+
+#[test]
 fn a_download_outlives_a_cache_that_dies_in_the_middle_of_it() {
     let (overlay, patch) = start(40_000_000);
     let cache = Cache::start(&overlay);

@@ -381,8 +381,19 @@ pub const CACHE_READ_AHEAD: usize = 16 << 20;
 /// How long a reader waits for a cache that sends less than [`CACHE_RATE_MIN`].
 pub const CACHE_PATIENCE: Duration = Duration::from_millis(720);
 
+/// After this much of that, an edge is asked for the segment that is awaited. The time that the edge
+/// takes does not count, since the cache may be waiting for the same.
+pub const CACHE_PROBE_AFTER: Duration = Duration::from_millis(440);
+
+/// The most that this adds to the wait.
+pub const CACHE_PROBE_TIME_MAX: Duration = Duration::from_secs(4);
+
 /// In bytes a second: 2 Mbit/s, which a cache on 1 Gbit/s gives each of 400 launchers.
 pub const CACHE_RATE_MIN: u64 = 250_000;
+
+/// The content that earns a cache one stall with no rest. It is over five times what [`CACHE_RATE_MIN`]
+/// brings in [`CACHE_PATIENCE`], and four times a trial's sample.
+pub const CACHE_STALL_EARNED_BY: u64 = 1 << 20;
 
 /// How long a cache is left alone after its first failure.
 pub const CACHE_REST_FIRST: Duration = Duration::from_secs(1);

@@ -31,7 +31,7 @@ use crate::limits::{
     FLOWING_REVIEW_AFTER, HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY,
     STRIPE_ROUND_TRIPS_MIN,
 };
-use crate::link::Asked;
+use crate::link::{Asked, EdgeLink};
 use crate::window::{Pending, Window};
 use crate::{Error, File};
 
@@ -58,6 +58,8 @@ pub struct Reader {
     window: Window,
     /// The cache that all of the window is asked of, if it is not asked of edges.
     cache: Option<FromCache>,
+    /// A cache's refusal of the name, which edges have yet to prove wrong.
+    cache_refusal: Option<(Arc<EdgeLink>, Fault)>,
     attempts: Attempts,
     /// When the window is next reviewed if nothing comes, and when it last was.
     review: Option<Pin<Box<Sleep>>>,
@@ -91,6 +93,7 @@ impl Reader {
             wanted,
             window,
             cache: None,
+            cache_refusal: None,
             attempts: Attempts::default(),
             review: None,
             reviewed: Time::now(),
@@ -314,6 +317,7 @@ impl Reader {
         }
         shared.count(encoded.len());
         first.proved = true;
+        self.note_served();
         Ok(())
     }
 

@@ -3,10 +3,11 @@
 //! A cache is asked only for runs of files whose bindings edges have proved. So it has no say in which
 //! names exist, and whatever else it does wrong, the reader takes the same segments from edges.
 
+mod probe;
 mod search;
 mod trust;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,11 +15,12 @@ use ridgeline_proof::Time;
 use ridgeline_wire::{Ask, Refusal};
 use tokio::time::timeout;
 
+pub(crate) use self::probe::Probe;
 pub(crate) use self::trust::Wait;
 use self::trust::{Step, Trust};
 use crate::error::Fault;
 use crate::limits::{CACHE_PATIENCE, CACHE_SEARCH_EVERY, FOUND_CACHES_MAX};
-use crate::link::{Dialler, EdgeLink, Plan, Tally, Throttle, Transport, Way};
+use crate::link::{Asked, Dialler, EdgeLink, Plan, Tally, Throttle, Transport, Way};
 use crate::{Config, Report};
 
 #[derive(Debug)]
@@ -29,6 +31,8 @@ pub(crate) struct Caches {
     known: Mutex<Vec<Cache>>,
     /// When the local network may next be searched.
     next_search: tokio::sync::Mutex<Time>,
+    /// The one that readers share while any of them waits.
+    probe: Mutex<Weak<Probe>>,
 }
 
 #[derive(Debug)]
@@ -47,6 +51,14 @@ fn add(known: &mut Vec<Cache>, address: String) {
     }
 }
 
+/// Waits for all of an answer, and drops it.
+async fn drain(mut asked: Asked) -> Result<(), Fault> {
+    while asked.outcome() != Some(Ok(())) {
+        asked.part().await?;
+    }
+    Ok(())
+}
+
 impl Caches {
     pub fn new(config: Arc<Config>) -> Self {
         let mut known = Vec::new();
@@ -58,6 +70,7 @@ impl Caches {
             config,
             known: Mutex::new(known),
             next_search: tokio::sync::Mutex::new(Time::ZERO),
+            probe: Mutex::default(),
         }
     }
 
@@ -120,7 +133,10 @@ impl Caches {
         if link.close() {
             let cache = &mut self.known.lock()[link.edge];
             tracing::debug!("leaving the cache {} for now: {fault}", cache.address);
-            cache.trust.note_failure(Time::now());
+            match fault {
+                Fault::Slow => cache.trust.note_slow(Time::now(), cache.tally.payload()),
+                _ => cache.trust.note_failure(Time::now()),
+            }
         }
     }
 
@@ -163,13 +179,7 @@ impl Caches {
     }
 
     async fn try_out(self: Arc<Self>, link: Arc<EdgeLink>, sample: Ask) {
-        let answer = async {
-            let mut asked = link.ask(sample);
-            while asked.outcome() != Some(Ok(())) {
-                asked.part().await?;
-            }
-            Ok(())
-        };
+        let answer = drain(link.ask(sample));
         match timeout(CACHE_PATIENCE, answer).await.unwrap_or(Err(Fault::Slow)) {
             // A reader lends it the ticket.
             Ok(()) | Err(Fault::Refused(Refusal::NotEntitled)) => {

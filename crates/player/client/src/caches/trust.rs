@@ -5,7 +5,10 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use crate::limits::{CACHE_PATIENCE, CACHE_RATE_MIN, CACHE_REST_FIRST, CACHE_REST_MAX};
+use crate::limits::{
+    CACHE_PATIENCE, CACHE_PROBE_AFTER, CACHE_RATE_MIN, CACHE_REST_FIRST, CACHE_REST_MAX,
+    CACHE_STALL_EARNED_BY,
+};
 
 /// How far one cache is relied on.
 #[derive(Debug)]
@@ -14,6 +17,8 @@ pub(super) struct Trust {
     /// How long its last rest was, and when that ends.
     rest: Duration,
     rested: Time,
+    /// The content that it had sent by its last failure.
+    sent: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +43,7 @@ impl Trust {
     }
 
     pub fn untried() -> Self {
-        Self { state: State::Resting, rest: Duration::ZERO, rested: Time::ZERO }
+        Self { state: State::Resting, rest: Duration::ZERO, rested: Time::ZERO, sent: 0 }
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -58,6 +63,17 @@ impl Trust {
 
     pub fn note_passed(&mut self) {
         self.state = State::InUse;
+    }
+
+    /// A cache that has been slow needs no rest if it has `sent` enough since its last failure to make up
+    /// for the wait. While it rests, each of its launchers pulls a copy through their line.
+    pub fn note_slow(&mut self, now: Time, sent: u64) {
+        let is_earned = sent - std::mem::replace(&mut self.sent, sent) >= CACHE_STALL_EARNED_BY;
+        if is_earned && self.is_in_use() {
+            *self = Self { rested: now, sent, ..Self::untried() };
+        } else {
+            self.note_failure(now);
+        }
     }
 
     /// A failure that has kept a reader waiting lengthens the rest more than a failed trial does.
@@ -99,6 +115,11 @@ impl Wait {
         }
         self.waited += more;
         self.waited >= CACHE_PATIENCE
+    }
+
+    /// Whether it is time to find out if an edge would be any faster.
+    pub fn is_long(&self) -> bool {
+        self.waited >= CACHE_PROBE_AFTER
     }
 }
 
@@ -142,6 +163,18 @@ mod tests {
             }
         }
         assert!(CACHE_PATIENCE * stalls < Duration::from_secs(12), "{stalls}");
+    }
+
+    #[test]
+    fn a_cache_that_delivers_between_its_stalls_is_tried_again_at_once() {
+        let mut trust = Trust::in_use();
+        for stalls in 1..10 {
+            trust.note_slow(Time::ZERO, stalls * CACHE_STALL_EARNED_BY);
+            assert_eq!(trust.next_step(Time::ZERO), Step::Try);
+            trust.note_passed();
+        }
+        trust.note_slow(Time::ZERO, 10 * CACHE_STALL_EARNED_BY - 1);
+        assert_eq!(trust.next_step(Time::ZERO), Step::PassOver);
     }
 
     #[test]

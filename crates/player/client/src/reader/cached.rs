@@ -2,15 +2,16 @@
 //! among edges never meet a cache.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_wire::{Ask, Span};
+use ridgeline_wire::{Ask, Refusal, Span};
 use tokio::time::timeout;
 
 use super::Reader;
 use super::paid::NOT_ENTITLED;
-use crate::caches::Wait;
+use crate::caches::{Probe, Wait};
 use crate::error::Fault;
 use crate::limits::{CACHE_PATIENCE, CACHE_READ_AHEAD, READ_AHEAD_MIN, REVIEW_EVERY};
 use crate::link::EdgeLink;
@@ -21,13 +22,15 @@ use crate::window::Pending;
 pub(super) struct FromCache {
     link: Arc<EdgeLink>,
     wait: Wait,
+    probe: Option<Arc<Probe>>,
 }
 
 impl Reader {
     /// Fills the window from the cache that is in use. False if edges are to be asked instead.
     pub(super) fn ask_cache(&mut self) -> bool {
         let shared = self.file.shared.clone();
-        let Some(next) = self.unasked.front().filter(|_| shared.caches.are_wanted()) else {
+        let may_ask = shared.caches.are_wanted() && self.cache_refusal.is_none();
+        let Some(next) = self.unasked.front().filter(|_| may_ask) else {
             return false;
         };
         let name = self.file.bound.name_id();
@@ -40,7 +43,8 @@ impl Reader {
             if !self.window.pending.is_empty() {
                 return true;
             }
-            self.cache = link.clone().map(|link| FromCache { link, wait: Wait::default() });
+            self.cache =
+                link.clone().map(|link| FromCache { link, wait: Wait::default(), probe: None });
         }
         let Some(link) = link else { return false };
         self.ahead_wanted = self.share_of(CACHE_READ_AHEAD) / SEGMENT_BYTES;
@@ -55,15 +59,33 @@ impl Reader {
     /// Call it after each [`REVIEW_EVERY`] of waiting. Counting those, and not the time, keeps a pause
     /// of this process from being held against the cache.
     pub(super) fn review_cache(&mut self, now: Time) {
-        let Some(FromCache { link, wait }) = &mut self.cache else { return };
-        let ask = self.window.pending[0].segments.end;
+        let Some(FromCache { link, wait, probe }) = &mut self.cache else { return };
+        let awaited = self.window.pending[0].segments.clone();
         let line_rate = self.file.shared.config.line_rate;
-        if wait.is_too_long(ask, REVIEW_EVERY, link.traffic(now).received, line_rate) {
+        let is_edge_slow_too = probe.as_ref().is_some_and(|probe| !probe.has_ended());
+        let more = if is_edge_slow_too { Duration::ZERO } else { REVIEW_EVERY };
+        if wait.is_too_long(awaited.end, more, link.traffic(now).received, line_rate) {
             self.leave_cache(Fault::Slow);
+        } else if !wait.is_long() {
+            *probe = None;
+        } else if probe.is_none() {
+            *probe = Some(Probe::join(&self.file, awaited.start));
         }
     }
 
-    /// Lends the cache the ticket if that is what it lacks, and otherwise leaves it.
+    /// Call it when a run's proof has come. A cache that has refused the name was wrong, and one that
+    /// is in use has ended the wait.
+    pub(super) fn note_served(&mut self) {
+        if let Some((link, fault)) = self.cache_refusal.take() {
+            self.file.shared.caches.give_up(&link, fault);
+        }
+        if let Some(cache) = &mut self.cache {
+            cache.probe = None;
+        }
+    }
+
+    /// Lends the cache the ticket if that is what it lacks, and otherwise leaves it. A refusal of the
+    /// name may be right, so other readers stay until edges have had their say.
     pub(super) async fn recover_from_cache(&mut self, mut fault: Fault) {
         let Some(link) = self.cache.as_ref().map(|cache| cache.link.clone()) else { return };
         self.take_back_window();
@@ -74,7 +96,13 @@ impl Reader {
                 Err(other) => fault = other,
             }
         }
-        self.leave_cache(fault);
+        match fault.refusal() {
+            Some(Refusal::NotEntitled | Refusal::NotFound | Refusal::Revoked) => {
+                self.cache = None;
+                self.cache_refusal = Some((link, fault));
+            }
+            _ => self.leave_cache(fault),
+        }
     }
 
     fn leave_cache(&mut self, fault: Fault) {
