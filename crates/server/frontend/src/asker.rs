@@ -274,7 +274,7 @@ impl Asker {
         let terms = self.local.terms(now, payer, own);
         let before = self.terms.replace(terms);
         // Time alone can put it in debt, since that is read off the wall of a host that may be busy.
-        let drops_fetches = own == Standing::Debtor && self.conduct.borrow().awaits_fetch();
+        let drops_fetches = own == Standing::Debtor && self.conduct.borrow().has_dropped_fetch();
         self.suspect(|suspicion| {
             if drops_fetches {
                 suspicion.note_dropped_fetch();

@@ -47,6 +47,8 @@ pub struct Conduct {
     is_excused: bool,
     /// Whether it has been given a proof, and no content, since it was last settled.
     has_looked_up: bool,
+    /// Whether it has stalled with bytes fetched for it, and has taken no content since.
+    has_dropped_fetch: bool,
 }
 
 impl Default for Conduct {
@@ -64,6 +66,7 @@ impl Default for Conduct {
             earned,
             is_excused: false,
             has_looked_up: false,
+            has_dropped_fetch: false,
         }
     }
 }
@@ -102,6 +105,11 @@ impl Conduct {
         self.ahead > 0
     }
 
+    /// Whether it has left such bytes lying, and does not merely wait for them.
+    pub fn has_dropped_fetch(&self) -> bool {
+        self.has_dropped_fetch && self.awaits_fetch()
+    }
+
     /// Notes that the node has failed it, so what it has cost so far was not its waste.
     pub fn excuse(&mut self) {
         self.is_excused = true;
@@ -121,6 +129,11 @@ impl Conduct {
         self.unproven += fresh - refused;
         if std::mem::take(&mut self.is_excused) && progress != Progress::Taken {
             (self.unproven, self.ahead) = (0.0, 0);
+        }
+        match progress {
+            Progress::Taken | Progress::Moving => self.has_dropped_fetch = false,
+            Progress::Stalled | Progress::Forfeited => self.has_dropped_fetch = self.awaits_fetch(),
+            Progress::UnderWay | Progress::Paused => {}
         }
         let unused = self.unproven + self.ahead as f64 * FETCHED_BYTE_COST.as_secs_f64();
         let (earned, doubted) = match progress {
@@ -152,6 +165,19 @@ impl Conduct {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_that_a_busy_host_has_put_in_debt_drops_no_fetch_by_waiting_for_it() {
+        let mut conduct = Conduct::default();
+        conduct.note_cost(Duration::from_millis(2), 0);
+        conduct.settle(Time::ZERO, Progress::Stalled);
+        conduct.note_cost(Duration::ZERO, 1 << 20);
+        conduct.settle(Time::ZERO, Progress::UnderWay);
+        assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
+        assert!(conduct.awaits_fetch() && !conduct.has_dropped_fetch());
+        conduct.settle(Time::ZERO, Progress::Stalled);
+        assert!(conduct.has_dropped_fetch());
+    }
 
     #[test]
     fn true_look_ups_are_useful_but_excuse_neither_false_names_nor_unread_content() {
