@@ -189,6 +189,30 @@ fn a_group_is_emptied_while_it_serves_and_keeps_all_until_its_heir_has_it() {
     assert_eq!(overlay.get("/indie/game", &[]).unwrap(), b"indie");
 }
 
+#[test]
+fn origins_stay_in_service_while_names_are_handed_over() {
+    use ridgeline_watch::probe::{self, Health};
+
+    let overlay = three_groups();
+    overlay.publish_replays(0..3);
+    overlay.settle_groups(3);
+    let admins = [ORIGINS[0], B[0]].map(|id| overlay.node(id).unwrap().admin);
+    std::thread::scope(|scope| {
+        let handover = scope.spawn(|| {
+            overlay.line("publisher set studio --drain-group main=b").succeeds();
+            overlay.remove_group("main");
+            assert_eq!(overlay.settle_groups(3), [0, 3, 0]);
+        });
+        while !handover.is_finished() {
+            for health in admins.map(probe::health) {
+                let is_out = matches!(&health, Health::Unhealthy(why) if why.contains("its disk"));
+                assert!(!is_out, "{health:?}");
+            }
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+    });
+}
+
 /// With the root key offline, the command cannot ask the heir first.
 #[test]
 fn a_group_that_is_removed_too_early_deletes_nothing_that_its_heir_lacks() {

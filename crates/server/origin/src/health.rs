@@ -6,6 +6,9 @@
 //! 1. It has the registry void the receipts that it gave before. No later commit relies on them.
 //! 2. It fetches a catalogue that is newer than that, which holds every commit that did.
 //! 3. It indexes that catalogue, and so counts each tree that it lacks.
+//!
+//! A handover between groups takes the same steps, on all of a group's origins at once. It casts no doubt
+//! on a disk that has been compared, so those origins are only degraded meanwhile.
 
 use std::convert::Infallible;
 use std::io;
@@ -26,6 +29,8 @@ pub struct Standing {
     incarnation: Option<(u64, Option<u64>)>,
     /// The generation of the index and the era of the registry that were last compared.
     compared: Option<(u64, Option<u64>)>,
+    /// The same with handovers left out of the generation.
+    compared_but_for_handovers: Option<(u64, Option<u64>)>,
     /// Why the last attempt failed.
     obstacle: Option<String>,
 }
@@ -56,11 +61,13 @@ pub async fn run(replica: &Replica) -> Infallible {
 
 async fn compare(replica: &Replica) -> io::Result<()> {
     replica.follower.first_view().await;
+    let but_for_handovers = replica.sides_but_for_handovers();
     let sides = replica.sides();
     {
         // Both, since the era that was last compared may come back, if this one is a thief's.
         let mut standing = replica.standing.lock();
         (standing.incarnation, standing.compared) = (None, None);
+        standing.compared_but_for_handovers.take_if(|it| *it != but_for_handovers);
     }
     let incarnation = replica.registry()?.incarnate().await.map_err(io::Error::other)?;
     replica.standing.lock().incarnation = Some((incarnation, sides.1));
@@ -73,6 +80,7 @@ async fn compare(replica: &Replica) -> io::Result<()> {
     // First, so that whoever sees it healthy then reads true gauges.
     replica.update_gauges();
     replica.standing.lock().compared = Some(sides);
+    replica.standing.lock().compared_but_for_handovers = Some(but_for_handovers);
     replica.update_gauges();
     Ok(())
 }
@@ -122,6 +130,22 @@ impl Replica {
         (self.store.summary().generation, era)
     }
 
+    fn sides_but_for_handovers(&self) -> (u64, Option<u64>) {
+        let (_, era) = self.sides();
+        let summary = self.store.summary();
+        (summary.generation - summary.handovers, era)
+    }
+
+    /// Whether it has yet to compare, and only because of a handover.
+    pub fn is_following_handover(&self) -> bool {
+        self.has_compared_but_for_handovers() && !self.has_compared()
+    }
+
+    fn has_compared_but_for_handovers(&self) -> bool {
+        let sides = self.sides_but_for_handovers();
+        self.standing.lock().compared_but_for_handovers == Some(sides)
+    }
+
     fn is_unsure(&self) -> bool {
         !self.has_compared() && !lab::planted("origin-healthy-early")
     }
@@ -130,7 +154,7 @@ impl Replica {
         if let Some(error) = &self.disk.lock().index_failure {
             return Err(format!("the tree index has failed: {error}"));
         }
-        if !self.is_unsure() {
+        if self.has_compared_but_for_handovers() || !self.is_unsure() {
             return Ok(());
         }
         Err(match &self.standing.lock().obstacle {

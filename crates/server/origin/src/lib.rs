@@ -198,6 +198,9 @@ impl Origin {
 
     /// Whether its peers can give it every tree that it lacks.
     pub fn can_be_whole(&self) -> Result<(), String> {
+        if self.0.is_following_handover() {
+            return Err("it reads the catalogue again, since names pass between groups".to_owned());
+        }
         match self.0.metrics.origin_trees_unobtainable.get() {
             0 => Ok(()),
             count => Err(format!("it lacks {count} trees that no other origin gives it")),

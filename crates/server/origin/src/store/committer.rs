@@ -89,6 +89,7 @@ fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
     let indexed = summary.cursor.size;
     summary.cursor = changes.cursor.unwrap_or(summary.cursor);
     summary.generation += u64::from(changes.is_rewound);
+    summary.handovers += u64::from(changes.is_handover);
     changes.marks.into_iter().for_each(|(mark, is_set)| summary.set_mark(mark, is_set));
     for (root, before, after) in changes.rows {
         summary.missing.change(root, (before.as_ref(), after.as_ref()), indexed);

@@ -44,6 +44,8 @@ impl Usage {
 pub struct Summary {
     /// Rises each time that the index may have lost what it knew.
     pub generation: u64,
+    /// How many of those times it only began again to follow a handover.
+    pub handovers: u64,
     /// How much of the catalogue the index reflects.
     pub cursor: Head,
     /// The number of good copies.
@@ -69,6 +71,7 @@ impl Summary {
         let (missing, doubts, old, to_review, unbound, marks, usage, used) = Default::default();
         Self {
             generation: 0,
+            handovers: 0,
             cursor,
             trees: 0,
             missing,
@@ -125,7 +128,7 @@ impl Summary {
     /// `anew`, as the successor of `old`. An index that has lost nothing stays in its generation.
     pub(super) fn succeeding(old: &Self, anew: Self) -> Self {
         let has_lost = (anew.cursor, anew.trees) != (old.cursor, old.trees);
-        Self { generation: old.generation + u64::from(has_lost), ..anew }
+        Self { generation: old.generation + u64::from(has_lost), handovers: old.handovers, ..anew }
     }
 
     /// What one publisher's trees take.

@@ -25,6 +25,8 @@ pub struct Changes {
     pub cursor: Option<Head>,
     /// Whether it forgot the catalogue.
     pub is_rewound: bool,
+    /// Whether that was only to follow a handover.
+    pub is_handover: bool,
     /// The marks that it set or cleared.
     pub marks: Vec<(Mark, bool)>,
 }
@@ -189,8 +191,17 @@ impl<'a> Edit<'a> {
             })?;
         }
         self.changes.is_rewound = true;
+        self.changes.is_handover = false;
         self.set_mark(Mark::LeavesUnknown, false)?;
         self.set_cursor(START)
+    }
+
+    /// The same, though nothing that it knew is in doubt.
+    pub(super) fn rewind_for_handover(&mut self) -> Indexed<()> {
+        let is_only_cause = !self.changes.is_rewound || self.changes.is_handover;
+        self.rewind()?;
+        self.changes.is_handover = is_only_cause;
+        Ok(())
     }
 
     pub(super) fn finish(self) -> Changes {

@@ -50,6 +50,6 @@ impl Edit<'_> {
         }
         let bytes = codec::encode(&after);
         self.handovers.insert((), (&Hash::of(&bytes).0, &bytes[..]))?;
-        self.rewind()
+        self.rewind_for_handover()
     }
 }
