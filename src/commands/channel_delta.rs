@@ -16,7 +16,7 @@ use ridgeline_release::{ManifestError, Secret, ancestors, ancestors_name, delta_
 
 use super::publish_release::{draft_failed, is_served};
 use super::published::Releases;
-use super::{publish, update};
+use super::{paywall, publish, update};
 use crate::exit::Exit;
 use crate::output::progress_bar;
 
@@ -130,6 +130,7 @@ async fn add_delta(
     base: &Name,
     release: &Name,
 ) -> Result<()> {
+    paywall::check_delta(publisher, base, release).await??;
     let opened = tokio::try_join!(releases.open(base), releases.open(release));
     let (base, release) = opened.map_err(explain)?;
     if BaseUse::between(base.secret(), release.secret()) == BaseUse::CopyOnly {

@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::limits::PAYWALL_BYTES_MAX;
 use ridgeline_proof::{Label, Member, Name, Paywall, Role, Tables, codec};
+use ridgeline_publisher::Publisher;
 use ridgeline_ticket::Keys;
 use ridgeline_watch::{in_parallel, probe};
 
 use crate::exit::Exit;
 use crate::output::excerpt;
+use crate::registry;
 
 #[derive(clap::Args)]
 pub struct PaywallArgs {
@@ -72,6 +74,19 @@ impl PaywallArgs {
         );
         Ok(Some(paywall).filter(|paywall| *paywall != Paywall::default()))
     }
+}
+
+/// The inner error says that a delta from `base` to `release` would give paid bytes away.
+pub async fn check_delta(publisher: &Publisher, base: &Name, release: &Name) -> Result<Result<()>> {
+    let outlook = publisher.registry().outlook(publisher.label(), Vec::new(), &[]).await;
+    let tables = outlook.map_err(registry::failed)?.tables;
+    let paywall = tables.publishers.get(publisher.label()).and_then(|it| it.paywall.as_ref());
+    Ok(match paywall.and_then(|paywall| paywall.folder_left(base, release)) {
+        Some(folder) => Err(Exit::Usage.because(anyhow!(
+            "{folder} needs a ticket, and a delta from {base} to {release} would show parts of it"
+        ))),
+        None => Ok(()),
+    })
 }
 
 /// A node of 0.3.1 cannot read an account that has a paywall, and would stop serving.

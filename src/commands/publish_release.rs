@@ -20,7 +20,7 @@ use ridgeline_release::{
 use serde::Serialize;
 
 use super::published::Releases;
-use super::{secret, update};
+use super::{paywall, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -155,8 +155,15 @@ impl ReleaseArgs {
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
-        let previous = if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
+        let mut previous =
+            if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
         previous.iter().try_for_each(|it| job.check_kind(it))?;
+        if let Some(base) = &previous
+            && let Err(why) = paywall::check_delta(job.publisher, base.name(), job.name).await?
+        {
+            tracing::warn!("there will be no delta: {why:#}");
+            previous = None;
+        }
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
             if name == job.name || name.publisher() != job.name.publisher() {
@@ -164,6 +171,7 @@ impl ReleaseArgs {
                 return Err(Exit::Usage.because(cause));
             }
             if previous.iter().chain(&others).all(|known| known.name() != name) {
+                paywall::check_delta(job.publisher, name, job.name).await??;
                 let base = bases.open(name).await?.map_err(explain);
                 others.push(base.with_context(|| format!("cannot make a delta from {name}"))?);
             }
@@ -226,14 +234,21 @@ impl ReleaseArgs {
 }
 
 impl Job<'_> {
-    /// The registry cannot tell whether a secret from before version 0.4 is a file. Its manifest can.
+    /// The registry cannot tell whether a secret from before version 0.4 is a file, nor whether a release
+    /// has parts. Its manifest can.
     fn check_kind(&self, previous: &Release) -> Result<()> {
         let is_change = previous.manifest().layout().single_file != self.single_file;
+        let loses_parts =
+            previous.manifest().parts().is_some() && self.listing.outline().parts().is_none();
         match self.channel.cloned().filter(|_| self.making == Making::WhatIsNew) {
             Some(channel) if is_change && !self.allow_kind_change => {
                 let (from, to) = (previous.name().clone(), self.name.clone());
                 Err(registry::failed(Refusal::KindChange { channel, from, to }))
             }
+            Some(channel) if loses_parts && !self.allow_kind_change => bail!(
+                "{channel} points to a release with parts, and every player would get all of this one; \
+                 give --parts, or --allow-kind-change if that is intended"
+            ),
             _ => Ok(()),
         }
     }

@@ -401,3 +401,29 @@ fn a_folder_stays_paid_until_it_is_opened_by_name() {
     overlay.line("publisher set studio --no-ticket /studio/dlc").succeeds();
     eventually("it is free", || overlay.get(PAID, &[]).as_ref() == Ok(&bytes));
 }
+
+#[test]
+fn no_delta_leads_out_of_a_paid_folder() {
+    let (overlay, ..) = start(1);
+    let more = "--require-ticket /studio/skins --require-ticket /studio/mixed/hd";
+    overlay.line(&format!("publisher set studio {more}")).succeeds();
+    fs::create_dir_all(overlay.path("build/hd")).unwrap();
+    for (number, (release, deltas)) in (0..).zip([
+        ("dlc/1", 0),
+        ("dlc/2", 1),
+        ("skins/1", 0),
+        ("free-1", 0),
+        ("mixed", 1),
+        ("free-2", 0),
+    ]) {
+        fs::write(overlay.path("build/hd/pack"), [noise(9, 50_000), noise(number, 9)].concat())
+            .unwrap();
+        let publish = format!("publish build /studio/{release} --channel /studio/stable");
+        let updates = overlay.line(&publish).succeeds()["downloads"]["updates"].take();
+        assert_eq!(updates.as_array().unwrap().len(), deltas, "{release}");
+    }
+    for command in ["publish build /studio/free-3", "channel set /studio/stable /studio/free-1"] {
+        let refused = overlay.line(&format!("{command} --delta-from /studio/dlc/1")).fails_with(2);
+        assert!(refused.contains("/studio/dlc needs a ticket"), "{refused}");
+    }
+}

@@ -188,7 +188,7 @@ fn a_file_that_is_shipped_once_is_the_players_from_then_on() {
     assert_eq!(overlay.line("verify game").succeeds()["changed"], json!(["settings.ini"]));
     fs::write(&settings, "mine").unwrap();
     overlay
-        .line("publish build /studio/3 --channel /studio/stable --exclude settings.ini")
+        .line("publish build /studio/3 --channel /studio/stable --allow-kind-change --exclude settings.ini")
         .succeeds();
     assert_eq!(update(&overlay, "")["displaced"], json!([]));
     assert_eq!(fs::read(&settings).unwrap(), b"mine");
@@ -237,4 +237,15 @@ fn a_file_of_parts_that_does_not_fit_is_refused_before_anything_is_sent() {
     }
     overlay.line("publish build/data.pak /studio/1 --parts parts.toml").fails_with(2);
     assert_eq!(overlay.get("/studio/1/data.pak", &[]), Err(3));
+}
+
+#[test]
+fn a_publish_that_forgets_its_parts_is_refused() {
+    let overlay = start();
+    ship(&overlay, 1, "");
+    build(&overlay, 2);
+    let publish = "publish build /studio/2 --channel /studio/stable";
+    assert!(overlay.line(publish).fails_with(1).contains("--parts"));
+    assert_eq!(overlay.get("/studio/2", &[]), Err(3));
+    overlay.line(&format!("{publish} --allow-kind-change")).succeeds();
 }

@@ -55,6 +55,15 @@ impl Paywall {
                 || folder.rmatch_indices('/').any(|(at, _)| name.is_part_of(&folder[..at]))
         })
     }
+
+    /// A paid folder that has bytes of the release `base`, and does not hold `release`. A delta between
+    /// the two would give those bytes away.
+    pub fn folder_left(&self, base: &Name, release: &Name) -> Option<&String> {
+        let inside_base = format!("{base}/");
+        let has_bytes = |folder: &str| base.is_within(folder) || folder.starts_with(&inside_base);
+        let is_left = |folder: &&String| has_bytes(folder) && !release.is_within(folder);
+        self.folders.iter().find(is_left).filter(|_| base != release)
+    }
 }
 
 impl Publisher {
