@@ -42,6 +42,9 @@ pub struct Args {
     /// Publish each file of the folder by itself, under NAME, and make no release
     #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     each: bool,
+    /// With --each, how long a file must have been unchanged if it cannot be told whether it is open for writing
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, requires = "each")]
+    unchanged_for: u32,
     /// PATH is an HLS playlist that is being written. Publish its stream under NAME until it ends. With --each, go on publishing files as they appear
     #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     follow: bool,
@@ -115,7 +118,15 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
     if args.each {
         let Args { path, name: folder, checks, release, .. } = args;
-        let loose = publish_loose::Loose { publisher: &publisher, path, folder, checks, release };
+        let unchanged_for = Duration::from_secs(args.unchanged_for.into());
+        let loose = publish_loose::Loose {
+            publisher: &publisher,
+            path,
+            folder,
+            checks,
+            release,
+            unchanged_for,
+        };
         return if args.follow { loose.follow().await } else { loose.publish().await };
     }
     if args.follow {

@@ -1,12 +1,13 @@
 //! What `ridgeline publish` refuses before it reads the build, and the flags that allow it.
 
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Kind, Name};
-use ridgeline_publisher::{Build, BuildError, Error, Intent, Publisher, Rules};
+use ridgeline_publisher::{Build, BuildError, Error, Intent, LooseFiles, Publisher, Rules};
 use ridgeline_registry_client::{Form, Outlook};
 
 use super::publish::failed;
@@ -51,7 +52,7 @@ pub struct CheckArgs {
     /// Allow files that hold only 64 hex digits, as a secret's file may
     #[arg(long)]
     allow_hex_files: bool,
-    /// Allow the channel to go from a release to a single file or the other way, or from public to secret
+    /// Allow the channel to go from a release to a single file or the other way, from public to secret, or from parts to none
     #[arg(long, requires = "channel")]
     pub allow_kind_change: bool,
 }
@@ -66,13 +67,7 @@ impl CheckArgs {
         channel: Option<&Name>,
         release: &ReleaseArgs,
     ) -> Result<(Option<Arc<Build>>, Outlook)> {
-        let unreadable = || format!("cannot read {}", path.display());
-        let found = match path.metadata() {
-            Err(_) if is_url(path) => {
-                bail!("{}: `publish` takes a local file or folder, not a URL", unreadable())
-            }
-            found => found.with_context(unreadable)?,
-        };
+        let found = look_at(path)?;
         let (mut files, mut sources) = (Vec::new(), Vec::new());
         let (kind, build) = if found.is_dir() {
             let build = self.list(path).await?;
@@ -83,7 +78,7 @@ impl CheckArgs {
             }
             (Kind::Release, Some(Arc::new(build)))
         } else {
-            ensure!(found.is_file(), "{}: it is not a regular file", unreadable());
+            ensure!(found.is_file(), "cannot read {}: it is not a regular file", path.display());
             if !self.exclude.is_empty() {
                 return Err(Exit::Usage.because(anyhow!("--exclude needs a folder to publish")));
             }
@@ -134,26 +129,20 @@ impl CheckArgs {
     }
 
     /// Lists a folder of loose files, which nobody installs as a whole.
-    pub async fn list_loose(&self, folder: &Path) -> Result<Build> {
+    pub async fn list_loose(&self, folder: &Path) -> Result<LooseFiles> {
+        if !look_at(folder)?.is_dir() {
+            return Err(Exit::Usage.because(anyhow!("--each needs a folder to publish")));
+        }
+        let folder = folder.to_owned();
         let exclude = self.exclude.clone();
-        Self { exclude, parts: None, allow_empty: true, allow_non_windows_names: true, ..*self }
-            .list(folder)
-            .await
+        blocking(move || LooseFiles::list(&folder, &exclude)).await.map_err(explain)
     }
 
     async fn list(&self, folder: &Path) -> Result<Build> {
         let Self { allow_empty, allow_non_windows_names, .. } = *self;
         let rules = Rules { exclude: self.exclude.clone(), allow_empty, allow_non_windows_names };
         let folder = folder.to_owned();
-        let build =
-            blocking(move || Build::list(&folder, &rules)).await.map_err(|error| match error {
-                BuildError::Pattern(_) => Exit::Usage.because(anyhow!("--exclude: {error}")),
-                BuildError::Empty => anyhow!("{error}; --allow-empty allows it"),
-                BuildError::NotForWindows(_) => {
-                    anyhow!("{error}; --allow-non-windows-names allows it")
-                }
-                BuildError::Listing(error) => error.into(),
-            })?;
+        let build = blocking(move || Build::list(&folder, &rules)).await.map_err(explain)?;
         build.warnings.iter().for_each(|warning| tracing::warn!("{warning}"));
         let Some(file) = &self.parts else { return Ok(build) };
         let text = std::fs::read_to_string(file)
@@ -168,6 +157,21 @@ fn is_checksum(path: &Path) -> bool {
     CHECKSUM_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
 }
 
-fn is_url(path: &Path) -> bool {
-    path.to_string_lossy().contains("://")
+fn look_at(path: &Path) -> Result<Metadata> {
+    let unreadable = || format!("cannot read {}", path.display());
+    match path.metadata() {
+        Err(_) if path.to_string_lossy().contains("://") => {
+            bail!("{}: `publish` takes a local file or folder, not a URL", unreadable())
+        }
+        found => found.with_context(unreadable),
+    }
+}
+
+fn explain(error: BuildError) -> anyhow::Error {
+    match error {
+        BuildError::Pattern(_) => Exit::Usage.because(anyhow!("--exclude: {error}")),
+        BuildError::Empty => anyhow!("{error}; --allow-empty allows it"),
+        BuildError::NotForWindows(_) => anyhow!("{error}; --allow-non-windows-names allows it"),
+        BuildError::Listing(error) => error.into(),
+    }
 }

@@ -1,5 +1,6 @@
 //! Tells files that are still being written from finished ones, since a name keeps its first content.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 use std::fs;
 #[cfg(unix)]
@@ -7,22 +8,37 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-/// A finished file has not changed for this long.
+use ridgeline_durable::has_writer;
+
+/// A file that nobody has open for writing is finished once it has not changed for this long.
 const STILL_TIME: Duration = Duration::from_secs(2);
 
-/// Those that a process has open for writing, or that change within [`STILL_TIME`]. Blocks for up to that long.
-pub fn unfinished(files: &[PathBuf]) -> HashSet<PathBuf> {
-    if files.is_empty() {
-        return HashSet::new();
-    }
+/// Those that a process has open for writing, or that change within [`STILL_TIME`]. Blocks for up to that
+/// long. A file that may have an unseen writer must have been `unchanged_for` so long.
+pub fn unfinished(files: &[PathBuf], unchanged_for: Duration) -> HashSet<PathBuf> {
+    unfinished_by(has_writer, files, unchanged_for)
+}
+
+fn unfinished_by(
+    has_writer: fn(&Path) -> Option<bool>,
+    files: &[PathBuf],
+    unchanged_for: Duration,
+) -> HashSet<PathBuf> {
+    let age = |changed: SystemTime| changed.elapsed().unwrap_or_default();
     let before = Vec::from_iter(files.iter().map(|file| look(file)));
     if let Some((newest, _)) = before.iter().flatten().max() {
-        std::thread::sleep(STILL_TIME.saturating_sub(newest.elapsed().unwrap_or_default()));
+        std::thread::sleep(STILL_TIME.saturating_sub(age(*newest)));
     }
-    let is_open = open_for_writing(files);
-    let unfinished =
-        files.iter().zip(before).filter(|(file, before)| is_open(file) || look(file) != *before);
-    unfinished.map(|(file, _)| file.clone()).collect()
+    let is_seen_open = LazyCell::new(|| open_for_writing(files));
+    let mut unfinished = HashSet::new();
+    for (file, before) in files.iter().zip(before) {
+        let is_recent = before.is_some_and(|(changed, _)| age(changed) < unchanged_for);
+        let may_be_open = has_writer(file).unwrap_or_else(|| is_recent || is_seen_open(file));
+        if may_be_open || look(file) != before {
+            unfinished.insert(file.clone());
+        }
+    }
+    unfinished
 }
 
 fn look(file: &Path) -> Option<(SystemTime, u64)> {
@@ -54,14 +70,29 @@ fn open_for_writing(files: &[PathBuf]) -> impl Fn(&Path) -> bool {
     move |file| identity(file).is_some_and(|identity| open.contains(&identity))
 }
 
-/// Windows refuses to open such a file for a reader that will not share it with writers.
+/// On Windows, [`has_writer`] always knows.
 #[cfg(windows)]
 fn open_for_writing(_: &[PathBuf]) -> impl Fn(&Path) -> bool {
-    use std::os::windows::fs::OpenOptionsExt;
-    const FILE_SHARE_READ: u32 = 1;
-    const ERROR_SHARING_VIOLATION: i32 = 32;
-    |file| {
-        let opened = fs::File::options().read(true).share_mode(FILE_SHARE_READ).open(file);
-        opened.is_err_and(|error| error.raw_os_error() == Some(ERROR_SHARING_VIOLATION))
+    |_| false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_whose_writers_are_not_all_known_must_be_old_and_not_seen_open() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = ["recent", "open", "old"].map(|name| folder.path().join(name));
+        let create = |path: &Path, minutes| {
+            let file = fs::File::create(path).unwrap();
+            file.set_modified(SystemTime::now() - Duration::from_mins(minutes)).unwrap();
+            file
+        };
+        create(&files[0], 1);
+        let _open = create(&files[1], 20);
+        create(&files[2], 20);
+        let unfinished = unfinished_by(|_| None, &files, Duration::from_mins(10));
+        assert_eq!(files.map(|file| unfinished.contains(&file)), [true, true, false]);
     }
 }

@@ -200,3 +200,40 @@ fn a_file_that_is_being_written_is_published_only_once_it_is_closed() {
     follower.kill().and_then(|()| follower.wait()).unwrap();
     assert_eq!(read().unwrap(), b"the first half, and the second");
 }
+
+#[test]
+fn a_file_is_left_to_a_writer_that_no_list_of_processes_shows() {
+    let overlay = start(&[]);
+    overlay.write("replays/over.dem", "a whole match");
+    // The writer knows it by another path, as one in another container does.
+    let _running = fs::File::create(overlay.path("elsewhere")).unwrap();
+    fs::hard_link(overlay.path("elsewhere"), overlay.path("replays/running.dem")).unwrap();
+    let each = overlay.line("publish --each replays /studio/replays").succeeds();
+    assert_eq!([&each["new_names"], &each["being_written"]], [1, 1]);
+}
+
+#[test]
+fn no_odd_entry_of_a_folder_keeps_its_other_files_from_being_published() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let overlay = start(&[]);
+    overlay.write("replays/first.dem", "one");
+    overlay.write("replays/line\nbreak.dem", "two");
+    overlay.write(&format!("replays/{}deep.dem", format!("{:0250}/", 0).repeat(5)), "three");
+    let folder = overlay.path("replays");
+    fs::write(folder.join(std::ffi::OsStr::from_bytes(b"caf\xe9.dem")), "four").unwrap();
+    std::os::unix::fs::symlink(overlay.path("outside"), folder.join("link")).unwrap();
+    std::os::unix::net::UnixListener::bind(folder.join("socket")).unwrap();
+    let refused = overlay.line("publish --each replays /studio/replays").fails_with(1);
+    for part in ["published 1 files", r"line\nbreak.dem", "deep.dem", r"caf\xE9.dem"] {
+        assert!(refused.contains(part), "{refused}");
+    }
+    assert_eq!(overlay.get("/studio/replays/first.dem", &[]).unwrap(), b"one");
+
+    let follow = ["publish", "--each", "--follow", "replays", "/studio/replays"];
+    let mut follower =
+        overlay.command().current_dir(overlay.path("")).args(follow).spawn().unwrap();
+    overlay.write("replays/next.dem", "another match");
+    eventually("a new file appears", || overlay.get("/studio/replays/next.dem", &[]).is_ok());
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+}

@@ -53,15 +53,10 @@ pub struct Build {
 impl Build {
     /// Lists and checks `folder`. Blocks.
     pub fn list(folder: &Path, rules: &Rules) -> Result<Self, BuildError> {
-        let mut patterns = GitignoreBuilder::new("");
-        for pattern in VERSION_CONTROL {
-            patterns.add_line(None, pattern)?;
-        }
+        let excluded = exclusions(&rules.exclude)?;
         let mut unused: Vec<_> = rules.exclude.iter().map(|it| as_line(it)).collect();
-        for line in &unused {
-            patterns.add_line(None, line)?;
-        }
-        let (excluded, mut left_out, mut warnings) = (patterns.build()?, Vec::new(), Vec::new());
+        let mut left_out = Vec::new();
+        let mut warnings = Vec::new();
         let listing = Listing::read(folder, |path, is_folder| {
             let found = excluded.matched(path, is_folder);
             unused.retain(|line| found.inner().is_none_or(|glob| glob.original() != line));
@@ -150,6 +145,18 @@ fn check_unchanged(
         Some(path) => Err(changed(path)),
         None => Ok(()),
     }
+}
+
+/// What is left out of a folder: version control's files, and what these patterns match.
+pub(crate) fn exclusions(exclude: &[String]) -> Result<Gitignore, ignore::Error> {
+    let mut patterns = GitignoreBuilder::new("");
+    for pattern in VERSION_CONTROL {
+        patterns.add_line(None, pattern)?;
+    }
+    for pattern in exclude {
+        patterns.add_line(None, &as_line(pattern))?;
+    }
+    patterns.build()
 }
 
 /// A pattern as typed in a shell, as a line of a `.gitignore` file.

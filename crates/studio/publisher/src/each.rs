@@ -69,6 +69,7 @@ fn is_about_one_file(error: &Error) -> bool {
                 | Refusal::Purged(_)
                 | Refusal::ChannelClash(_)
                 | Refusal::ShadowsChannel { .. }
+                | Refusal::ForeignPart { .. }
                 | Refusal::UnderSecret { .. }
         )
     )
