@@ -327,3 +327,28 @@ fn root_gives_away_and_overwrites_no_file_that_the_installs_owner_has_planted() 
     assert_eq!((owners, listing(&overlay.path("etc"))), ([0; 3], before));
     assert_eq!(owned_by_root(&overlay.path("etc")).len(), 3);
 }
+
+#[test]
+fn root_follows_a_players_link_only_to_a_folder_of_the_players() {
+    let overlay = small();
+    overlay.release("0", &[("data/a", file("0"))]);
+    overlay.update();
+    run("chown", &["-R", "61001:61000", text(&overlay.path("game"))]);
+    for (version, linked) in [("1", "game/data"), ("2", "game/.ridgeline")] {
+        let target = overlay.path(&format!("elsewhere {version}"));
+        fs::rename(overlay.path(linked), &target).unwrap();
+        std::os::unix::fs::symlink(&target, overlay.path(linked)).unwrap();
+        make(&target, &[("scratch/notes", file("root's"))]);
+        run("chown", &["-R", "0:0", text(&target)]);
+        let before = listing(&target);
+        overlay.release(version, &[("data/a", file(version))]);
+        for line in ["update /studio/stable game", "verify game"] {
+            assert!(overlay.line(line).fails_with(1).contains("root does not follow"));
+            assert_eq!(listing(&target), before);
+        }
+
+        run("chown", &["-R", "61001:61000", text(&target)]);
+        overlay.update();
+        assert_eq!(fs::read_to_string(overlay.path("game/data/a")).unwrap(), version);
+    }
+}

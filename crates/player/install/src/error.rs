@@ -101,6 +101,12 @@ pub enum Error {
     /// A folder that the player moved and linked is not where the link says.
     #[error("{0} links to a folder that is missing; bring it back, or delete the link")]
     BrokenLink(PathBuf),
+    /// The caller is root, and a link that another user may have made leads to a folder that is not theirs.
+    #[error(
+        "{0} links to another user's folder, so root does not follow it; \
+         run this as the install's owner, or give them that folder"
+    )]
+    ForeignLink(PathBuf),
     /// The install is damaged, and its release can no longer be downloaded.
     #[error("{path} is damaged, and {release} is retired; an update will mend it")]
     Retired {

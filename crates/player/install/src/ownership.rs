@@ -50,6 +50,22 @@ pub(crate) fn open_to_write(path: &Path) -> io::Result<File> {
     File::options().write(true).create(true).truncate(false).open(path)
 }
 
+/// Whether to follow `link`, which leads out of the install at `root`. Whoever can put a link there could
+/// otherwise have root change any folder. So root goes only to a folder of theirs.
+#[cfg_attr(not(unix), expect(unused_variables))]
+pub(crate) fn may_follow(root: &Path, link: &Path) -> io::Result<bool> {
+    #[cfg(unix)]
+    if rustix::process::geteuid().is_root() {
+        use std::os::unix::fs::MetadataExt;
+
+        let holder = ridgeline_durable::folder_of(link);
+        let makers = [root.metadata()?, holder.metadata()?, link.symlink_metadata()?];
+        let owner = link.metadata()?.uid();
+        return Ok(makers.iter().all(|maker| maker.uid() == 0 || maker.uid() == owner));
+    }
+    Ok(true)
+}
+
 /// Windows gives a new file its folder's permissions, and needs none of this.
 #[cfg(unix)]
 mod unix {

@@ -19,7 +19,7 @@ use crate::inode::identity;
 use crate::kept::{Base, Kept, KeptManifest};
 use crate::limits::EARLY_MANIFEST_BYTES_MAX;
 use crate::lock::Lock;
-use crate::ownership::{create_file, create_folders};
+use crate::ownership::{create_file, create_folders, may_follow};
 use crate::preload;
 use crate::progress::Bookmark;
 use crate::record::{FIRST_FORMAT_FILES, Record};
@@ -59,6 +59,9 @@ impl Site {
         if !own.exists() {
             // A new install is its maker's, wherever it is.
             fs::create_dir_all(root).and_then(|()| create_folders(&own)).map_err(at(&own))?;
+        }
+        if own.is_symlink() {
+            check_link(root, &own)?;
         }
         clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
         let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
@@ -288,6 +291,17 @@ impl Drop for Site {
             self.tidy();
         }
     }
+}
+
+/// Fails unless `link`, which stands for a folder of the install at `root`, can and may be followed.
+pub(crate) fn check_link(root: &Path, link: &Path) -> Result<(), Error> {
+    if !link.is_dir() {
+        return Err(Error::BrokenLink(link.into()));
+    }
+    if !may_follow(root, link).map_err(at(link))? {
+        return Err(Error::ForeignLink(link.into()));
+    }
+    Ok(())
 }
 
 /// The free bytes on the disk that holds `folder`, or would. Some disks cannot say, or say that they

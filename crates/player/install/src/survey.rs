@@ -24,7 +24,7 @@ use crate::limits::LONG_FILE_BYTES;
 use crate::progress::{Step, Watcher};
 use crate::record::{Record, Row, Shipped, Stamp};
 use crate::sections;
-use crate::site::Site;
+use crate::site::{Site, check_link};
 use crate::sorted::{Cursor, paths_of_either};
 use crate::volume::mount_of;
 
@@ -145,9 +145,7 @@ impl<'a> Disk<'a> {
         if !target.has_root() && up <= path.matches('/').count() {
             return Ok(false);
         }
-        if !full.is_dir() {
-            return Err(Error::BrokenLink(full));
-        }
+        check_link(root, &full)?;
         *found = Found::Folder;
         Ok(true)
     }

@@ -6,7 +6,7 @@ mod first_format;
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Component, Path};
 use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::state_file;
@@ -166,6 +166,8 @@ impl Record {
             forget_times_of(&own.join(RECORD), record.rows.values_mut());
             record
         };
+        // Root may be reading a record that the install's owner has written.
+        record.rows.retain(|path, _| stays_inside(path));
         if record.release.is_none() {
             let manifest = read_manifest(&own.join(MANIFEST));
             for entry in manifest.into_entries() {
@@ -218,6 +220,10 @@ pub(crate) fn forget_times_of<'a>(path: &Path, rows: impl Iterator<Item = &'a mu
     }
 }
 
+fn stays_inside(path: &str) -> bool {
+    Path::new(path).components().all(|part| matches!(part, Component::Normal(_)))
+}
+
 fn time_of_change(path: &Path) -> Option<i128> {
     inode::changed(path, &path.symlink_metadata().ok()?)
 }
@@ -235,5 +241,21 @@ where
     match state_file::read(path, format) {
         Err(error) if error.kind() == ErrorKind::InvalidData => Ok(T::default()),
         value => Ok(value.map_err(at(path))?.unwrap_or_default()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forged_record_gives_no_path_outside_the_install() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join(STATE_FOLDER)).unwrap();
+        let paths = ["..", "../other", "/etc", "data", "data/..", "data/../..", "data/..a"];
+        let rows = paths.map(|path| (path.into(), Row::placed(Owner::Install, Shipped::Folder)));
+        Record { rows: rows.into(), ..Record::default() }.write(root.path()).unwrap();
+        let read = Record::read(root.path()).unwrap();
+        assert_eq!(Vec::from_iter(read.rows.keys()), ["data", "data/..a"]);
     }
 }
