@@ -2,6 +2,7 @@
 //!
 //! A block ends after a chunk that its hash picks, so an edit changes only the block that it is in.
 
+use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
@@ -143,13 +144,14 @@ fn compress(span: &Span, mut bytes: &[u8], secret: Option<&Secret>) -> (Made, Ve
         let next = |(slot, _): &(Slot, _)| bytes.split_off(..slot.chunk.length.into());
         let chunks: Vec<_> = piece.iter().filter_map(next).collect();
         let whole = &whole[..whole.len() - bytes.len()];
-        let shrinks_singly = shrinks_singly(&chunks);
-        let is_packed = secret.is_some() || file_length <= SMALL_FILE_BYTES || shrinks_singly;
+        // A short file needs no sample, which would be most of it.
+        let shrinks_singly = LazyCell::new(|| shrinks_singly(&chunks));
+        let is_packed = secret.is_some() || file_length <= SMALL_FILE_BYTES || *shrinks_singly;
         let is_framed = file_length <= FRAMED_FILE_BYTES
-            || shrinks_singly
+            || *shrinks_singly
             || saves(estimate_frame(whole) as u64, whole.len() as u64);
         cost += if is_framed && !is_packed { LOOK_UP_BYTES } else { 0 };
-        for (plain, &(_, is_first)) in chunks.into_iter().zip(piece) {
+        for (&plain, &(_, is_first)) in chunks.iter().zip(piece) {
             let (length, stored) =
                 if is_packed { pack_chunk(plain, secret) } else { (0, plain.into()) };
             packed.push(length);
