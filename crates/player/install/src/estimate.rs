@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rayon::prelude::*;
 use ridgeline_proof::Name;
-use ridgeline_release::{Manifest, Node, Places, Secret, placed};
+use ridgeline_release::{Chunk, Entry, Manifest, Node, Places, Secret, placed};
 use serde::Serialize;
 
 use crate::error::Error;
@@ -14,7 +15,7 @@ use crate::limits::SHIFTED_FACTOR;
 use crate::local::Local;
 use crate::plan::Plan;
 use crate::release::Release;
-use crate::stage::{Gaps, Method, Room, is_data};
+use crate::stage::{Earlier, Gaps, Method, Room, is_data};
 use crate::wanted::Wanted;
 
 /// What a player with an intact install downloads for an update.
@@ -84,13 +85,25 @@ impl DiskCost {
     }
 }
 
+/// As a stage does, it looks for each chunk in the old file of its path before all the others.
 fn gaps_between(old: &Arc<Manifest>, new: &Manifest) -> Gaps {
-    let local = Places::new(old.files().map(|(_, it)| (PathBuf::new(), placed(&it.chunks))));
-    let lacking = new.files().map(|(_, content)| {
-        (PathBuf::new(), placed(&content.chunks).filter(|(_, chunk)| !local.has(chunk)))
-    });
-    let wanted = Wanted::new(Places::new(lacking));
-    let first = new.slots().find(|slot| !local.has(&slot.chunk)).map(|slot| slot.entry);
+    let changed: Vec<_> = new.entries().par_iter().map(|entry| new_at_path(old, entry)).collect();
     let local = Arc::new(Local::imagined(old.clone()));
+    let elsewhere = local.places_of(changed.iter().flatten().map(|(_, chunk)| *chunk));
+    let is_lacking = |(_, chunk): &(u64, &Chunk)| !elsewhere.has(chunk);
+    let lacking = changed.iter().map(|chunks| chunks.iter().copied().filter(is_lacking));
+    let wanted = Wanted::new(Places::new(lacking.map(|chunks| (PathBuf::new(), chunks))));
+    let first = changed.iter().position(|chunks| chunks.iter().any(is_lacking));
     Gaps { wanted, local, first, room: 0, least_room: 0, fetched_per_missing: 0.0 }
+}
+
+/// The chunks of `entry` that its path lacks in `old`, with their offsets.
+fn new_at_path<'a>(old: &Manifest, entry: &'a Entry) -> Vec<(u64, &'a Chunk)> {
+    let Some(new) = entry.node.content() else { return Vec::new() };
+    let old = old.get(&entry.path).and_then(Node::content);
+    if old.is_some_and(|old| old.digest == new.digest) {
+        return Vec::new();
+    }
+    let mut earlier = Earlier::new(old);
+    placed(&new.chunks).filter(|(_, chunk)| earlier.find(chunk).is_none()).collect()
 }

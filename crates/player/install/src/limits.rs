@@ -71,6 +71,9 @@ pub const LENT_MANIFEST_BYTES_MIN: u64 = 1 << 20;
 /// An update that costs less than this does not look for a chain of deltas.
 pub const CHAIN_WORTH_BYTES_MIN: u64 = 64 << 10;
 
+/// Chunks that a plan looks up side by side: those of about 2 GB, for 6 MB of memory.
+pub const LOOK_UPS_AT_ONCE: usize = 1 << 18;
+
 /// Downloaded ranges that wait for a writer. The download then waits too.
 pub const JOBS_QUEUED_MAX: usize = 128;
 

@@ -158,8 +158,10 @@ impl Release {
         mut covered: Vec<bool>,
     ) -> Vec<Run> {
         covered.resize(wanted.capacity(), false);
-        let claim = |slot: &Slot| {
-            wanted.number(&slot.chunk).is_some_and(|it| !std::mem::replace(&mut covered[it], true))
+        let mut numbers = wanted.numbers(self.manifest());
+        let claim = |_: &Slot| {
+            let number = numbers.next().expect("each chunk is asked about once");
+            number.is_some_and(|it| !std::mem::replace(&mut covered[it], true))
         };
         route(self.manifest(), densest, claim, &|run| self.is_preloaded(run))
     }

@@ -2,9 +2,11 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use ridgeline_release::{Chunk, Places, split};
+use rayon::prelude::*;
+use ridgeline_release::{Chunk, Manifest, Places, split};
 
 use crate::error::Error;
+use crate::limits::LOOK_UPS_AT_ONCE;
 
 #[derive(Debug)]
 pub(crate) struct Wanted {
@@ -21,6 +23,18 @@ impl Wanted {
     /// A number below [`Wanted::capacity`] for a chunk that is wanted and has not arrived.
     pub fn number(&self, chunk: &Chunk) -> Option<usize> {
         self.places.find(chunk).next().filter(|&first| !self.arrived[first].load(Ordering::Relaxed))
+    }
+
+    /// The [`Wanted::number`] of each chunk of `manifest`, in order. Each look-up waits for memory, so
+    /// they are made ahead, on every core.
+    pub fn numbers(&self, manifest: &Manifest) -> impl Iterator<Item = Option<usize>> {
+        let mut chunks = manifest.files().flat_map(|(_, content)| &content.chunks);
+        let next_batch = move || {
+            let batch = Vec::from_iter(chunks.by_ref().take(LOOK_UPS_AT_ONCE));
+            let numbers = batch.par_iter().with_min_len(4096).map(|chunk| self.number(chunk));
+            Some(numbers.collect::<Vec<_>>()).filter(|numbers| !numbers.is_empty())
+        };
+        std::iter::from_fn(next_batch).flatten()
     }
 
     pub fn capacity(&self) -> usize {

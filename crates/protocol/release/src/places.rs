@@ -2,7 +2,6 @@
 
 use std::fs::File;
 use std::io::{BufReader, Read, Seek, SeekFrom};
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
@@ -28,6 +27,12 @@ struct Place {
     /// An index into [`Places::files`].
     file: u32,
     offset: u64,
+}
+
+impl Place {
+    fn id(&self) -> (u64, u16) {
+        (self.hash, self.length)
+    }
 }
 
 impl Places {
@@ -71,20 +76,24 @@ impl Places {
     }
 
     /// The numbers of a chunk's places.
-    pub fn find(&self, chunk: &Chunk) -> Range<usize> {
-        let (id, of) = ((chunk.hash.number(), chunk.length), |it: &Place| (it.hash, it.length));
+    pub fn find(&self, chunk: &Chunk) -> impl Iterator<Item = usize> + use<'_> {
+        let id = (chunk.hash.number(), chunk.length);
+        let rest = self.first_from(id)..self.count();
+        rest.take_while(move |&number| self.places[number].id() == id)
+    }
+
+    /// The number of the first place whose chunk does not sort before `id`.
+    fn first_from(&self, id: (u64, u16)) -> usize {
         let start_of =
             |bucket| self.starts.get(bucket).map_or(self.count(), |start: &u32| *start as usize);
-        let bucket = self.bucket(chunk.hash.number());
+        let bucket = self.bucket(id.0);
         let first = start_of(bucket);
-        let near = &self.places[first..start_of(bucket + 1)];
-        first + near.partition_point(|place| of(place) < id)
-            ..first + near.partition_point(|place| of(place) <= id)
+        first + self.places[first..start_of(bucket + 1)].partition_point(|place| place.id() < id)
     }
 
     /// Whether the chunk has a place.
     pub fn has(&self, chunk: &Chunk) -> bool {
-        !self.find(chunk).is_empty()
+        self.find(chunk).next().is_some()
     }
 
     /// The file and offset of the place with this number.

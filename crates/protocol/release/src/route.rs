@@ -75,6 +75,8 @@ pub fn cost<'a>(runs: impl IntoIterator<Item = &'a Run>, held: &dyn Fn(&Run) -> 
 
 /// The runs that yield each chunk for which `wanted` says true, in the manifest's order within
 /// each part. They use no packing beyond `densest`, unless the release offers nothing else.
+///
+/// `wanted` is asked once about each of [`Manifest::slots`], in order.
 pub fn route(
     manifest: &Manifest,
     densest: Packing,
