@@ -11,28 +11,36 @@ use crate::ownership;
 
 /// Held until it is dropped.
 #[derive(Debug)]
-pub(crate) struct Lock(Option<File>);
+pub(crate) struct Lock(File);
 
 impl Lock {
     /// Locks the file at `path`. `None` if another call has it.
     pub fn take(path: &Path) -> Result<Option<Self>, Error> {
         let file = open(path).map_err(at(path))?;
         match file.try_lock() {
-            Ok(()) => Ok(Some(Self(Some(file)))),
+            Ok(()) => Ok(Some(Self(file))),
             Err(TryLockError::WouldBlock) => Ok(None),
-            Err(TryLockError::Error(cause)) if has_no_locks(&cause) => Ok(Self::elsewhere(path)),
+            Err(TryLockError::Error(cause)) if has_no_locks(&cause) => {
+                Self::elsewhere(path, &std::env::temp_dir())
+            }
             Err(TryLockError::Error(cause)) => Err(at(path)(cause)),
         }
     }
 
-    /// For a disk without locks, a file in the temporary folder keeps this host's calls apart.
-    fn elsewhere(path: &Path) -> Option<Self> {
+    /// For a disk without locks, a file in the `temporary` folder keeps this host's calls apart.
+    fn elsewhere(path: &Path, temporary: &Path) -> Result<Option<Self>, Error> {
         let real = path.canonicalize().unwrap_or_else(|_| path.to_owned());
         let name = format!("ridgeline-{:.16}.lock", Hash::of(real.as_os_str().as_encoded_bytes()));
-        let file = open(&std::env::temp_dir().join(name)).ok();
-        match file.as_ref().map(File::try_lock) {
-            Some(Err(TryLockError::WouldBlock)) => None,
-            _ => Some(Self(file)),
+        let path = temporary.join(name);
+        let failed = |cause: io::Error| {
+            let text = format!("the install's disk has no locks, so TMPDIR must hold one: {cause}");
+            at(&path)(io::Error::new(cause.kind(), text))
+        };
+        let file = open(&path).map_err(failed)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self(file))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
 }
@@ -40,9 +48,7 @@ impl Lock {
 impl Drop for Lock {
     fn drop(&mut self) {
         // A process that the launcher is just starting has a copy of the descriptor.
-        if let Some(file) = &self.0 {
-            let _ = file.unlock();
-        }
+        let _ = self.0.unlock();
     }
 }
 
@@ -65,4 +71,19 @@ fn has_no_locks(error: &io::Error) -> bool {
         }
     }
     error.kind() == ErrorKind::Unsupported
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_that_can_lock_nothing_fails() {
+        let temporary = tempfile::tempdir().unwrap();
+        let take = |folder: &Path| Lock::elsewhere("game/lock".as_ref(), folder);
+        let first = take(temporary.path()).unwrap();
+        assert!(first.is_some() && take(temporary.path()).unwrap().is_none());
+        let error = take(&temporary.path().join("missing")).unwrap_err();
+        assert!(error.to_string().contains("TMPDIR"), "{error}");
+    }
 }
