@@ -360,6 +360,34 @@ fn packs_take_turns_though_a_scanner_has_one_open_for_a_moment() {
     overlay.assert_installed("2");
 }
 
+#[test]
+#[cfg(feature = "program-tests")]
+fn packs_that_a_snapshot_holds_take_no_turns_and_are_refused_before_any_change() {
+    let overlay = small();
+    let disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    let release = |version, change: fn(&[u8]) -> Vec<u8>| {
+        let pack = |seed| Thing::File(change(&noise(seed, LONG)));
+        overlay.release(version, &[("a", pack(1)), ("b", pack(2))]);
+    };
+    release("1", <[u8]>::to_vec);
+    overlay.update();
+    release("2", shifted);
+    let copies = ["game/a", "game/b"].map(|pack| {
+        let copy = tempfile::tempfile_in(overlay.path("game")).unwrap();
+        rustix::fs::ioctl_ficlone(&copy, File::open(overlay.path(pack)).unwrap()).unwrap();
+        copy
+    });
+    disk.leave_free(LONG as u64 * 3 / 2);
+    let error = overlay.line(UPDATE).fails_with(1);
+    assert!(error.contains("free space") && !error.contains("half done"), "{error}");
+    assert!(fs::read(overlay.path("game/a")).unwrap() == noise(1, LONG));
+
+    copies.iter().for_each(|copy| copy.set_len(0).unwrap());
+    overlay.update();
+    fs::remove_file(overlay.path("game/filler")).unwrap();
+    overlay.assert_installed("2");
+}
+
 /// Installs a pack between the short files `a` and `z`, and publishes changes to all. Gives the old pack too.
 fn before_a_patch_between_renames() -> (Overlay, Vec<u8>) {
     let overlay = small();

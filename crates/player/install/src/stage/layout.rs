@@ -147,8 +147,11 @@ impl<'a> Layout<'a> {
         if *fate == Fate::Displace || layers::is_layered(folder_of(&work.site.root.join(path))) {
             return Some(whole);
         }
-        let frees_room = Exclusive::open(&work.site.root.join(path)).is_some();
-        let is_in_use = !frees_room && matches!(found, Some(Found::File { is_linked: false, .. }));
+        let full = work.site.root.join(path);
+        let is_ours_alone = Exclusive::open(&full).is_some();
+        let frees_room = is_ours_alone && !may_share_blocks(&full);
+        let is_in_use =
+            !is_ours_alone && matches!(found, Some(Found::File { is_linked: false, .. }));
         let whole = Job { frees_room, is_in_use, ..whole };
         if whole.is_resumed {
             return Some(whole);
@@ -158,7 +161,9 @@ impl<'a> Layout<'a> {
         let keeps_mode = found.is_some_and(|found| !found.has_other_mode(node));
         let mut job = None;
         if keeps_mode && is_data(listed) && !running::is_launchers(work, path) {
-            job = Method::in_place(old, new).map(partly).filter(|job| frees_room || job.is_resumed);
+            job = Method::in_place(old, new)
+                .map(partly)
+                .filter(|job| is_ours_alone || job.is_resumed);
         }
         if job.is_none()
             && self.found.contains(&staged_path(
@@ -170,7 +175,11 @@ impl<'a> Layout<'a> {
         {
             job = Method::in_turn(old, new).map(partly);
         }
-        if let Some(job) = job.as_mut().filter(|_| !frees_room) {
+        let needs_room_for_whole = |job: &Job| match job.method {
+            Method::InPlace(_) => !is_ours_alone,
+            _ => !frees_room,
+        };
+        if let Some(job) = job.as_mut().filter(|job| needs_room_for_whole(job)) {
             job.room = Room { lasting: job.room.lasting + whole.room.lasting, passing: 0 };
         }
         job.or(Some(whole))
@@ -241,6 +250,14 @@ fn staged_path(work: &Work, entry: usize, old: Option<&Content>, method: &Method
         old.digest.to_string(),
         new.digest.to_string()
     ))
+}
+
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn may_share_blocks(path: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    return super::snapshots::may_hold(path);
+    #[cfg(not(target_os = "linux"))]
+    false
 }
 
 fn allocated(path: &Path) -> Option<u64> {

@@ -9,6 +9,8 @@ mod file;
 mod guard;
 mod layout;
 mod method;
+#[cfg(target_os = "linux")]
+mod snapshots;
 mod system;
 mod trees;
 
