@@ -19,6 +19,9 @@ pub const PARTIAL_SECTIONS_MAX: usize = 256;
 /// The disk is told to begin writing a staged file whenever it has got this many bytes more.
 pub const WRITE_BACK_BYTES: u64 = 8 << 20;
 
+/// How often a download looks whether it has written enough short files to sync them.
+pub const WRITE_BACK_PAUSE: Duration = Duration::from_millis(200);
+
 /// Threads that copy into one file. Its writes take turns, so more would only wait.
 pub const COPIERS_MAX: usize = 4;
 

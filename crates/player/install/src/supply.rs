@@ -5,13 +5,16 @@ use std::fs;
 use std::io::Write;
 use std::sync::Arc;
 
-use futures_util::future::try_join;
+use futures_util::future::try_join3;
 use ridgeline_durable::if_present;
 use ridgeline_release::{Chunk, Packing, Places, Run, placed, route, total_length};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::download::{self, Source};
 use crate::error::{Error, at};
 use crate::fetch::optional;
+use crate::limits::WRITE_BACK_PAUSE;
 use crate::piece::Piece;
 use crate::plan::{Application, Plan};
 use crate::progress::{Meter, Step};
@@ -42,7 +45,12 @@ pub(crate) async fn fill(
         meter.show();
         Ok(())
     };
-    try_join(copy, follow(release, plan, &target, &meter)).await?;
+    let downloaded = CancellationToken::new();
+    let download = async {
+        let _at_the_end = downloaded.drop_guard_ref();
+        follow(release, plan, &target, &meter).await
+    };
+    try_join3(copy, download, write_back_until(&downloaded, &target)).await?;
     if !target.wanted.is_complete() {
         let release = release.direct();
         let sources =
@@ -65,6 +73,18 @@ impl Target {
     fn write(&self, chunks: &[Chunk], bytes: &[u8]) -> Result<bool, Error> {
         self.stage.receive(&self.wanted, chunks, bytes)
     }
+}
+
+/// Keeps the disk busy during the download. The system would wait until the last sync.
+/// A sync that has begun is seen to its end, since Linux reports a failed write only once.
+async fn write_back_until(
+    downloaded: &CancellationToken,
+    target: &Arc<Target>,
+) -> Result<(), Error> {
+    while timeout(WRITE_BACK_PAUSE, downloaded.cancelled()).await.is_err() {
+        blocking(target, |target| target.stage.write_back(&target.work)).await?;
+    }
+    Ok(())
 }
 
 async fn follow(

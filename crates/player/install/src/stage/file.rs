@@ -240,6 +240,8 @@ pub(crate) struct Sink<'a> {
     open: Option<(&'a StagedFile, Arc<File>)>,
     offset: u64,
     gathered: Vec<u8>,
+    /// How many times it has gone on to another file.
+    pub opened: usize,
 }
 
 impl<'a> Sink<'a> {
@@ -252,6 +254,7 @@ impl<'a> Sink<'a> {
         }
         if !is_open {
             self.open = Some((to, to.open()?));
+            self.opened += 1;
         }
         self.gathered.extend_from_slice(bytes);
         Ok(())

@@ -16,6 +16,7 @@ mod trees;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rayon::prelude::*;
 use ridgeline_durable::if_present;
@@ -32,6 +33,7 @@ pub(crate) use self::trees::Trees;
 use crate::error::{Error, at};
 use crate::limits::{CLOCK_TICK, LONG_FILE_BYTES, SECTION_BYTES};
 use crate::local::Local;
+use crate::prepare::sync_disks_for;
 use crate::progress::{Meter, Step};
 use crate::record::Stamp;
 use crate::sections::{self, SectionHash};
@@ -44,6 +46,8 @@ pub(crate) struct Stage {
     files: Vec<(StagedFile, Copies)>,
     pub local: Arc<Local>,
     pub trees: Trees,
+    /// About how many files the download has written since [`Stage::write_back`] last did anything.
+    unsynced_files: AtomicUsize,
 }
 
 /// What the staged files lack, and what the folder has that a delta could make it from.
@@ -110,7 +114,7 @@ impl Stage {
             fetched_per_missing: fetched as f64 / missing_bytes.max(1) as f64,
         };
         let files = all.into_iter().map(|sources| (sources.file, sources.copies)).collect();
-        Ok((Self { files, local, trees: layout.trees.clone() }, gaps))
+        Ok((Self { files, local, trees: layout.trees.clone(), unsynced_files: 0.into() }, gaps))
     }
 
     /// A stage of empty files for these entries, which takes nothing from the install.
@@ -126,7 +130,12 @@ impl Stage {
                 Copies::default(),
             ));
         }
-        Ok(Self { files, local: self.local.clone(), trees: self.trees.clone() })
+        Ok(Self {
+            files,
+            local: self.local.clone(),
+            trees: self.trees.clone(),
+            unsynced_files: 0.into(),
+        })
     }
 
     pub fn file_count(&self) -> usize {
@@ -194,7 +203,17 @@ impl Stage {
             let mut places = wanted.places(chunk);
             places.try_for_each(|(file, offset)| sink.write(&self.files[file].0, offset, bytes))
         })?;
+        self.unsynced_files.fetch_add(sink.opened, Ordering::Relaxed);
         sink.flush().map(|()| held_all)
+    }
+
+    /// Syncs the disks if the download has written very many files. A long file sees to that itself.
+    pub fn write_back(&self, work: &Work) -> Result<(), Error> {
+        let files = self.unsynced_files.load(Ordering::Relaxed);
+        if sync_disks_for(&work.site, files.min(self.files.len()))? {
+            self.unsynced_files.fetch_sub(files, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Gives the files that have their digests, and the entries of those that do not. Call it once.
