@@ -3,6 +3,7 @@
 //! It may miss such a case. The full plan then comes to the same answer, in about four times as long.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use ridgeline_client::File;
@@ -14,7 +15,6 @@ use crate::found::Found;
 use crate::outcome::Outcome;
 use crate::record::{self, Record, Row, Shipped};
 use crate::rollout;
-use crate::site::Site;
 use crate::survey::inspect;
 
 /// The outcome, if the last commit installed `release` for the same call, and nothing has happened since.
@@ -35,7 +35,13 @@ pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
     }
     record::forget_times_of(&site.record_path(), record.rows.iter_mut().map(|(_, row)| row));
     let rows = record.rows.par_iter().with_min_len(512);
-    if !rows.all(|(path, row)| is_untouched(site, path, row)) {
+    let check = |full: &mut PathBuf, (path, row): &(&str, Row)| {
+        // A path that grew for each file would have the threads wait for the allocator.
+        full.clone_from(&site.root);
+        full.push(path);
+        is_untouched(full, row)
+    };
+    if !rows.map_init(PathBuf::new, check).all(|is_untouched| is_untouched) {
         return None;
     }
     let mut outcome = Outcome::empty(call.release.clone());
@@ -48,8 +54,8 @@ pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
     Some(outcome)
 }
 
-fn is_untouched(site: &Site, path: &str, row: &Row) -> bool {
-    match (inspect(&site.root.join(path)), row.shipped()) {
+fn is_untouched(path: &Path, row: &Row) -> bool {
+    match (inspect(path), row.shipped()) {
         (Ok(Found::File { stamp, .. }), Some(Shipped::File(_, Some(recorded)))) => {
             recorded.vouches_for(&stamp)
         }
