@@ -26,14 +26,14 @@ done
 for program in ${BESIDE:+"$BESIDE"} "$ridgeline"; do
   echo "$program"
   rm -rf "$game"
-  "$ridgeline" channel set /studio/stable /studio/0 >/dev/null 2>&1
+  "$ridgeline" channel set /studio/stable /studio/0 --no-estimate >/dev/null 2>&1
   timed "plan an install" "$program" update /studio/stable "$game" --dry-run
   mkdir -p "$game"
   cp -r "$scratch/0/00" "$game"
   link_packs "$scratch/0/00/00/0.pak" "$game"
   timed "adopt a copy" "$program" update /studio/stable "$game"
   timed "nothing to do" "$program" update /studio/stable "$game"
-  "$ridgeline" channel set /studio/stable /studio/1 >/dev/null 2>&1
+  timed "channel set" "$ridgeline" channel set /studio/stable /studio/1
   timed update "$program" update /studio/stable "$game"
   cmp "$scratch/1/00/00/0.pak" "$game/00/00/0.pak"
 done

@@ -12,7 +12,7 @@
 # Needs root, GNU time, jq and rsync. The player has a file system of its own, in an image in TMPDIR, and the
 # builds and the cluster are in /dev/shm. These variables change what it does:
 #   RIDGELINE=PATH     the program to measure
-#   BESIDE=PATH        another program, which takes turns with it as the player
+#   BESIDE=PATH        another program, which takes turns with it as the player, and publishes as a dry run
 #   ROUNDS=3           repeats the install, the update and the run with nothing to do
 #   LAUNCHER=1         updates through the C library beside each program
 #   SECRET=1           publishes with a secret
@@ -59,7 +59,7 @@ row() {
   fi
   awk -v label="$label" -v began="$began" -v ended="$ended" -v before="$before" \
     -v least="$(echo "$before" | sort -n - "$fast/free" | sed -n 1p)" \
-    -v network="$(jq '.bytes_sent // .bytes_downloaded' "$fast/out" 2>/dev/null)" '
+    -v network="$(jq '.bytes_to_send // .bytes_downloaded' "$fast/out" 2>/dev/null)" '
     NR == 1 { processor = $1 + $2; memory = $3 * 1024 }
     { count[$1] = $2 }
     END { printf "%-14s %6.2f %6.2f %5d %6d %7.1f %5d %8.2f\n", label, ended - began, processor, memory / 1e6,
@@ -77,7 +77,7 @@ mount_disk() {
 
 # Brings the install to version $2, at no more than $3 bytes a second.
 update() {
-  "$ridgeline" channel set /studio/stable "/studio/$2" >/dev/null 2>&1
+  "$ridgeline" channel set /studio/stable "/studio/$2" --no-estimate >/dev/null 2>&1
   remount
   if [ -n "${LAUNCHER:-}" ]; then
     row "$1" "${player[@]}" env -u SECRET ${SECRET:+"SECRET=$(<"$fast/secret")"} "RATE_LIMIT=${3:-0}" \
@@ -143,7 +143,11 @@ fi
 
 echo "(s and MB)       time    cpu   mem   read written spare  network"
 for version in 0 1; do
-  row "publish $version" "$ridgeline" --json publish "${versions[version]}" /studio/$version --channel /studio/stable "${secret[@]}"
+  publish=(--json publish "${versions[version]}" "/studio/$version" --channel /studio/stable "${secret[@]}")
+  if [ -n "${BESIDE:-}" ] && [ $version = 1 ]; then
+    row "other, dry run" "$BESIDE" "${publish[@]}" --dry-run
+  fi
+  row "publish $version" "$ridgeline" "${publish[@]}"
 done
 for round in $(seq "${ROUNDS:-1}"); do
   for program in ${BESIDE:+"$(realpath "$BESIDE")"} "$ridgeline"; do
