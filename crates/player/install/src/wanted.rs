@@ -73,3 +73,27 @@ impl Wanted {
         Ok(held_all)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::path::PathBuf;
+
+    use ridgeline_proof::Hash;
+    use ridgeline_release::{Content, Entry, Node, placed};
+
+    use super::*;
+
+    #[test]
+    fn look_ups_that_are_made_ahead_keep_the_order_of_the_slots() {
+        let count = LOOK_UPS_AT_ONCE * 2 / 3;
+        let chunks = Vec::from_iter((0..count).map(|n| Chunk::of(&(n % 1000).to_le_bytes())));
+        let wanted = Wanted::new(Places::new([(PathBuf::new(), placed(&chunks[..500]))]));
+        let node =
+            Node::File { executable: false, content: Content { digest: Hash::ZERO, chunks } };
+        let entries = [("a", node.clone()), ("b", Node::Folder), ("c", node)];
+        let entries = entries.map(|(path, node)| Entry { path: path.into(), node });
+        let manifest = Manifest::new(entries.into()).unwrap();
+        let one_by_one = manifest.slots().map(|slot| wanted.number(&slot.chunk));
+        assert!(wanted.numbers(&manifest).eq(one_by_one));
+    }
+}
