@@ -47,6 +47,8 @@ Reading everything again at the commit would only have moved the gap.
 
 Files take turns only when room is short, because their copying cannot overlap the download, and the game cannot start meanwhile.
 A pack that is open frees no room, so one that a scanner had open at the moment of the plan once got the update refused. The plan now waits a little in that case.
+**A wrong guess:** that deleting a pack frees its room. Under a snapshot the second pack did not fit, and neither did the way back. Watching the free space after the first
+would be too late, and room for the way back would double what turns need. So the plan asks FIEMAP for shared extents, and takes ZFS and bcachefs to have them. Only XFS was tried.
 
 That cut needs the old file's last section in the log, even where the file only grows. A power cut can keep an overwritten block and lose the file's new times,
 so the record stops trusting the stamp before the first write. The way back after a failure checks the file as the one after a kill does, since the lease ends with the patch.
@@ -61,6 +63,16 @@ The first sweep of faults numbered every write. Threads took turns differently i
 | Answer that case from the record and the stamps alone | 0.45 to 0.12 s |
 | Stage a new folder in its final shape. A fifth of the time was spent waiting for the one stage folder's lock | Install: 9.8 to 5.7 s, though on another file system |
 | Sync up to 4,096 files each by itself, side by side | One update had waited 50 s in `syncfs`, beside other programs' writes |
+
+| Later change | Gain, for 200,000 files on a busy Zen 5 |
+|---|---|
+| `syncfs` during the download, whenever 4,096 more files are written. The kernel had begun on none, and the last sync took a third of the time | Install: 12.8-15.5 to 10.8-12.4 s, in three runs of each in turn |
+| One path buffer for each thread | Nothing to do: 0.34-0.39 to 0.25-0.31 s, in two runs of each |
+
+## Large games
+
+A plan looked up every chunk in turn, and each look-up missed the processor's cache several times. They are now made in batches on all cores, with one search where there were two.
+Together those took the plan of 25 GB from 4.2 to 0.64 s. The estimate of `channel set` indexed all of the old release, and now looks only at changed files.
 
 ## Publishing
 
@@ -91,9 +103,12 @@ but nothing that could be told from noise on ext4.
 ## What is left
 
 - **Publishing many small files** still compresses and sends every block, since each has an edited file. Keeping the old frames would make a release depend on its base, and a rerun must
-  give the same bytes. Shorter frames would lengthen every first install. A frame must unpack to exactly its chunks, so an overlay of edits needs a format that launchers of 0.3.1 refuse. None was built. zstd is now about half of the time.
+  give the same bytes. Shorter frames would lengthen every first install. A frame must unpack to exactly its chunks, so an overlay of edits needs a format that launchers of 0.3.1 refuse. None was built.
+  0.3.1 sends the same 564 MB for this input; its 457 MB were of other files. zstd is over half of the time, and the frames' level 9 alone takes more than the goal.
+  Choosing the x86 filter by a sample would save about a tenth, but a publish could then no longer mend the blocks of an earlier version. Short files are no longer sampled, which changes no byte. Its gain was lost in the noise.
 - **Publishing a pack** still reads it over three times: to cut it, for its changed blocks, to cut it again into the longer chunks of origins, and for the last check. One size of chunk for both would save a pass.
 - **An update of many files** still decodes two manifests, checks every path twice and writes the whole record twice. A record of changed rows would end most of that.
-- **Memory:** two decoded manifests take about 2.3 MB for each GB of the game, and a first install also lists every chunk's place. `Places::find` is two thirds of the time of its plan.
+  No one step is over a tenth of its time, and two thirds of it are on one core.
+- **Memory:** two decoded manifests take about 2.3 MB for each GB of the game, and a first install also lists every chunk's place.
 - **Nothing to do** once took the full plan with 200,000 files, and wrote nothing. The likely cause is one time of change that was by chance a multiple of 10 ms, which is never believed. Hashing such a file in `untouched` would do.
 - **Windows** was tried only under Wine. NTFS fills a file with zeros up to a write far ahead, which a fast download beside a slow copy may cause. ReFS's block cloning is not used.

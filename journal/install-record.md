@@ -62,6 +62,14 @@ The price is room: a player who joins a beta that has neither `--game` nor `--de
 The first version gave the owner whatever was root's in the install's own folders when a call ended. A killed call left staged files that the owner could not write,
 and the owner could be given any file of root's that they were able to move there. Now each thing is given away as it is made, through its handle.
 
+The owner could also link a folder, or `.ridgeline`, to any place, or write rows such as `/etc` into the record, and root then replaced or deleted files there.
+
+| Option | Why it lost or won |
+|---|---|
+| Become the owner | It ends every such trick. But a library cannot change its process's user, and an install that root made with 0.3.1 in a user's folder has only root's files |
+| Open every path from a folder's handle, and follow no link | It ends them too, and would change every call on the disk. Not built |
+| Follow a link only to a folder of whoever may have made it, and drop rows that leave the install | Chosen. It does not stop an owner who swaps a folder while the call runs |
+
 ## In a container
 
 overlayfs copies a file of the image before it links or renames it, so keeping the old pack for undoing doubled the room. Now a long file is kept open, and undoing copies it back.
