@@ -3,6 +3,7 @@
 
 mod churn;
 mod far;
+mod filling;
 mod live;
 mod neighbour;
 mod servers;
@@ -45,7 +46,7 @@ enum Case {
     /// A small publish, alone and beside another publisher's bulk
     Neighbour,
     /// An edge's disk when every fourth name stays, and the rest are deleted
-    Churn(churn::Args),
+    Churn(filling::Filling),
     /// An origin's memory with very many names or trees, and its start after a crash
     Volume(volume::Args),
 }
@@ -54,16 +55,20 @@ enum Case {
 pub fn run(args: &Args, steps: Steps) -> Result<Report> {
     let scratch = scratch()?;
     let program = args.program.as_ref().map_or_else(std::env::current_exe, std::path::absolute)?;
-    let mut plan = Plan::new(program, scratch.path().join("cluster"));
-    plan.cores = 1;
-    plan.edges = 1;
+    let plan_in = |folder: &str| {
+        let mut plan = Plan::new(program.clone(), scratch.path().join(folder));
+        plan.cores = 1;
+        plan.edges = 1;
+        plan
+    };
+    let plan = plan_in("cluster");
     let mut report = Report::default();
     steps("measuring")?;
     match &args.case {
         Case::Servers(args) => servers::run(args, &start(plan)?, &mut report)?,
         Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
         Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
-        Case::Churn(args) => churn::run(args, plan, &mut report)?,
+        Case::Churn(args) => churn::run(*args, [plan, plan_in("lasting")], &mut report)?,
         Case::Volume(args) => volume::run(args, plan, &mut report)?,
         Case::Neighbour => neighbour::run(&start(plan)?, &mut report)?,
     }

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_control::Identity;
 use ridgeline_overlay::local::Cluster;
@@ -36,10 +37,19 @@ pub(super) fn run(
     report: &mut Report,
 ) -> Result<()> {
     let runtime = Runtime::new()?;
-    for first in (0..args.channels).step_by(CHANNELS_PER_PUBLISHER) {
-        let count = CHANNELS_PER_PUBLISHER.min(args.channels - first);
-        runtime.block_on(add_channels(cluster, &format!("video-{first}"), count))?;
+    // One publisher's moves are made one after the other, so all publishers work at once.
+    let firsts = (0..args.channels).step_by(CHANNELS_PER_PUBLISHER);
+    let mut adding = Vec::new();
+    for first in firsts {
+        let publisher = format!("video-{first}");
+        cluster.add_publisher(&publisher)?;
+        adding.push(add_channels(
+            cluster,
+            publisher,
+            CHANNELS_PER_PUBLISHER.min(args.channels - first),
+        ));
     }
+    runtime.block_on(try_join_all(adding))?;
     runtime.block_on(add_members(cluster, args.members))?;
     let file = scratch.join("playlist");
     std::fs::write(&file, content(0, PLAYLIST_BYTES))?;
@@ -53,8 +63,7 @@ pub(super) fn run(
     runtime.block_on(read_back(cluster.config(), 0..1, PLAYLIST_BYTES))
 }
 
-async fn add_channels(cluster: &Cluster, publisher: &str, count: usize) -> Result<()> {
-    cluster.add_publisher(publisher)?;
+async fn add_channels(cluster: &Cluster, publisher: String, count: usize) -> Result<()> {
     let file: Name = format!("/{publisher}/list").parse()?;
     let owner = Publisher::connect(cluster.config(), &file.publisher()).await?;
     owner.publish(vec![Item::bytes(file.clone(), "list")]).await?;

@@ -1,5 +1,6 @@
 //! Very many tiny files on one replica and one origin, which is then killed.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::Result;
@@ -10,17 +11,16 @@ use ridgeline_publisher::{Item, Publisher};
 use ridgeline_traffic::library::PUBLISHER;
 use tokio::runtime::Runtime;
 
+use super::filling::{Filling, PATIENCE};
 use super::{Report, content, name, read_back, start};
 
-const NAMES_PER_CALL: u64 = 4000;
 const CALLS_AT_ONCE: usize = 8;
 const FILE_BYTES: usize = 8;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
-    /// The names that are published
-    #[arg(long, value_name = "N", default_value_t = 5_000_000)]
-    names: u64,
+    #[command(flatten)]
+    filling: Filling,
     /// Give each a tree of its own, which takes 4 KiB of disk
     #[arg(long)]
     separate_trees: bool,
@@ -35,12 +35,13 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
         "set",
         PUBLISHER,
         "--quota-names",
-        &(2 * args.names).to_string(),
+        &(2 * args.filling.names).to_string(),
     ])?;
     let runtime = Runtime::new()?;
     let began = Instant::now();
-    runtime.block_on(fill(args, cluster.config()))?;
-    report.add("published", "names a second", [args.names as f64 / began.elapsed().as_secs_f64()]);
+    let names = runtime.block_on(fill(args, cluster.config()))?;
+    report.add("published", "names", [names as f64]);
+    report.add("the same", "a second", [names as f64 / began.elapsed().as_secs_f64()]);
     report.add("the origin's peak memory", "MB", [peak_megabytes(&cluster)?]);
     cluster.kill("origin-0")?;
     let began = Instant::now();
@@ -48,22 +49,24 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     cluster.wait_until_healthy("origin-0")?;
     report.add("from its start until it is healthy", "s", [began.elapsed().as_secs_f64()]);
     report.add("its peak memory since", "MB", [peak_megabytes(&cluster)?]);
-    runtime.block_on(read_back(cluster.config(), (0..args.names).step_by(997), FILE_BYTES))
+    runtime.block_on(read_back(cluster.config(), (0..names).step_by(997), FILE_BYTES))
 }
 
-async fn fill(args: &Args, config: &Config) -> Result<()> {
-    let mut publisher = Publisher::connect(config, &PUBLISHER.parse()?).await?;
+/// Gives the number of names.
+async fn fill(args: &Args, config: &Config) -> Result<u64> {
+    let mut publisher = Publisher::connect_within(config, &PUBLISHER.parse()?, PATIENCE).await?;
     if args.separate_trees {
         publisher = publisher.with_separate_trees();
     }
-    let call = |first: u64| {
-        let files = first..args.names.min(first + NAMES_PER_CALL);
+    let call = |files: Range<u64>| {
+        let count = files.end - files.start;
         let items = files.map(|file| Item::bytes(name(file), content(file, FILE_BYTES)));
         let publisher = publisher.clone();
-        tokio::spawn(async move { publisher.publish(items.collect()).await.map(drop) })
+        tokio::spawn(async move { publisher.publish(items.collect()).await.map(|_| count) })
     };
-    let calls = stream::iter((0..args.names).step_by(NAMES_PER_CALL as usize)).map(call);
-    calls.buffer_unordered(CALLS_AT_ONCE).map(|outcome| Ok(outcome??)).try_collect().await
+    let calls = stream::iter(args.filling.calls()).map(call);
+    let counts = calls.buffer_unordered(CALLS_AT_ONCE).map(|outcome| Ok(outcome??));
+    counts.try_fold(0, async |sum, count| Ok(sum + count)).await
 }
 
 fn peak_megabytes(cluster: &Cluster) -> Result<f64> {
