@@ -60,4 +60,4 @@ The collector's batches had 4,096 trees, which can be four million files to eras
 
 ## A cold tier
 
-It is not built.
+It is not built, and the program has no setting, format or code for one.

@@ -162,6 +162,9 @@ fn a_file_that_is_added_during_a_publish_fails_it() {
 
 #[test]
 fn a_url_is_refused_as_one() {
-    let refusal = small().line("publish s3://builds/game /studio/1").fails_with(1);
-    assert!(refusal.contains("not a URL"), "{refusal}");
+    let overlay = small();
+    for command in ["publish", "publish --each"] {
+        let refusal = overlay.line(&format!("{command} s3://builds/game /studio/1")).fails_with(1);
+        assert!(refusal.contains("not a URL"), "{refusal}");
+    }
 }
