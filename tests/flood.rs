@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::Tweak;
+use ridgeline_proof::Name;
 use ridgeline_traffic::attack::{Flood, Kind, Plan, Stream};
+use ridgeline_wire::Ask;
 use ridgeline_wire::frame::{self, Request};
 use tokio::net::TcpSocket;
 
@@ -154,6 +156,33 @@ fn every_forger_is_in_debt_and_nobody_else_is() {
 
     eventually("all are counted as silent", || metric("data_silent") == silent + 2.0 * count);
     assert_eq!(metric("data_connections"), 2.0 * count);
+}
+
+#[test]
+fn a_bot_that_looks_up_a_true_name_on_each_connection_goes_into_debt() {
+    let (overlay, _) = start();
+    let edge = overlay.node("edge-0").unwrap().udp.unwrap();
+    let metric = |name| overlay.metrics("edge-0").unwrap().sum(name);
+    let name = PATCH.parse::<Name>().unwrap().id();
+    let mut look_up = Vec::new();
+    frame::encode_hello(&[], &mut look_up);
+    Request::Ask(1, Ask::Entry { name, catalogue_size: 1, page: 0 }).encode(&mut look_up);
+    let visit = || {
+        let mut bot = TcpStream::connect(edge)?;
+        bot.write_all(&look_up)?;
+        // Only a proof is this long.
+        bot.read_exact(&mut [0; 100])
+    };
+    // As many come from the launchers beside a cache.
+    for _ in 0..400 {
+        visit().unwrap();
+    }
+    assert_eq!(metric("serve_excess_asks"), 0.0);
+    eventually("its asks are a debtor's", || {
+        // A debtor's connection may be refused.
+        let _ = (0..100).try_for_each(|_| visit());
+        metric("serve_excess_asks") > 10.0
+    });
 }
 
 #[test]

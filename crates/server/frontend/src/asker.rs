@@ -238,10 +238,12 @@ impl Asker {
         if self.has_run.get() && !self.can_be_served(now) {
             self.conduct.borrow_mut().excuse();
         }
-        let (amount, payer) =
-            (self.conduct.borrow_mut().settle(now, progress), self.terms.get().payer);
+        let payer = self.payer();
+        let ledger = || self.local.shared.ledger.lock();
+        let judged = self.conduct.borrow_mut().with_look_ups(now, progress, payer, ledger);
+        let amount = self.conduct.borrow_mut().settle(now, judged);
         if amount != 0.0 {
-            self.local.shared.ledger.lock().post(now, payer, amount);
+            ledger().post(now, payer, amount);
         }
         let has_run = self.has_run.take();
         let is_still = progress == Progress::Taken || !has_run && progress == self.settled.get().0;

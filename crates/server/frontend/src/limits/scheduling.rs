@@ -48,6 +48,26 @@ pub const REFUSALS_ALLOWED: u32 = 8;
 /// Useful cost pays for this many times as much waste. Our client greets three edges to use one.
 pub const WASTE_EARNED: f64 = 4.0;
 
+/// Look-ups are of use without content only up to a quota, which is counted in requests. A connection
+/// counts as the requests that cost as much.
+pub const REQUESTS_PER_CONNECTION: u32 =
+    (CONNECTION_COST.as_nanos() as usize * BYTES_PER_NANOSECOND / REQUEST_BYTES) as u32;
+
+/// A network's quota: five connections for each of 200 launchers beside a cache. Past it, they are waste.
+pub const NETWORK_LOOK_UPS: Quota =
+    Quota { requests: 1000 * REQUESTS_PER_CONNECTION, renewed_in: Duration::from_secs(100) };
+
+/// The quota of all networks together. With the waste that it pays for, it is a small part of a worker.
+pub const EDGE_LOOK_UPS: Quota =
+    Quota { requests: 2500 * REQUESTS_PER_CONNECTION, renewed_in: Duration::from_secs(10) };
+
+/// The requests that may come at once, and the time in which as many are allowed again.
+#[derive(Clone, Copy, Debug)]
+pub struct Quota {
+    pub(crate) requests: u32,
+    pub(crate) renewed_in: Duration,
+}
+
 /// While the edge is short of something, debtors get one part in this many between them. Connections
 /// that are overdue get as much out of turn, which is the most that a payer can gain by opening more. And as
 /// many of all connections may wait for the registry to deny a name. Past that, a payer

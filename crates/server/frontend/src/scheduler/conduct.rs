@@ -1,15 +1,17 @@
 //! Which part of one connection's cost was useful, and which was waste.
 //!
-//! Cost is useful once the peer has taken content for it, or has looked up a true name whose content it takes
-//! from a cache. All else is waste: connecting and saying nothing,
-//! asking for what is not there, never reading, and having bytes fetched only to drop them.
+//! Cost is useful once the peer has taken content for it. Within a quota, it is also useful once the peer
+//! has looked up a true name, whose content it may take from a cache. All else is waste: connecting and
+//! saying nothing, asking for what is not there, never reading, and having bytes fetched only to drop them.
 
+use std::ops::DerefMut;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
 
 use super::account::{Account, Standing};
-use crate::limits::{CONNECTION_COST, FETCHED_BYTE_COST, WASTE_EARNED};
+use super::{Ledger, Payer};
+use crate::limits::{CONNECTION_COST, FETCHED_BYTE_COST, REQUESTS_PER_CONNECTION, WASTE_EARNED};
 
 /// What became of a connection's content since it was last settled.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +51,9 @@ pub struct Conduct {
     has_looked_up: bool,
     /// Whether it has stalled with bytes fetched for it, and has taken no content since.
     has_dropped_fetch: bool,
+    /// Its requests that have yet to be taken from the quota of look-ups, and those that it first took.
+    uncounted: u32,
+    counted: u32,
 }
 
 impl Default for Conduct {
@@ -67,6 +72,8 @@ impl Default for Conduct {
             is_excused: false,
             has_looked_up: false,
             has_dropped_fetch: false,
+            uncounted: REQUESTS_PER_CONNECTION,
+            counted: 0,
         }
     }
 }
@@ -93,6 +100,7 @@ impl Conduct {
     /// Notes an ask or an HTTP request.
     pub fn note_request(&mut self) {
         self.requests = self.requests.saturating_add(1);
+        self.uncounted = self.uncounted.saturating_add(1);
     }
 
     /// Notes that a request was for something that is not there.
@@ -115,14 +123,35 @@ impl Conduct {
         self.is_excused = true;
     }
 
-    /// Judges what has happened since the last call. Gives the amount for its payer's account.
-    pub fn settle(&mut self, now: Time, mut progress: Progress) -> f64 {
-        if std::mem::take(&mut self.has_looked_up)
+    /// The progress to settle with: a look-up stands for content, while the quotas last. `ledger` is
+    /// called only if they are needed.
+    pub fn with_look_ups<L: DerefMut<Target = Ledger>>(
+        &mut self,
+        now: Time,
+        progress: Progress,
+        payer: Payer,
+        ledger: impl FnOnce() -> L,
+    ) -> Progress {
+        let has_looked_up = std::mem::take(&mut self.has_looked_up);
+        if progress == Progress::Taken && self.counted > 0 {
+            // Every download begins with look-ups, so a launch would otherwise use the quota up.
+            ledger().return_look_ups(payer, std::mem::take(&mut self.counted));
+        } else if has_looked_up
             && self.ahead == 0
             && progress != Progress::Forfeited
+            && ledger().take_look_ups(now, payer, self.uncounted)
         {
-            progress = Progress::Taken;
+            if self.counted == 0 {
+                self.counted = self.uncounted;
+            }
+            self.uncounted = 0;
+            return Progress::Taken;
         }
+        progress
+    }
+
+    /// Judges what has happened since the last call. Gives the amount for its payer's account.
+    pub fn settle(&mut self, now: Time, progress: Progress) -> f64 {
         let (fresh, requests) = (std::mem::take(&mut self.fresh), self.requests.max(1));
         let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
         (self.requests, self.refusals) = (0, 0);
@@ -193,7 +222,10 @@ mod tests {
             if unread > 0 {
                 conduct.note_content(unread);
             }
-            let amount = conduct.settle(Time::ZERO, Progress::Stalled);
+            let payer = Payer::at([10, 0, 0, 1].into());
+            let progress =
+                conduct.with_look_ups(Time::ZERO, Progress::Stalled, payer, Box::default);
+            let amount = conduct.settle(Time::ZERO, progress);
             assert_eq!(amount > 0.0, is_useful, "{false_names} false names, {unread} bytes unread");
         }
     }

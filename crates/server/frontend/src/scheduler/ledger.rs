@@ -9,8 +9,8 @@ use ridgeline_proof::Time;
 use super::account::{Account, Standing};
 use super::{Payer, Terms};
 use crate::limits::{
-    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, LAP_TIME, QUIET_MAX, SMALL_PART,
-    UNRATIONED_PARTS,
+    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, EDGE_LOOK_UPS, LAP_TIME, NETWORK_LOOK_UPS,
+    QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
 };
 
 /// Data, HTTP and HTTPS.
@@ -61,6 +61,7 @@ struct Entry {
     connected_in: Option<u64>,
     /// The workers that have served it in this lap, and in the one before, as bits.
     workers: ByLap,
+    look_ups: QuotaUsed,
 }
 
 /// When it is full, the account that has been used least is forgotten.
@@ -70,6 +71,23 @@ pub struct Ledger {
     doubted_due: Time,
     /// The debtors that have connected in this lap, and in the one before.
     connecting: ByLap,
+    look_ups: QuotaUsed,
+}
+
+#[derive(Clone, Copy, Default)]
+struct QuotaUsed {
+    requests: f64,
+    at: Time,
+}
+
+impl QuotaUsed {
+    /// With `requests` more, if `quota` has room for them.
+    fn plus(self, now: Time, requests: u32, quota: Quota) -> Option<Self> {
+        let most = f64::from(quota.requests);
+        let renewed = most * (now - self.at).div_duration_f64(quota.renewed_in);
+        let requests = (self.requests - renewed).max(0.0) + f64::from(requests);
+        (requests <= most).then_some(Self { requests, at: self.at.max(now) })
+    }
 }
 
 /// A number for this lap of the line, and one for the lap before.
@@ -98,6 +116,7 @@ impl Default for Ledger {
             entries: Cache::new(ACCOUNTS_MAX),
             doubted_due: Time::ZERO,
             connecting: ByLap::default(),
+            look_ups: QuotaUsed::default(),
         }
     }
 }
@@ -124,6 +143,22 @@ impl Ledger {
             }
             entry.account.post(now, if is_alone { allowed } else { counted })
         });
+    }
+
+    /// Takes the `requests` of a connection that only looks names up from the quotas, if both have room.
+    pub fn take_look_ups(&mut self, now: Time, payer: Payer, requests: u32) -> bool {
+        let network = self.with(payer.network(), |entry| entry.look_ups);
+        let Some(network) = network.plus(now, requests, NETWORK_LOOK_UPS) else { return false };
+        let Some(all) = self.look_ups.plus(now, requests, EDGE_LOOK_UPS) else { return false };
+        self.with(payer.network(), |entry| entry.look_ups = network);
+        self.look_ups = all;
+        true
+    }
+
+    /// Gives them back, for a connection that has gone on to take content.
+    pub fn return_look_ups(&mut self, payer: Payer, requests: u32) {
+        self.with(payer.network(), |entry| entry.look_ups.requests -= f64::from(requests));
+        self.look_ups.requests -= f64::from(requests);
     }
 
     /// The terms on which `worker` serves a connection whose own record says `own`.

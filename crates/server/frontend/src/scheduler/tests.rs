@@ -302,6 +302,49 @@ fn is_debtor(ledger: &mut Ledger, now: Time, terms: Terms) -> bool {
     ledger.terms(now, terms.payer, Standing::Unknown, 0).is_debtor
 }
 
+/// Posts a connection that looked up a true name among its `requests`, and took no content.
+fn look_up(ledger: &mut Ledger, now: Time, terms: Terms, requests: usize) -> Conduct {
+    let mut conduct = Conduct::default();
+    for _ in 0..requests {
+        conduct.note_request();
+        conduct.note_cost(Duration::from_micros(2), 0);
+    }
+    conduct.note_look_up();
+    let progress = conduct.with_look_ups(now, Progress::Stalled, terms.payer, || &mut *ledger);
+    ledger.post(now, terms.payer, conduct.settle(now, progress));
+    conduct
+}
+
+#[test]
+fn true_look_ups_hide_no_flood_of_connections_or_of_asks() {
+    for (networks, per_second, requests) in [(1, 500, 1), (256, 5000, 1), (1, 5, 10_000)] {
+        let mut ledger = Ledger::default();
+        let mut now = Time::ZERO;
+        for number in 0..5 * per_second {
+            now += Duration::from_secs(1) / per_second;
+            look_up(&mut ledger, now, at(number % networks, 1), requests);
+        }
+        let debtors = (0..networks).filter(|&network| is_debtor(&mut ledger, now, at(network, 1)));
+        assert!(debtors.count() as u32 > networks * 9 / 10, "{networks} networks, {requests} asks");
+    }
+}
+
+#[test]
+fn launchers_beside_a_cache_stay_out_of_debt_beside_a_bot_and_a_launch() {
+    let mut ledger = Ledger::default();
+    let now = Time::ZERO;
+    for player in players(10_000) {
+        look_up(&mut ledger, now, at(1, 1), 1);
+        let mut conduct = look_up(&mut ledger, now, player, 3);
+        conduct.with_look_ups(now, Progress::Taken, player.payer, || &mut ledger);
+    }
+    for _ in 0..200 {
+        look_up(&mut ledger, now, at(0, 1), 200);
+        waste(&mut ledger, now, at(0, 1), 2);
+        assert!(!is_debtor(&mut ledger, now, at(0, 1)));
+    }
+}
+
 #[test]
 fn a_few_junk_connections_cost_nothing_and_debt_is_forgiven() {
     let (mut ledger, now) = (Ledger::default(), Time::ZERO);
