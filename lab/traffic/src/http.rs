@@ -131,6 +131,8 @@ impl Player for HttpPlayer {
         stream.flush().await?;
         let mut response = Response::default();
         while response.left != Some(0) {
+            let has_begun = response.left.is_some();
+            let silence = if has_begun { "the download stalled" } else { "no response came" };
             let read = poll_fn(|context| {
                 BUFFER.with_borrow_mut(|buffer| {
                     let mut buffer = ReadBuf::new(buffer);
@@ -138,7 +140,7 @@ impl Player for HttpPlayer {
                     Poll::Ready(response.take(buffer.filled(), check))
                 })
             });
-            timeout(self.patience, read).await.context("the download stalled")??;
+            timeout(self.patience, read).await.context(silence)??;
         }
         self.stream = Some(stream);
         Ok(())
