@@ -81,5 +81,9 @@ pub const READS_AT_ONCE: usize = 16;
 /// The further calls that empty the socket after a doze. Past them, the session has its turn first.
 pub const READS_AFTER_DOZE_MAX: usize = 16;
 
+/// How often in a row a socket may seem ready and have nothing, before it counts as broken. A datagram with
+/// a bad checksum has that effect once.
+pub const FALSE_WAKES_MAX: u32 = 10_000;
+
 const _: () = assert!(REQUESTS_OPEN_MAX < ASKS_OPEN_MAX);
 const _: () = assert!(REQUESTS_OPEN_MAX < NUMBERS_REMEMBERED as usize);

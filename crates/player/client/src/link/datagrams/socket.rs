@@ -6,6 +6,7 @@ use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSliceMut, Read};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::{Duration, SystemTime};
 
@@ -20,8 +21,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::copies::Copies;
 use super::limits::{
-    BUFFERED_TIME_MIN, COPIES_APART, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX, RATE_MAX,
-    READS_AFTER_DOZE_MAX, READS_AT_ONCE, RECEIVE_BUFFER_BYTES,
+    BUFFERED_TIME_MIN, COPIES_APART, FALSE_WAKES_MAX, HELLO_AGAIN_AFTER, HELLO_ROUNDS_MAX,
+    RATE_MAX, READS_AFTER_DOZE_MAX, READS_AT_ONCE, RECEIVE_BUFFER_BYTES,
 };
 use super::outbox::{Outbox, hello};
 use super::pace::Pace;
@@ -52,6 +53,8 @@ struct Socket {
     state: Option<UdpSocketState>,
     /// The bytes a second that it is good for.
     rate_max: f64,
+    /// The reads in a row that found nothing, though the runtime said that it was ready.
+    false_wakes: AtomicU32,
 }
 
 #[derive(Debug)]
@@ -76,7 +79,8 @@ impl Socket {
         let buffer = SockRef::from(&socket).recv_buffer_size()? as f64;
         let rate_max = RATE_MAX.min(buffer / BUFFERED_TIME_MIN.as_secs_f64());
         socket.connect(edge)?;
-        Ok(Self { inner: Inner::Watched(UdpSocket::from_std(socket)?), state, rate_max })
+        let inner = Inner::Watched(UdpSocket::from_std(socket)?);
+        Ok(Self { inner, state, rate_max, false_wakes: AtomicU32::new(0) })
     }
 
     fn watched(&self) -> Option<&UdpSocket> {
@@ -110,11 +114,16 @@ impl Socket {
     }
 
     /// Gives `take` the datagrams of one system call, if any have come. Says whether more may be waiting.
+    /// It fails on a socket that stays ready and empty, since every loop that waits for that would spin.
     fn receive(
         &self,
         take: impl FnOnce(&mut dyn Iterator<Item = Received<'_>>),
     ) -> io::Result<bool> {
         let read = |input: &mut Vec<u8>| {
+            let was_woken = self.watched().is_some();
+            if self.false_wakes.fetch_add(was_woken.into(), Relaxed) > FALSE_WAKES_MAX {
+                return Err(io::Error::other("it stays ready with nothing to read"));
+            }
             let mut rooms = input.chunks_mut(READ_BYTES_MAX);
             let mut rooms: [_; READS_AT_ONCE] =
                 std::array::from_fn(|_| IoSliceMut::new(rooms.next().unwrap_or_default()));
@@ -129,6 +138,7 @@ impl Socket {
                     (1, 1)
                 }
             };
+            self.false_wakes.store(0, Relaxed);
             take(&mut rooms.iter().zip(&reads[..count]).flat_map(|(room, read)| {
                 let datagrams = room[..read.len].chunks(read.stride.max(1));
                 datagrams.map(|bytes| Received { bytes, date: read.timestamp })
@@ -396,5 +406,24 @@ impl Carrier<'_> {
         self.session.leave_if_outgrown(at, rate_max);
         let next = self.session.poll(at)?;
         Ok(self.tick.map_or(next, |tick| tick.min(next)))
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::Shutdown;
+    use std::sync::Arc;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_session_ends_on_a_socket_that_stays_ready_with_nothing_to_read() {
+        let edge = std::net::UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let socket = Socket::connect(edge.local_addr().unwrap(), None).unwrap();
+        socket.bare().shutdown(Shutdown::Read).unwrap();
+        let welcome = Header::hello(1);
+        let greeted = Greeted { socket, welcome, copies: Copies::new(1), round_trip: TICK };
+        let exchange = Mutex::new(Exchange::new(&[], Duration::MAX, Arc::default()));
+        assert_eq!(greeted.carry(&exchange, &Mutex::default()).await, Ending::Forgotten);
     }
 }
