@@ -139,6 +139,12 @@ impl OpenAsks {
         Some(Notice::InLine { first: numbers.clone().min()?, last: numbers.max()? })
     }
 
+    /// Lets repairs pass the other asks, whose frames are of no use to the player without them. It takes
+    /// asks that are passed for lost, unless it is told that they are [in line](Self::in_line).
+    pub fn put_repairs_first(&mut self) {
+        self.queue.make_contiguous().sort_by_key(|job| !job.is_repair);
+    }
+
     /// Reports what has been sent, and forgets the file, whose name may be signed again.
     pub fn report(&mut self, session: &Session) {
         self.usage.report(session);

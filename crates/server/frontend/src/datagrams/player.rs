@@ -190,6 +190,7 @@ impl Player {
         match pause {
             Pause::InLine if due <= now => {
                 self.asks.notices.extend(self.asks.in_line());
+                self.asks.put_repairs_first();
                 let repeats = if self.session.asker.is_debtor() { 1 } else { 2 };
                 self.in_line_notice_at = Some(now + LAP_TIME / repeats);
             }

@@ -439,6 +439,24 @@ fn players_on_a_full_uplink_are_told_that_they_are_in_line() {
 }
 
 #[test]
+fn a_repair_passes_the_asks_that_are_in_line() {
+    let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish(PATCH, RUN_BYTES);
+    let mut player = Player::of(&edge);
+    let first = player.ask(PATCH, 0, 0..STEP as u16);
+    player.get(first).unwrap();
+    let mut asks = Vec::from_iter((0..8).map(|_| player.ask(PATCH, 0, 10..STEP as u16)));
+    asks.push(FramesAsk { is_repair: true, ..player.ask(PATCH, 0, 5..6) });
+    player.send(&Vec::from_iter(asks.into_iter().map(Request::Frames)));
+    let mut answer = Answer::default();
+    while answer.frames.last().is_none_or(|(index, _)| *index != 5) {
+        assert!(answer.frames.len() < 3 * STEP, "the repair waits behind them");
+        player.receive(&mut answer);
+    }
+}
+
+#[test]
 fn a_session_in_good_standing_cannot_have_any_number_of_datagrams_read_out_of_turn() {
     let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &serve);

@@ -1,7 +1,8 @@
 //! A session's open requests: which frames are on their way, and when those count as lost.
 //!
 //! A frame does not name its request, so it is taken for the oldest that lacks it. An edge answers
-//! requests for content in order, so one that a later one has passed is lost, or reordered.
+//! requests for content in order, so one that a later one has passed is lost, or reordered. Only
+//! repairs pass the requests that it has said are in line.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -31,6 +32,9 @@ pub(super) struct Sent {
     pub expected: u32,
     /// Set on the first request of a burst, until that is answered.
     pub stamp: Option<Stamp>,
+    /// Until when the edge's last word explains a pause in its frames: that it is in line, or is fetched.
+    pub in_line_until: Time,
+    pub fetched_until: Time,
     /// A bit for each frame that has yet to come.
     missing: u128,
     /// When it was last sent, and the highest number by then.
@@ -74,6 +78,8 @@ impl Sent {
             repeats: 0,
             expected: 0,
             stamp: None,
+            in_line_until: Time::ZERO,
+            fetched_until: Time::ZERO,
             at: now,
             order: number,
             heard: None,
@@ -95,6 +101,34 @@ impl Sent {
     pub fn hold(&mut self, state: State) {
         self.state = state;
         self.heard = None;
+    }
+
+    /// Why the edge may still have the rest of it. A turn or a fetched piece can end within a request.
+    pub fn reason_for_pause(&self, now: Time) -> Option<State> {
+        match self.state {
+            _ if self.is_record || !self.lacks(self.stretch.frames.end - 1) => None,
+            State::OnTheWay | State::Passed(_)
+                if now < self.fetched_until && self.pacing.burst > 0 =>
+            {
+                Some(State::Fetching(self.fetched_until))
+            }
+            State::OnTheWay | State::Fetching(_) if now < self.in_line_until => {
+                Some(State::InLine(self.in_line_until))
+            }
+            _ => None,
+        }
+    }
+
+    /// Stops waiting for the frames that later ones have passed, and gives them.
+    pub fn take_passed_frames(&mut self) -> Vec<Range<u16>> {
+        let Range { start, end } = self.stretch.frames;
+        let mut gaps = self.gaps();
+        gaps.pop_if(|gap| gap.end == end);
+        for gap in &gaps {
+            self.missing &= !bits(gap.start - start..gap.end - start);
+        }
+        self.expected = self.expected.min(self.missing());
+        gaps
     }
 
     pub fn is_held(&self) -> bool {
@@ -295,8 +329,11 @@ impl Flight {
             self.usual = (self.usual * 7 + round_trip) / 8;
             self.backoffs = 0;
         }
+        let is_repair = stretch.is_repair;
         for earlier in self.requests.range_mut(..place) {
-            let is_passed = earlier.order < number && (earlier.is_record || !is_record);
+            let gave_way = is_repair && !earlier.stretch.is_repair && now < earlier.in_line_until;
+            let is_passed =
+                earlier.order < number && (earlier.is_record || !is_record) && !gave_way;
             if is_passed && matches!(earlier.state, State::OnTheWay | State::InLine(_)) {
                 earlier.state = State::Passed(now);
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ridgeline_wire::datagram::{NUMBERS_REMEMBERED, SESSION_IDLE_MAX};
-use ridgeline_wire::frame::{ALIVE_EVERY, ASKS_OPEN_MAX};
+use ridgeline_wire::frame::{ALIVE_EVERY, ASKS_OPEN_MAX, IN_LINE_FOR};
 
 /// The wait before a hello is first repeated. Each further wait is half as long again.
 pub const HELLO_AGAIN_AFTER: Duration = Duration::from_millis(60);
@@ -28,6 +28,10 @@ pub const BACKOFFS_MAX: u32 = 4;
 
 /// How long a request that the edge is fetching for may go without news. One notice may be lost.
 pub const FETCHING_FOR: Duration = ALIVE_EVERY.saturating_mul(2);
+
+/// How long the rest of a request is taken to be in line, after the edge last said so. It repeats that
+/// twice in this time.
+pub const NEXT_TURN_WITHIN: Duration = IN_LINE_FOR.checked_div(2).unwrap();
 
 /// If none of at least this many frames comes, it is the request that was lost.
 pub const WHOLE_LOSS_FRAMES_MIN: u32 = 3;

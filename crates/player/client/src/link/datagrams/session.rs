@@ -17,8 +17,8 @@ use ridgeline_wire::{Ask, Refusal};
 
 use super::flight::{Flight, Sent, State};
 use super::limits::{
-    FETCHING_FOR, FLOOD_PATIENCE, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, OUTGROWN_BYTES,
-    REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
+    FETCHING_FOR, FLOOD_PATIENCE, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, NEXT_TURN_WITHIN,
+    OUTGROWN_BYTES, REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
 };
 use super::outbox::Outbox;
 use super::pace::{BURST_MAX, Pace, Share, Turn};
@@ -223,7 +223,8 @@ impl Session {
             }
             Notice::Fetching(number) => {
                 let Some(sent) = self.flight.find(number) else { return Ok(()) };
-                sent.hold(State::Fetching(at.now + FETCHING_FOR));
+                sent.fetched_until = at.now + FETCHING_FOR;
+                sent.hold(State::Fetching(sent.fetched_until));
                 if !sent.is_record {
                     self.silent_from = at.now;
                 }
@@ -232,9 +233,10 @@ impl Session {
                 self.silent_from = at.now;
                 at.pace.note_crowd(at.now + IN_LINE_FOR);
                 at.exchange.handle_frame(frame::Header::IN_LINE, Bytes::new())?;
-                for sent in &mut self.flight.requests {
-                    let is_fetched = matches!(sent.state, State::Fetching(_));
-                    if (first..=last).contains(&sent.number) && !is_fetched {
+                let requests = self.flight.requests.iter_mut();
+                for sent in requests.filter(|sent| (first..=last).contains(&sent.number)) {
+                    sent.in_line_until = at.now + NEXT_TURN_WITHIN;
+                    if !matches!(sent.state, State::Fetching(_)) {
                         sent.hold(State::InLine(at.now + IN_LINE_FOR));
                     }
                 }
@@ -255,6 +257,9 @@ impl Session {
         }
         self.take_asks(at)?;
         self.review(at);
+        if self.is_in_line() {
+            at.exchange.note_line();
+        }
         if self.is_leaving && self.has_finished_segments() {
             return Err(Ending::Outgrown);
         }
@@ -380,6 +385,10 @@ impl Session {
         if wanted.awaits_length() && (sent.is_answered() || sent.stretch.frames.start > 0) {
             sent.state = State::AwaitsLength;
             return;
+        }
+        if let Some(state) = sent.reason_for_pause(at.now) {
+            wanted.note_lost(sent.take_passed_frames().into_iter());
+            return sent.hold(state);
         }
         let is_unheard = !sent.is_answered() && !sent.is_held();
         // A request for a bulletin gets a notice at once, and a new one would wait for another round.

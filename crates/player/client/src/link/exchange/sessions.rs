@@ -76,6 +76,11 @@ impl Exchange {
         self.level = self.level.max(LEVEL_2.into());
     }
 
+    /// Takes note that requests wait for their next turn, which explains the edge's silence.
+    pub fn note_line(&mut self) {
+        self.is_in_line = true;
+    }
+
     pub fn count_wire_bytes(&self, bytes: usize) {
         self.tally.count_wire(bytes);
     }

@@ -6,6 +6,7 @@ mod holding;
 mod hostile;
 mod line;
 mod rival;
+mod turns;
 mod world;
 
 use self::line::Shape;
