@@ -12,8 +12,12 @@ use super::row::Row;
 const PATCH: &str = "--real-players --late 100 --files 1 --file-size 2GB --random-offsets \
     --set relay.memory_mib=4096";
 
-/// Six cores can send the whole flood, if each frame is sent eight times.
+/// Six cores can send about the whole flood, if each frame is sent eight times.
 const FORGERS: &str = "--attack-cores 6 --copies 8";
+
+/// On a Zen 3 those reach nine tenths of it. Few players can spare a seventh core, and many cannot.
+const MORE_FORGERS: &str = "--attack-cores 7 --copies 8";
+const FEW_PLAYERS: u32 = 800;
 
 /// The forged datagrams that cost an edge the most.
 const UDP_FLOOD: [&str; 2] = ["false-tokens", "udp-hellos"];
@@ -103,9 +107,10 @@ impl Scale {
         figures: &[(Figure, Bound)],
     ) -> Row {
         let Self { group, divisor, cores } = self;
+        let forgers = if players <= FEW_PLAYERS { MORE_FORGERS } else { FORGERS };
         let players = players / divisor;
         let flood = format!(
-            "{FORGERS} --attack {first}={} --attack {second}={}",
+            "{forgers} --attack {first}={} --attack {second}={}",
             2_000_000 / divisor,
             1_000_000 / divisor
         );
