@@ -117,9 +117,7 @@ fn a_download_keeps_to_datagrams_when_its_port_or_its_address_changes() {
 
 #[test]
 fn a_path_that_throttles_datagrams_is_left_for_tcp() {
-    ridgeline_proof::testing::may_fail("it stalled after", || {
-        assert_eq!(through(IPV4, Treatment::Throttle, Treatment::Throttle), ("tcp", 1));
-    });
+    assert_eq!(through(IPV4, Treatment::Throttle, Treatment::Throttle), ("tcp", 1));
 }
 
 #[test]

@@ -10,9 +10,9 @@ use ridgeline_proof::Time;
 use super::Loss;
 use super::limits::{
     BOOST_MAX, BURST_MAX, BURST_SLOW, BURST_TIME, BY_CHANCE_MAX, CHANCE_FRAMES,
-    CROWDED_REQUEST_BURSTS, CYCLE_EPOCHS, EDGE_CLOCK_STEP, FLAT_EPOCHS, FULL_SHARE, PROBE_MAX,
-    PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, RARE_REQUEST_TIME, REQUEST_FRAMES_MAX, REQUEST_TIME,
-    STARTING_GAIN,
+    CROWDED_REQUEST_BURSTS, CYCLE_EPOCHS, EDGE_CLOCK_STEP, FLAT_EPOCHS, FULL_SHARE,
+    POLICED_PROBE_MAX, PROBE_MAX, PROBE_MIN, QUEUE_FRAMES, QUEUE_TIME, RARE_REQUEST_TIME,
+    REQUEST_FRAMES_MAX, REQUEST_TIME, STARTING_GAIN,
 };
 use super::path::Path;
 use super::rivals::Rivals;
@@ -47,7 +47,8 @@ pub(super) struct Control {
     phase: Phase,
     /// Whether the pace can be set for several bursts ahead.
     pub is_steady: bool,
-    /// Whether it is an edge's line that sets the rate.
+    /// Whether an edge has a line, and whether it is that which sets the rate.
+    pub has_line: bool,
     pub is_crowded: bool,
     epoch: Epoch,
     /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
@@ -81,6 +82,7 @@ impl Control {
             rivals: Rivals::default(),
             phase: Phase::Starting,
             is_steady: false,
+            has_line: false,
             is_crowded: false,
             epoch: Epoch::default(),
             epochs: 0,
@@ -105,8 +107,11 @@ impl Control {
     /// The frames to request at once. On a line that is steady, that is several bursts.
     pub fn request_frames(&self) -> u32 {
         let burst = self.burst();
+        // Behind a policer, repairs are lost too, and each would wait out a long request.
+        let is_policed = self.is_held_down() && !self.room.is_unbounded() && !self.has_line;
         // An edge's clock is too coarse for a shallow queue.
         if !(self.is_steady || self.is_crowded)
+            || is_policed
             || self.room.spare(&self.path) < self.path.frames_in(EDGE_CLOCK_STEP)
         {
             return burst;
@@ -320,7 +325,10 @@ impl Control {
             let frames_in_epoch = self.path.pipe() + f64::from(self.request_frames());
             probe += (self.room.spare(&self.path) - 2.0 * QUEUE_FRAMES).max(0.0) / frames_in_epoch;
         }
-        probe.clamp(PROBE_MIN, PROBE_MAX)
+        let has_overflowed = !self.room.is_calm(CYCLE_EPOCHS)
+            && !self.rivals.are_there()
+            && !self.rivals.fill_the_queue();
+        probe.clamp(PROBE_MIN, if has_overflowed { POLICED_PROBE_MAX } else { PROBE_MAX })
     }
 
     /// Joins the cycle as if it had just probed, so that a rate which still grows is probed at once.

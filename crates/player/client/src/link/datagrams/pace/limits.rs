@@ -62,6 +62,9 @@ pub const PROBE_MAX: f64 = 0.25;
 /// See [`PROBE_MAX`].
 pub const PROBE_MIN: f64 = 0.03;
 
+/// The most after a cycle that has overflowed by itself. A policer drops all that a probe adds.
+pub const POLICED_PROBE_MAX: f64 = 0.16;
+
 /// The most by which the pace is raised to make up for random loss.
 pub const BOOST_MAX: f64 = 0.1;
 

@@ -166,7 +166,8 @@ impl Pace {
         if self.flowed.is_none_or(|flowed| now - flowed > LINE_KNOWN_FOR) {
             self.start(now, share);
         }
-        self.control.is_crowded = self.is_crowded(now)
+        self.control.has_line = self.is_crowded(now);
+        self.control.is_crowded = self.control.has_line
             && self.control.path.sure_capacity().is_finite()
             && !self.is_overflowing();
         let window = self.control.window();

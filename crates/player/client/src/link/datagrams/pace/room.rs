@@ -49,6 +49,11 @@ impl Room {
         self.frames(path) - f64::from(self.burst(path))
     }
 
+    /// Whether it has never overflowed.
+    pub fn is_unbounded(&self) -> bool {
+        self.fitted.is_infinite()
+    }
+
     /// Whether it has not overflowed in the last so many epochs.
     pub fn is_calm(&self, epochs: u32) -> bool {
         self.calm_epochs > epochs

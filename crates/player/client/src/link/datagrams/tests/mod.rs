@@ -132,7 +132,7 @@ fn a_shallow_queue_or_a_policer_is_filled_with_little_waste() {
     });
     for policer_bytes in [30_000, 1_000_000] {
         check(alone(Shape { policer_bytes, ..HOME }), |got| {
-            got.percent > 92.0 && got.overflow_percent < 9.0
+            got.percent > 92.0 && got.overflow_percent < 6.0
         });
     }
 }
@@ -143,6 +143,27 @@ fn neither_a_tight_policer_nor_a_flood_stalls_a_slow_download_for_a_second() {
     let flooded = |round_trip_ms| Shape { request_loss_percent: 45.0, ..usual(1.0, round_trip_ms) };
     for line in [policed, flooded(20), flooded(80)] {
         check(alone(line), |got| got.longest_stall_ms < 1000);
+    }
+}
+
+#[test]
+fn a_tight_policer_near_the_edge_holds_no_repair_up_for_long() {
+    let line = Shape { megabits: 2.0, policer_bytes: 42_000, round_trip_ms: 0, ..HOME };
+    for seed in 0..30 {
+        let stall = Scene { seconds: 2, ..alone(line) }.run(seed).longest_stall_ms;
+        assert!(stall < 500, "seed {seed} stalls for {stall} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a short queue is not shared")]
+fn beside_cubic_or_bbr_in_a_short_queue_each_keeps_a_third() {
+    for control in [Control::Cubic, Control::Bbr] {
+        for queue_ms in [4, 20] {
+            let got = Scene { rival: Some(control), ..alone(Shape { queue_ms, ..HOME }) }.run(0);
+            let is_shared = got.percent.min(got.rival_percent) > 33.3;
+            assert!(is_shared, "known issue: a short queue is not shared: {got:?}");
+        }
     }
 }
 
