@@ -78,6 +78,11 @@ impl Path {
         Duration::from_secs_f64(frames / self.rate())
     }
 
+    /// The same at the whole line's rate. At a starved player's own, a rival's queue would seem empty.
+    pub fn time_on_the_line(&self, frames: f64) -> Duration {
+        Duration::from_secs_f64(frames / self.capacity())
+    }
+
     /// How much longer a round trip is than it should be.
     pub fn excess(&self, round_trip: Duration) -> Duration {
         let wanted = self.time_for(QUEUE_FRAMES) + QUEUE_TIME;

@@ -90,7 +90,7 @@ impl Rivals {
         // A player that takes less than the line carries cannot have filled its queue.
         let is_crowded = epoch.cut_off > 0
             && path.is_shared()
-            && round_trip > path.least * 9 / 8 + path.time_for(3.0);
+            && round_trip > path.least * 9 / 8 + path.time_on_the_line(3.0);
         let has_queue = is_crowded || path.is_queue(round_trip);
         let evidence = match share < FULL_SHARE {
             _ if is_crowded => OWN_QUEUE_EPOCHS,

@@ -179,6 +179,15 @@ fn beside_cubic_or_bbr_each_keeps_a_third() {
 }
 
 #[test]
+fn a_player_that_bbr_has_squeezed_still_sees_its_queue_and_is_not_starved() {
+    let scene = Scene { rival: Some(Control::Bbr), ..alone(Shape { queue_ms: 10, ..HOME }) };
+    for seed in 0..6 {
+        let got = scene.run(seed);
+        assert!(got.percent > 12.0, "seed {seed} gave {got:?}");
+    }
+}
+
+#[test]
 fn a_lost_packet_holds_up_only_its_own_small_file() {
     let line = Shape { megabits: 300.0, round_trip_ms: 80, loss_percent: 2.0, ..HOME };
     let without_loss = 64.0 / 0.080;
