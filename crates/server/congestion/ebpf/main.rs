@@ -115,7 +115,7 @@ unsafe extern "C" fn set_state(arguments: &[Pointer; 2]) {
     if arguments[1].addr() as u8 == TIMED_OUT {
         let socket = arguments[0];
         unsafe {
-            (*state(socket)).control.time_out();
+            *window(socket) += (*state(socket)).control.time_out();
             if (*state(socket)).note[0] != 0 {
                 leave_note(socket, note::AWAITS_ANY);
             }

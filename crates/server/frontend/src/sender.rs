@@ -21,7 +21,8 @@ use tokio::net::TcpStream;
 use crate::connection::Connection;
 use crate::frontend::Protocol;
 use crate::limits::{
-    LAP_TIME, LONG_PATH, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN, UNSENT_BYTES, VERY_LONG_PATH,
+    LAP_TIME, LONG_PATH, PUSHED_WHILE_STILL, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN,
+    UNSENT_BYTES, VERY_LONG_PATH,
 };
 use crate::metrics::Cut;
 use crate::pace::Pace;
@@ -238,16 +239,29 @@ impl Sender {
         if !self.spliced.borrow().is_empty() {
             self.release_spliced();
         }
-        if self.may_send(now)? == Leave::Write
-            && let Some((task, _)) = self.held.take()
-        {
-            // The wait was not the peer's.
-            self.last_write.set(now);
-            task.wake();
+        if self.may_send(now)? == Leave::Write {
+            self.push_if_stalled(now);
+            if let Some((task, _)) = self.held.take() {
+                // The wait was not the peer's.
+                self.last_write.set(now);
+                task.wake();
+            }
         }
         match *self.held.borrow() {
             Some((_, since)) if now - since > QUIET_MAX => Err(Cut::NoContent),
             _ => Ok(()),
+        }
+    }
+
+    /// After a time-out, our congestion control leaves room for a few new packets, which keep the player
+    /// waiting and draw more acknowledgements. The kernel would send them only at the next one that arrives.
+    fn push_if_stalled(&self, now: Time) {
+        if self.expects_loss.get()
+            && PUSHED_WHILE_STILL.contains(&(now - self.last_write()))
+            && self.written() > 0
+        {
+            // Setting it flushes pending output (tcp(7)). A socket that has failed says so at the next write.
+            let _ = self.stream.borrow().set_nodelay(true);
         }
     }
 

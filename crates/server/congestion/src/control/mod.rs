@@ -138,10 +138,12 @@ impl Control {
         self.path.rate().packets_in(BURST_TIME).max(least).min(self.burst_max)
     }
 
-    /// Nothing was acknowledged for a whole time-out.
+    /// Nothing was acknowledged for a whole time-out. Gives the new packets that may follow the one that
+    /// is sent again. A host that is short of time has probably lost only the acknowledgements.
     #[inline(always)]
-    pub fn time_out(&mut self) {
+    pub fn time_out(&mut self) -> u32 {
         self.window = WINDOW_MIN.max(self.window / 2);
+        if self.is_frugal { WINDOW_MIN - 1 } else { 0 }
     }
 
     #[inline(always)]

@@ -140,3 +140,31 @@ fn both_controls_carry_bytes_and_go_when_dropped() {
         assert!(SockRef::from(&listener).set_tcp_congestion(name.as_bytes()).is_err());
     }
 }
+
+#[cfg(feature = "root-tests")]
+#[test]
+fn only_a_frugal_sender_that_hears_nothing_can_be_pushed_on_after_a_time_out() {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use socket2::{SockFilter, SockRef};
+
+    const RETURN: u16 = 6;
+    let controls = crate::Controls::register().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    SockRef::from(&listener).set_tcp_mss(600).unwrap();
+    for is_frugal in [false, true] {
+        controls.set_frugal(is_frugal);
+        let mut edge = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let mut player = listener.accept().unwrap().0;
+        SockRef::from(&edge).set_tcp_congestion(controls.player.name().as_bytes()).unwrap();
+        // The edge's socket drops all that it is sent.
+        SockRef::from(&edge).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+        edge.write_all(&[7; 40_000]).unwrap();
+        player.set_read_timeout(Some(Duration::from_secs(3))).unwrap();
+        player.read_to_end(&mut Vec::new()).unwrap_err();
+        edge.set_nodelay(true).unwrap();
+        assert_eq!(player.read_exact(&mut [0]).is_ok(), is_frugal);
+    }
+}

@@ -19,6 +19,10 @@ pub const LONG_PATH_SEND_BYTES: usize = 4 << 20;
 /// From this round trip on, a time-out of a second would often be too early, so it may always double.
 pub const VERY_LONG_PATH: Duration = Duration::from_millis(500);
 
+/// While acknowledgements are being lost, a socket that has taken nothing for this long is pushed at each
+/// sweep. A reader at 1 Mbit/s takes more sooner, and one that is still for longer is probably idle.
+pub const PUSHED_WHILE_STILL: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(8);
+
 /// The kernel holds about what a reader takes in this time, beyond what is in flight.
 pub const UNSENT_TIME: Duration = Duration::from_millis(100);
 
