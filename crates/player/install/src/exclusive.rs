@@ -52,18 +52,15 @@ impl Drop for Exclusive {
 #[cfg(target_os = "linux")]
 pub(crate) mod system {
     use std::fs::File;
-    use std::os::fd::AsRawFd;
     use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
     use std::path::Path;
     use std::sync::Arc;
     use std::thread;
 
-    use libc::{F_GETLEASE, F_SETLEASE, F_SETOWN, F_UNLCK, F_WRLCK, SIGURG, c_int};
+    use ridgeline_durable::file_lease::{self, Barring};
+    pub use ridgeline_durable::file_lease::{is_undisturbed, release};
 
     use crate::limits::OPENERS_CHECKED_EVERY;
-
-    /// From `asm-generic/fcntl.h`.
-    const F_SETSIG: c_int = 10;
 
     /// The kernel grants a write lease only on a file that nothing else has open, and a mapping keeps
     /// its file open.
@@ -71,11 +68,7 @@ pub(crate) mod system {
         let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
         let file = File::options().read(true).write(true).custom_flags(flags).open(path).ok()?;
         file.metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
-        // A lease's usual signal would end the launcher. This one is ignored, and with no owner none is sent.
-        if control(&file, F_SETSIG, SIGURG) != 0 || control(&file, F_SETLEASE, F_WRLCK) != 0 {
-            return None;
-        }
-        control(&file, F_SETOWN, 0);
+        file_lease::take(&file, Barring::Everyone).ok()?;
         Some(file)
     }
 
@@ -92,21 +85,6 @@ pub(crate) mod system {
             }
         };
         thread::Builder::new().spawn(let_in).ok().map(|_| file)
-    }
-
-    /// Closing is not enough: a process that the launcher is just starting has a copy of the descriptor.
-    pub fn release(file: &File) {
-        control(file, F_SETLEASE, F_UNLCK);
-    }
-
-    pub fn is_undisturbed(file: &File) -> bool {
-        control(file, F_GETLEASE, 0) == F_WRLCK
-    }
-
-    #[expect(unsafe_code, reason = "rustix has no leases")]
-    fn control(file: &File, command: c_int, argument: c_int) -> c_int {
-        // SAFETY: the descriptor is open, and each of this module's commands takes a plain number.
-        unsafe { libc::fcntl(file.as_raw_fd(), command, argument) }
     }
 }
 

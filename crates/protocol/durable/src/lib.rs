@@ -5,6 +5,8 @@
 
 #[cfg(unix)]
 mod cached_file;
+#[cfg(target_os = "linux")]
+pub mod file_lease;
 mod panics;
 mod reads;
 #[cfg(target_os = "linux")]

@@ -5,12 +5,9 @@ use std::path::Path;
 /// Whether any process of this host, in any container, has the file open for writing. `None` if that cannot
 /// be told: Linux tells only the file's owner and root, and knows nothing of other hosts' writers.
 #[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no library wraps the leases of fcntl(2)")]
 pub fn has_writer(path: &Path) -> Option<bool> {
-    use std::io::{Error, ErrorKind};
-    use std::os::fd::AsRawFd;
+    use crate::file_lease::{self, Barring};
 
-    const F_SETSIG: libc::c_int = 10;
     /// The magic numbers of ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
     const LOCAL: [u32; 7] =
         [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
@@ -19,15 +16,13 @@ pub fn has_writer(path: &Path) -> Option<bool> {
     if !LOCAL.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32)) {
         return None;
     }
-    // A read lease is refused while there is a writer, and ends as `file` is closed. A writer that comes
-    // in between sends a signal, so that is made one which is ignored.
-    for (command, value) in [(F_SETSIG, libc::SIGURG), (libc::F_SETLEASE, libc::F_RDLCK)] {
-        // SAFETY: the descriptor is open, and both commands take an integer.
-        if unsafe { libc::fcntl(file.as_raw_fd(), command, value) } != 0 {
-            return (Error::last_os_error().kind() == ErrorKind::WouldBlock).then_some(true);
+    match file_lease::take(&file, Barring::Writers) {
+        Ok(()) => {
+            file_lease::release(&file);
+            Some(false)
         }
+        Err(error) => (error.kind() == std::io::ErrorKind::WouldBlock).then_some(true),
     }
-    Some(false)
 }
 
 /// Whether any process has the file open for writing. Windows then refuses a reader that will not share
