@@ -53,7 +53,7 @@ pub struct CheckArgs {
     #[arg(long)]
     allow_hex_files: bool,
     /// Allow the channel to go from a release to a single file or the other way, from public to secret, or from parts to none
-    #[arg(long, requires = "channel")]
+    #[arg(long)]
     pub allow_kind_change: bool,
 }
 

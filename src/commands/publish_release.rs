@@ -158,6 +158,7 @@ impl ReleaseArgs {
         let mut previous =
             if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
         previous.iter().try_for_each(|it| job.check_kind(it))?;
+        previous.iter().try_for_each(|it| job.check_parts(it))?;
         if let Some(base) = &previous
             && let Err(why) = paywall::check_delta(job.publisher, base.name(), job.name).await?
         {
@@ -175,6 +176,9 @@ impl ReleaseArgs {
                 let base = bases.open(name).await?.map_err(explain);
                 others.push(base.with_context(|| format!("cannot make a delta from {name}"))?);
             }
+        }
+        if job.channel.is_none() {
+            others.iter().try_for_each(|it| job.check_parts(it))?;
         }
 
         let progress = Arc::new(move |stage, done, total| match stage {
@@ -234,21 +238,28 @@ impl ReleaseArgs {
 }
 
 impl Job<'_> {
-    /// The registry cannot tell whether a secret from before version 0.4 is a file, nor whether a release
-    /// has parts. Its manifest can.
+    /// Refuses a release that has lost the parts of the one before it.
+    fn check_parts(&self, before: &Release) -> Result<()> {
+        let loses_parts =
+            before.manifest().parts().is_some() && self.listing.outline().parts().is_none();
+        if loses_parts && !self.allow_kind_change && self.making == Making::WhatIsNew {
+            bail!(
+                "{} has parts, and every player would get all of this release; give --parts, or \
+                 --allow-kind-change if that is intended",
+                before.name()
+            );
+        }
+        Ok(())
+    }
+
+    /// The registry cannot tell whether a secret from before version 0.4 is a file. Its manifest can.
     fn check_kind(&self, previous: &Release) -> Result<()> {
         let is_change = previous.manifest().layout().single_file != self.single_file;
-        let loses_parts =
-            previous.manifest().parts().is_some() && self.listing.outline().parts().is_none();
         match self.channel.cloned().filter(|_| self.making == Making::WhatIsNew) {
             Some(channel) if is_change && !self.allow_kind_change => {
                 let (from, to) = (previous.name().clone(), self.name.clone());
                 Err(registry::failed(Refusal::KindChange { channel, from, to }))
             }
-            Some(channel) if loses_parts && !self.allow_kind_change => bail!(
-                "{channel} points to a release with parts, and every player would get all of this one; \
-                 give --parts, or --allow-kind-change if that is intended"
-            ),
             _ => Ok(()),
         }
     }

@@ -244,8 +244,12 @@ fn a_publish_that_forgets_its_parts_is_refused() {
     let overlay = start();
     ship(&overlay, 1, "");
     build(&overlay, 2);
-    let publish = "publish build /studio/2 --channel /studio/stable";
-    assert!(overlay.line(publish).fails_with(1).contains("--parts"));
-    assert_eq!(overlay.get("/studio/2", &[]), Err(3));
-    overlay.line(&format!("{publish} --allow-kind-change")).succeeds();
+    for (name, option) in
+        [("/studio/2", "--delta-from /studio/1"), ("/studio/3", "--channel /studio/stable")]
+    {
+        let publish = format!("publish build {name} {option}");
+        assert!(overlay.line(&publish).fails_with(1).contains("--parts"));
+        assert_eq!(overlay.get(name, &[]), Err(3));
+        overlay.line(&format!("{publish} --allow-kind-change")).succeeds();
+    }
 }
