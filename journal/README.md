@@ -18,6 +18,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Sending to real players](real-players.md) | Stands |
 | [Receiving is what a crowd uses up](receiving.md) | Stands in part |
 | [Helpers work in shifts](helpers-in-shifts.md) | Stands |
+| [A download goes on while its acknowledgements are lost](lost-acknowledgements.md) | Stands |
+| [Earlier figures under floods](earlier-flood-figures.md) | Overtaken by [the manual](../docs/performance/flood.md) |
 | [A queue for parents](parents-queue.md) | Stands |
 | [Runs: one pool of memory, one worker, one proof](runs.md) | Stands in part |
 | [Pieces: memory for slow readers](pieces.md) | Stands in part |

@@ -32,6 +32,14 @@ connections that were in no cache. That was an eighth of a worker, which no acco
 
 A later profile on a quiet host, at 47% kept, had all four cores full and 44% of packets lost in the queues. No function of ours stood out.
 
-**Open:** `lab rows flood/all-kinds`. Left to try: attackers on another machine, to tell the edge's loss from the host's.
+**A wrong guess:** we took 47-50% for a regression from 0.3.1's 61%. That figure had a flood of 1.7 million, and the row sends 2.7. [On one machine](../../docs/performance/flood.md#all-kinds-of-attack-at-once),
+0.3.1 keeps 51 and 56%, and 0.4.0 keeps 57 to 59% in four runs of five. The fifth kept 41%. Its workers were being profiled and its host held cores back, but we do not know that those were the cause.
+
+Forged packets, wasteful bots and floods of connections each take a fifth to a quarter alone. Since the first leave 75%, all bots together may take only 7% if 70% is to be kept. The scheduler itself
+allows debtors a sixteenth in turns and another in connections, and the bots that read are due about a tenth. So no further charge can keep the promise on this rig. In a profile, two thirds of the
+workers' time is the kernel's, and no function of ours has 1%.
+
+**Open:** `lab rows flood/all-kinds`. Left to try: attackers on another machine, to tell the edge's loss from the host's. The filter also gives a debtor its share of connections at each of three ports,
+so the worker may accept and close two in three.
 
 Found by: the audit of 0.3.0.
