@@ -142,12 +142,19 @@ fn set(
     let old_paywall = old.and_then(|old| old.paywall.as_deref());
     let paywall = paywall.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
     let changes_paywall = paywall.as_ref() != old_paywall;
-    if changes_paywall && tables.is_some() {
+    let raises_quota = old.is_some_and(|old| {
+        quota_bytes > Some(old.quota_bytes) || quota_names > Some(old.quota_names)
+    });
+    if raises_quota || changes_paywall && tables.is_some() {
         let client = registry::as_operator(context.config()?)?;
-        let awaited = context.block_on(async { client.awaited_origins().await.map_err(failed) })?;
+        let awaited = match context.block_on(async { Ok(client.awaited_origins().await) })? {
+            Err(Error::Refused(Refusal::NotUpgraded)) if !changes_paywall => Vec::new(),
+            awaited => awaited.map_err(failed)?,
+        };
         ensure!(
             awaited.is_empty(),
-            "run `ridgeline registry redo` first, or it would put back the ticket keys from before the restore"
+            "run `ridgeline registry redo` first, or it would put back the quotas and ticket keys \
+             from before the restore"
         );
     }
     for group in spread.groups() {

@@ -1,12 +1,17 @@
 //! `ridgeline registry redo`.
 
+mod accord;
+
 use anyhow::{Result, anyhow};
-use ridgeline_proof::{Label, Publisher, SecretKey};
+use indicatif::DecimalBytes;
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
+use ridgeline_proof::{Era, Label, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
 use ridgeline_registry_client::{Error, RegistryClient};
 use ridgeline_retiring::Redo;
 use serde_json::json;
 
+use self::accord::Accord;
 use super::retire;
 use crate::context::Context;
 use crate::exit::Exit;
@@ -24,6 +29,11 @@ pub struct Args {
     /// Make nothing again, for good, and resume delivery of all that the backup has
     #[arg(long)]
     discard: bool,
+    /// Go by this origin's word alone, if no second one bears it out
+    // Off, because a stolen origin could have the root key sign its ticket keys. Turn it on once you have
+    // read what that origin tells. It has no gain to measure. See journal/retiring-by-record.md.
+    #[arg(long, value_name = "ORIGIN", conflicts_with = "discard")]
+    trust: Option<Label>,
 }
 
 pub fn run(args: &Args, context: &Context) -> Result<Report> {
@@ -39,16 +49,20 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     let tables = operator.tables().await.map_err(failed)?;
     let is_waiting = !operator.awaited_origins().await.map_err(failed)?.is_empty();
     let mut silent = Vec::new();
+    let accord = Accord::new(&tables, args.trust.clone());
     let mut accounts = Vec::new();
     // Once delivery has resumed, the accounts are as the operator wants them.
     if is_waiting && !args.discard {
-        let known = answers(known_accounts(operator.identity(), &tables).await, &mut silent);
-        if let Some(known) = known.into_iter().flatten().max_by_key(|known| known.as_of) {
-            accounts = known.to_redo(&tables, (era.branch.era, era.branch.sequence));
-        }
+        accounts = accounts_to_redo(operator, &tables, &era, &accord, &mut silent).await?;
     }
+    let mut lost = None;
+    if !args.discard {
+        lost = changes_to_redo(operator, &tables, &era, &accord, &mut silent).await?;
+    }
+
     let mut refusals = Vec::new();
     for account in accounts.iter().filter(|_| !args.dry_run) {
+        tracing::info!("signing: {}", describe_account(account).trim_end());
         match operator.set_publisher(root.sign(account)).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
             outcome => outcome.map_err(failed)?,
@@ -59,9 +73,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         "The origins that answered have discarded the lost retires and moves.\n".to_owned()
     } else {
-        let known =
-            answers(lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
-        match known.into_iter().flatten().max_by_key(|lost| (lost.reached, lost.has_all_channels)) {
+        match lost {
             Some(lost) => {
                 redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
                 describe(&redo, args.dry_run)
@@ -73,11 +85,8 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
             }
         }
     };
-    // All of them, since the root key has signed these on an origin's word.
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("The registry refused these accounts:", &refusals);
-    silent.sort();
-    silent.dedup();
     text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
 
     let is_whole = silent.is_empty() && refusals.is_empty() && redo.obstacles.is_empty();
@@ -100,20 +109,57 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     Ok(Report::new(text, json))
 }
 
+async fn accounts_to_redo(
+    operator: &RegistryClient,
+    tables: &Tables,
+    era: &Era,
+    accord: &Accord,
+    silent: &mut Vec<String>,
+) -> Result<Vec<Publisher>> {
+    let mut told = answers(known_accounts(operator.identity(), tables).await, silent);
+    told.sort_by_key(|(_, known)| known.as_ref().map(|known| known.as_of));
+    let plan = |known: &KnownAccounts| known.to_redo(tables, (era.branch.era, era.branch.sequence));
+    let describe = |accounts: &Vec<_>| accounts.iter().map(describe_account).collect();
+    let known = accord.choose(told, silent, async |known| Ok(plan(known)), describe).await?;
+    Ok(known.as_ref().map(plan).unwrap_or_default())
+}
+
+async fn changes_to_redo(
+    operator: &RegistryClient,
+    tables: &Tables,
+    era: &Era,
+    accord: &Accord,
+    silent: &mut Vec<String>,
+) -> Result<Option<LostChanges>> {
+    let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
+    told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.has_all_channels)));
+    let plan =
+        async |lost: &LostChanges| Redo::run(operator, lost, true).await.map_err(retire::failed);
+    accord.choose(told, silent, plan, list_changes).await
+}
+
 /// Gives the answers, and notes who gave none and why.
-fn answers<T>(all: Vec<(Label, Result<T, Fault>)>, silent: &mut Vec<String>) -> Vec<T> {
+fn answers<T>(all: Vec<(Label, Result<T, Fault>)>, silent: &mut Vec<String>) -> Vec<(Label, T)> {
     let mut answers = Vec::new();
     for (origin, answer) in all {
         match answer {
-            Ok(answer) => answers.push(answer),
+            Ok(answer) => answers.push((origin, answer)),
             Err(fault) => silent.push(format!("{origin} {fault}")),
         }
     }
+    silent.sort();
+    silent.dedup();
     answers
 }
 
 fn describe_account(account: &Publisher) -> String {
     let mut text = format!("{} gets its account back", account.name);
+    let bytes = DecimalBytes(account.quota_bytes);
+    text += &format!("\n  quota: {} names and {bytes}", account.quota_names);
+    text += &format!("\n  first group: {}", account.group);
+    for spread in &account.spread {
+        text += &format!("\n  {}", super::spread::describe(spread).trim_end());
+    }
     if let Some(paywall) = &account.paywall {
         text += &format!("\n  paid folders: {}", paywall.folders.join(", ").escape_debug());
         text += &format!("\n  ticket keys: {}", paywall.keys.escape_debug());
@@ -123,22 +169,29 @@ fn describe_account(account: &Publisher) -> String {
     }
     for handover in &account.pool.handovers {
         text += &format!("\n  group {} is drained into {}", handover.from, handover.to);
+        if handover.is_done {
+            text += ", and removed";
+        }
     }
     text + "\n"
 }
 
-fn describe(redo: &Redo, dry_run: bool) -> String {
+fn list_changes(redo: &Redo) -> String {
     let channels = redo.channels.iter().map(|(channel, target)| match target {
         Some(target) => format!("{channel} to {target}"),
         None => format!("{channel} is deleted"),
     });
-    let text = [
+    [
         excerpt("Brought back:", &redo.restore),
         excerpt("Channels moved:", &Vec::from_iter(channels)),
         excerpt("Retired:", &redo.retire),
         excerpt("Not made again; mend the cause and run this again:", &redo.obstacles),
     ]
-    .concat();
+    .concat()
+}
+
+fn describe(redo: &Redo, dry_run: bool) -> String {
+    let text = list_changes(redo);
     if text.is_empty() {
         "No lost retire or move of a channel is left to make again.\n".to_owned()
     } else if dry_run {

@@ -1,8 +1,12 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
+use ridgeline_durable::state_file;
 use ridgeline_overlay::local::Tweak;
+use ridgeline_proof::Paywall;
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 
 use super::start;
 use crate::common::{Overlay, eventually};
@@ -462,4 +466,94 @@ fn a_redo_straight_after_the_restore_waits_for_origins_to_hear_of_it() {
         redo.code != 5
     });
     assert_eq!(redo.succeeds()["retired"][0], "/studio/withdrawn");
+}
+
+fn origins_file(overlay: &Overlay, origin: &str, prefix: &str) -> Option<PathBuf> {
+    let files = walkdir::WalkDir::new(&overlay.node(origin).unwrap().data_dir);
+    let mut files = files.into_iter().flatten().map(walkdir::DirEntry::into_path);
+    files.find(|path| {
+        path.extension().is_none()
+            && path.file_name().unwrap().to_string_lossy().starts_with(prefix)
+    })
+}
+
+fn known_accounts(overlay: &Overlay, origin: &str) -> Option<KnownAccounts> {
+    state_file::read(&origins_file(overlay, origin, "accounts")?, KnownAccounts::FORMAT).unwrap()
+}
+
+/// The backup has a quota of 100 names and 1 GB. Then `change` was run, and the quota became 2 and 2 GB.
+fn restored_past_a_lower_quota(change: &str) -> Overlay {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.publish("/studio/b", b"b");
+    for step in [
+        "publisher set studio --quota-names 100 --quota-bytes 1GB",
+        "registry backup backup",
+        change,
+        "publisher set studio --quota-names 2 --quota-bytes 2GB",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    for id in ORIGINS {
+        eventually("the origin has kept the quota", || {
+            known_accounts(&overlay, id).is_some_and(|known| known.accounts[0].quota_names == 2)
+        });
+    }
+    restore_with_origins(&mut overlay, "backup");
+    overlay
+}
+
+fn account(overlay: &Overlay) -> serde_json::Value {
+    overlay.line("publisher list").succeeds()["publishers"][0].take()
+}
+
+#[test]
+fn a_restore_raises_no_quota() {
+    let overlay = restored_past_a_lower_quota("ls");
+    let early = overlay.line("publisher set studio --quota-names 200").fails_with(1);
+    assert!(early.contains("registry redo"), "{early}");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(account(&overlay)["quota_names"], 2);
+    overlay.line("publisher set studio --quota-names 200").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(account(&overlay)["quota_names"], 200);
+}
+
+#[track_caller]
+fn assert_origin_0_is_doubted(overlay: &Overlay, claim: &str) {
+    let before = (account(overlay)["quota_names"].take(), overlay.names("/studio"));
+    for command in ["registry redo", "registry redo --force"] {
+        let said = overlay.line(command).fails_with(1);
+        assert!(said.contains("origin-0") && said.contains(claim), "{said}");
+    }
+    assert_eq!((account(overlay)["quota_names"].take(), overlay.names("/studio")), before);
+
+    overlay.line("registry redo --trust origin-1").succeeds();
+    assert_eq!(account(overlay)["quota_names"], 2);
+    assert_eq!(account(overlay)["require_ticket"], serde_json::json!([]));
+    assert_eq!(overlay.names("/studio"), ["/studio/b"]);
+}
+
+#[test]
+fn a_redo_signs_no_account_on_one_origins_word() {
+    let overlay = restored_past_a_lower_quota("retire /studio/a");
+    let mut forged = known_accounts(&overlay, "origin-0").unwrap();
+    forged.as_of.1 += 100;
+    let folders = vec!["/studio".to_owned()];
+    let paywall = Paywall { keys: "the thief".into(), folders, opened: Vec::new() };
+    forged.accounts[0].paywall = Some(paywall.into());
+    let path = origins_file(&overlay, "origin-0", "accounts").unwrap();
+    state_file::write(&path, KnownAccounts::FORMAT, &forged).unwrap();
+    assert_origin_0_is_doubted(&overlay, "the thief");
+}
+
+#[test]
+fn a_redo_neither_makes_nor_drops_a_retire_on_one_origins_word() {
+    let overlay = restored_past_a_lower_quota("retire /studio/a");
+    let path = origins_file(&overlay, "origin-0", "lost-changes-").unwrap();
+    let mut forged: LostChanges = state_file::read(&path, LostChanges::FORMAT).unwrap().unwrap();
+    forged.reached.1 += 100;
+    forged.names = [("/studio/b".parse().unwrap(), false)].into();
+    state_file::write(&path, LostChanges::FORMAT, &forged).unwrap();
+    assert_origin_0_is_doubted(&overlay, "/studio/b");
 }

@@ -1,7 +1,7 @@
 //! An origin's part in a restore or a recovery of the registry.
 //!
 //! Relays get no lease of the new era until each origin has said that it knows of nothing withdrawn
-//! that would come back and nothing paid that would be free, or until
+//! that would come back, nothing paid that would be free and no quota that would rise, or until
 //! the operator has settled what they do know of.
 
 use std::convert::Infallible;
@@ -97,7 +97,7 @@ async fn has_resumed(replica: &Replica) -> bool {
 
 /// Blocks.
 fn save_accounts(replica: &Replica, view: &View) -> io::Result<()> {
-    let accounts = view.tables.publishers.rows().filter(|account| !account.is_plain());
+    let accounts = view.tables.publishers.rows();
     let as_of = (view.bulletin.era, view.bulletin.sequence);
     let latest = KnownAccounts { as_of, accounts: accounts.cloned().collect() };
     match known_accounts(replica) {

@@ -65,7 +65,7 @@ impl LostChanges {
 pub struct KnownAccounts {
     /// The era and the sequence of the state that they are of.
     pub as_of: (u64, u64),
-    /// Those that are not plain.
+    /// All of them.
     pub accounts: Vec<Publisher>,
 }
 
@@ -74,7 +74,7 @@ impl KnownAccounts {
     pub const FORMAT: u8 = 1;
 
     /// The records that give back what the accounts in `tables` have lost, if those were restored to
-    /// the era and sequence `restored_to`. None makes a folder free.
+    /// the era and sequence `restored_to`. None makes a folder free or raises a quota.
     pub fn to_redo(&self, tables: &Tables, restored_to: (u64, u64)) -> Vec<Publisher> {
         if self.as_of <= restored_to {
             return Vec::new();
@@ -91,6 +91,8 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         return known.paywall.is_some().then(|| known.clone());
     };
     let mut mended = present.clone();
+    mended.quota_bytes = present.quota_bytes.min(known.quota_bytes);
+    mended.quota_names = present.quota_names.min(known.quota_names);
     if let Some(known) = &known.paywall {
         let mut paywall = present.paywall.as_deref().cloned().unwrap_or_default();
         paywall.keys = known.keys.clone();
@@ -102,9 +104,7 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         mended.paywall = Some(paywall.into());
     }
     // A group that was emptied no longer has the names that the backup gives it.
-    if known.pool.handovers.len() > present.pool.handovers.len()
-        && known.pool.continues(&present.pool)
-    {
+    if handover_steps(known) > handover_steps(present) && known.pool.continues(&present.pool) {
         mended.pool = known.pool.clone();
     }
     if mended == *present {
@@ -113,10 +113,16 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
     Some(Publisher { serial: present.serial + 1, ..mended })
 }
 
+/// Each handover is begun, and later done.
+fn handover_steps(account: &Publisher) -> usize {
+    account.pool.handovers.iter().map(|handover| 1 + usize::from(handover.is_done)).sum()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Paywall, codec};
+    use crate::testing::label;
+    use crate::{Handover, Paywall, codec};
 
     /// Each letter of `folders` is one.
     fn account(keys: &str, folders: &str) -> Publisher {
@@ -141,5 +147,20 @@ mod tests {
             let paywall = mended(present.as_ref(), &known).map(|account| account.paywall);
             assert_eq!(paywall, expected.map(|account| account.paywall));
         }
+    }
+
+    #[test]
+    fn a_group_that_was_removed_stays_removed() {
+        let with = |is_done| {
+            let mut account = account("", "");
+            account.pool.handovers.push(Handover {
+                from: label("main"),
+                to: label("new"),
+                is_done,
+            });
+            account
+        };
+        assert_eq!(mended(Some(&with(false)), &with(true)).unwrap().pool, with(true).pool);
+        assert_eq!(mended(Some(&with(true)), &with(false)), None);
     }
 }

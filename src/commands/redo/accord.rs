@@ -1,0 +1,75 @@
+//! Which origin is believed about what a restore has lost.
+//!
+//! The one that had got furthest knows most, but a stolen one can claim that. So the next furthest must
+//! call for the same changes. One of the two is then the furthest honest origin.
+
+use anyhow::{Context as _, Result, anyhow};
+use ridgeline_proof::{Label, Role, Tables};
+
+use crate::exit::Exit;
+use crate::output::excerpt;
+
+pub(super) enum Accord {
+    /// The operator has named one.
+    Trusted(Label),
+    /// The overlay has no second origin.
+    Sole,
+    FurthestTwo,
+}
+
+impl Accord {
+    pub(super) fn new(tables: &Tables, trusted: Option<Label>) -> Self {
+        match trusted {
+            Some(origin) => Self::Trusted(origin),
+            None if tables.serving_as(Role::Origin).count() == 1 => Self::Sole,
+            None => Self::FurthestTwo,
+        }
+    }
+
+    /// Picks one of the answers that origins have `told`, of which the furthest comes last. Two agree if
+    /// they lead to the same `plan`. An origin that knows nothing calls for the default one.
+    pub(super) async fn choose<T: PartialEq, Plan: Default + PartialEq>(
+        &self,
+        mut told: Vec<(Label, Option<T>)>,
+        silent: &[String],
+        plan: impl AsyncFn(&T) -> Result<Plan>,
+        describe: impl Fn(&Plan) -> String,
+    ) -> Result<Option<T>> {
+        match self {
+            Self::Trusted(trusted) => {
+                let found = told.into_iter().find(|(origin, _)| origin == trusted);
+                return Ok(found.with_context(|| format!("no origin {trusted} has answered"))?.1);
+            }
+            Self::Sole => return Ok(told.pop().and_then(|(_, answer)| answer)),
+            Self::FurthestTwo => {}
+        }
+        let Some((furthest, Some(answer))) = told.pop() else { return Ok(None) };
+        let next = told.pop();
+        let next_plan = match &next {
+            Some((_, Some(same))) if *same == answer => return Ok(Some(answer)),
+            Some((_, Some(other))) => plan(other).await?,
+            _ => Plan::default(),
+        };
+        let furthest_plan = plan(&answer).await?;
+        if furthest_plan == next_plan {
+            return Ok(Some(answer));
+        }
+
+        let call = |origin: &Label, plan: &Plan| match *plan == Plan::default() {
+            true => format!("{origin} calls for no change.\n"),
+            false => format!("{origin} calls for this:\n{}", describe(plan)),
+        };
+        let mut text =
+            format!("nothing was changed, since no second origin bears {furthest} out.\n");
+        text += &call(&furthest, &furthest_plan);
+        text.extend(next.map(|(origin, _)| call(&origin, &next_plan)));
+        text += &excerpt("These origins did not answer:", silent);
+        text += "One may have been behind, or be stolen. Read all that one tells with `--trust ORIGIN \
+                 --dry-run`, and then give --trust for the one that is right.";
+        Err(if silent.is_empty() {
+            anyhow!(text)
+        } else {
+            Exit::Unavailable.because(anyhow!(text))
+        })
+    }
+}
