@@ -211,7 +211,6 @@ fn describe(args: &Args, recovered: &Recovered) -> String {
             "Deleted as the thief's, but not freed, since a valid key has signed them:",
             &Vec::from_iter(unfreed),
         ),
-        excerpt("Not brought back; publish these again from their sources:", &names(&damage.lost)),
         excerpt(
             "Left alone, since a valid key changed them after the thief. If the thief has that key \
              too, revoke it and undo both:",
@@ -221,11 +220,12 @@ fn describe(args: &Args, recovered: &Recovered) -> String {
     .concat()
 }
 
-/// What only the owner can decide. The `served` names are newer, and nothing vouches for them.
+/// What only the owner can do or decide. The `served` names are newer, and nothing vouches for them.
 fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
     let expiries = damage.unvouched_expiries.iter();
     let expiries = Vec::from_iter(expiries.map(|(folder, seconds)| expiry(folder, Some(*seconds))));
     [
+        excerpt("Not brought back; publish these again from their sources:", &names(&damage.lost)),
         excerpt(
             "Not signed, since this machine has no record of them. They are older than --since, and \
              the newest come first. If all are yours, add --trust-older. Otherwise give an earlier \

@@ -3,13 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use ridgeline_config::Config;
+use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_publisher::{Item, Publisher};
 use serde_json::json;
 
 use super::interruptions::block_on;
 use super::start;
-use crate::common::{eventually, noise};
+use crate::common::{Overlay, eventually, noise};
 
 #[test]
 fn all_that_a_stolen_key_did_is_undone() {
@@ -410,4 +411,25 @@ fn a_thiefs_secret_release_or_name_under_one_keeps_nothing_from_coming_back() {
     overlay.line("update /studio/stable install --secret secret").succeeds();
     assert_eq!(overlay.get("/studio/replays/1", &[]), Ok(b"one".into()));
     assert_eq!(overlay.get("/studio/game/planted", &[]), Err(4));
+}
+
+#[test]
+fn an_undo_fails_while_a_name_that_the_thief_retired_is_not_back() {
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks = vec![Tweak::settings("origin", "origin.hold_seconds = 1")];
+    });
+    overlay.publish("/studio/lost", b"lost");
+    overlay.export("thief");
+    overlay.on("thief", "retire /studio/lost").succeeds();
+    eventually("the hold ends", || overlay.names("--held").is_empty());
+    overlay.revoke_key();
+    overlay.add_key("");
+
+    let undo = format!("key undo {} --since 1", overlay.key);
+    let planned = overlay.line(&format!("{undo} --dry-run")).succeeds();
+    assert_eq!(planned["not_restored"], json!(["/studio/lost"]));
+    assert!(overlay.line(&undo).fails_with(1).contains("/studio/lost"));
+    overlay.publish_purged("/studio/lost", b"lost");
+    overlay.line(&undo).succeeds();
 }
