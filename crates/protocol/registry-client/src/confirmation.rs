@@ -3,12 +3,15 @@
 //! The leader gathers their signatures, so a client still needs to reach only one replica. A command
 //! that is run again may find its work done and send no change, so look-ups are confirmed too.
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_proof::catalogue::Cosignatures;
 use ridgeline_proof::{Hash, KeyId, Name, PublicKey, Record, Seating, SignedSeating, codec};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::limits::{CONFIRMED_CHANGES_MAX, NAMES_MAX, QUESTION_BYTES, RETRY_PAUSE, back_off};
+use crate::limits::{
+    CONFIRMED_CHANGES_MAX, NAMES_MAX, QUESTION_BYTES, QUESTIONS_MAX, RETRY_PAUSE, back_off,
+};
 use crate::{
     Answer, ChangeId, Error, Life, NameState, Query, RegistryClient, Request, Span, Survey,
 };
@@ -106,7 +109,8 @@ impl RegistryClient {
                 && said.suffices(&said.seating, is_of_record)
     }
 
-    /// Whether a quorum of the seats has this answer to `question`.
+    /// Whether a quorum of the seats has this answer to `question`. While the leader has it and only
+    /// signatures are missing, it asks again, since a seat may be slow or restarting.
     pub(crate) async fn confirms(
         &self,
         question: Question,
@@ -116,10 +120,14 @@ impl RegistryClient {
             return Ok(true);
         }
         let finding = Finding::of(&question, answer);
-        match self.query(Query::Confirm(question)).await? {
-            Answer::Confirmed(said) => Ok(said.finding == finding && self.believes(&said, false)),
-            _ => Err(Error::Unexpected),
-        }
+        let attempt = || async {
+            match self.query(Query::Confirm(question.clone())).await? {
+                Answer::Confirmed(said) if said.finding != finding => Ok(Some(false)),
+                Answer::Confirmed(said) => Ok(self.believes(&said, false).then_some(true)),
+                _ => Err(Error::Unexpected),
+            }
+        };
+        self.until_confirmed(attempt).await
     }
 
     /// Unknown names are passed over: they show no work as done, and a new publish has only those.
@@ -131,14 +139,13 @@ impl RegistryClient {
         let known = names.iter().zip(states).filter(|(_, state)| **state != NameState::Unknown);
         let known = Vec::from_iter(known);
         let longest = known.iter().map(|(name, _)| name.as_str().len()).max().unwrap_or(1);
+        let mut pieces = Vec::new();
         for batch in known.chunks(QUESTION_BYTES.div_ceil(longest)) {
             let (names, states): (Vec<_>, Vec<_>) =
                 batch.iter().map(|&(name, state)| (name.clone(), state)).unzip();
-            if !self.confirms(Question::States(names), &states).await? {
-                return Ok(false);
-            }
+            pieces.push(async move { self.confirms(Question::States(names), &states).await });
         }
-        Ok(true)
+        stream::iter(pieces).buffer_unordered(QUESTIONS_MAX).try_all(std::future::ready).await
     }
 
     /// One page of a survey. It is read as of one size of the catalogue, or the seats would never

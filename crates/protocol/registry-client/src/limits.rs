@@ -80,6 +80,9 @@ pub(crate) const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// over a far and lossy link, while the client waits for its reply.
 pub(crate) const QUESTION_BYTES: usize = 32 << 10;
 
+/// Such questions that a client asks at once: as many as the leader works on.
+pub const QUESTIONS_MAX: usize = 4;
+
 /// How often a client looks whether a long request or reply is moving. Time in which it is does not
 /// count against [`PATIENCE`].
 pub(crate) const PROGRESS_PAUSE: Duration = Duration::from_secs(1);

@@ -269,7 +269,7 @@ pub const SCANS_KEPT: usize = 8;
 
 /// Gatherings of the seats' word on changes that are under way at once, and as many on look-ups.
 /// Changes that wait share the next.
-pub const CONFIRMATIONS_MAX: usize = 4;
+pub const CONFIRMATIONS_MAX: usize = ridgeline_registry_client::limits::QUESTIONS_MAX;
 
 /// A seat confirms no listing of a state that it left longer ago. It is time for a page to reach a
 /// client on a slow line.

@@ -3,6 +3,7 @@
 mod access;
 mod budgets;
 mod channels;
+mod confirmations;
 mod cosigning;
 mod faults;
 mod group;
