@@ -159,6 +159,10 @@ impl Follower {
         let (catalogue, compaction) = compactions::reopen(catalogue, &saved)?;
         let mut lease = Lease::new(saved.anchor, saved.mark, saved.revoked.clone());
         lease.seats = saved.seats.clone();
+        match crate::unseated::read(data_dir, &saved.anchor) {
+            Ok(replicas) => lease.stored_replicas = replicas,
+            Err(error) => tracing::warn!("{error}; learning the replicas' records again"),
+        }
         let mut rounds = Rounds::new(lease, Pace::of(me.role), random_bytes());
         let upstream = Upstream::new(identity.clone(), seeds);
         rounds.set_parents(upstream.with_seeds(saved.parents.clone()));

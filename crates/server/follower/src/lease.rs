@@ -148,6 +148,8 @@ impl Permits {
 /// [`Lease::purged`]. So a node that cannot purge stops serving, and none serves before it purges.
 #[derive(Clone, Debug)]
 pub struct Lease {
+    /// What the node knew of the replicas before this start, if it has no seats.
+    pub(crate) stored_replicas: Tables,
     anchor: PublicKey,
     mark: Option<Mark>,
     /// When `mark` was first heard of.
@@ -171,6 +173,7 @@ impl Lease {
             marked: Time::ZERO,
             view: None,
             seats: Seats::default(),
+            stored_replicas: Tables::default(),
             revoked,
             unpurged,
             permits,
@@ -239,12 +242,12 @@ impl Lease {
     }
 
     fn check_signers(&self, confirmed: &Confirmed) -> Result<(), Failure> {
-        let is_admitted = |view: &Arc<View>| view.tables.admits(confirmed.replica());
+        let known = self.view.as_ref().map_or(&self.stored_replicas, |view| &view.tables);
         match (confirmed.seating(), confirmed.meets(self.seats.in_force.as_ref())) {
             (Some(_), true) => Ok(()),
             (Some(_), false) => Err(Failure::FormerSeats),
             (None, false) => Err(Failure::Uncertified),
-            (None, true) if self.view.as_ref().is_none_or(is_admitted) => Ok(()),
+            (None, true) if known.admits(confirmed.replica()) => Ok(()),
             (None, true) => Err(Failure::FormerReplica),
         }
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use ridgeline_durable::folder_of;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::testing::{name, operator};
+use ridgeline_proof::testing::{name, operator, replica};
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
 use ridgeline_release::{Content, STATE_FOLDER};
 
@@ -14,6 +14,12 @@ use super::{Decoder, message};
 
 pub const ALL: &[Decoder] = &[
     Decoder { name: "seats", samples: || body(SEATS), feed: seats },
+    Decoder { name: "replicas", samples: rows, feed: |bytes| replicas("replicas", bytes) },
+    Decoder {
+        name: "known-replicas",
+        samples: || body(KNOWN_REPLICAS),
+        feed: |bytes| replicas("known-replicas", bytes),
+    },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
     Decoder { name: "lost-changes", samples: lost, feed: lost_changes },
     Decoder { name: "known-accounts", samples: accounts, feed: known_accounts },
@@ -26,6 +32,7 @@ pub const ALL: &[Decoder] = &[
 ];
 
 const SEATS: &[u8] = include_bytes!("../../../../tests/fixtures/seats-1");
+const KNOWN_REPLICAS: &[u8] = include_bytes!("../../../../tests/fixtures/known-replicas-1");
 const REVOCATIONS: &[u8] = include_bytes!("../../../../tests/fixtures/revocations-1");
 
 fn body(file: &[u8]) -> Vec<Vec<u8>> {
@@ -44,6 +51,16 @@ fn in_folder(file: &str, body: &[u8], read: impl FnOnce(&Path) -> bool) -> bool 
 fn seats(bytes: &[u8]) -> bool {
     in_folder("seats", bytes, |folder| {
         ridgeline_follower::fuzzing::read_seats(folder, &operator().public())
+    })
+}
+
+fn rows() -> Vec<Vec<u8>> {
+    vec![codec::encode(&(1u8, operator().public(), vec![replica(0)]))]
+}
+
+fn replicas(file: &str, bytes: &[u8]) -> bool {
+    in_folder(file, bytes, |folder| {
+        ridgeline_follower::fuzzing::read_replicas(folder, &operator().public())
     })
 }
 

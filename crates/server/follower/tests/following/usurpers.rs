@@ -199,3 +199,27 @@ async fn a_revocation_that_no_key_signed_is_not_kept() {
     registry.restore(before);
     assert!(within(20, || child.may_use(Time::now(), key().row.id).is_ok()).await);
 }
+
+#[tokio::test]
+async fn without_seats_a_restarted_node_follows_no_expelled_replica_and_no_old_key() {
+    let expelled = Member { serial: 2, standing: Standing::Expelled, ..replica(STOLEN) };
+    let rotated = Member { serial: 2, key: secret("new").public(), ..replica(STOLEN) };
+    for ended in [expelled, rotated] {
+        let registry = Registry::new();
+        [replica(0), ended, edge()].iter().for_each(|member| registry.list(member));
+        let [parent, _other] = two_cores(&registry).await;
+        let folder = scratch();
+        let child = Child::start(&edge(), folder.path(), [&parent.member]);
+        assert!(within(20, || child.caught_up()).await);
+        assert!(child.view().unwrap().seating.is_none());
+        within(20, || folder.path().join("replicas").exists()).await;
+        child.leave_folder();
+        drop(child);
+
+        registry.change().signer = replica(STOLEN);
+        let child = Child::start(&edge(), folder.path(), [&parent.member]);
+        assert!(!within(3, || child.view().is_some()).await, "it follows the thief");
+        registry.change().signer = replica(0);
+        assert!(within(30, || child.caught_up()).await);
+    }
+}
