@@ -151,6 +151,29 @@ async fn a_replica_that_missed_a_cut_of_the_log_gets_a_snapshot() {
     assert_bound(&group, &published).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: nobody vouches for the snapshot")]
+async fn a_replica_that_is_behind_the_archive_catches_up_while_another_is_down() {
+    let mut group = Group::start(3).await;
+    group.replica(2).stop();
+    group.crash([2]);
+    let bulk = files(&group.key, &format!("/studio/{}", "n".repeat(1000)), 56_000);
+    for (turn, batch) in commit_batches(&bulk).enumerate() {
+        group.commit(&group.key, batch).await.unwrap();
+        group.publish(&format!("/studio/{turn}")).await;
+    }
+    eventually(async || {
+        (group.metric(group.leader().await, "log_entries") <= ENTRIES_KEPT + 32).then_some(())
+    })
+    .await;
+
+    let follower = 1 - group.leader().await;
+    group.crash([follower]);
+    group.start_each([2]);
+    let change = group.operator().set_publisher(crate::group::account("studio", 2, u64::MAX)).await;
+    change.expect("known issue: nobody vouches for the snapshot");
+}
+
 /// Plain Raft would let replicas 2, 3 and 4 elect a leader that has never heard of the revocation.
 #[tokio::test]
 async fn an_old_disk_cannot_vote_a_revocation_away() {
