@@ -6,6 +6,7 @@ pub mod outbox;
 pub mod revocation;
 pub mod switch;
 
+use std::collections::VecDeque;
 use std::fmt;
 use std::fs::File;
 use std::io::{self, Seek, Write};
@@ -97,7 +98,8 @@ impl Parcel {
         let mut committed = 0;
         let mut refused_record = None;
         let mut refused_seating = None;
-        for change in self.changes.iter().filter(|it| is_due(it)) {
+        let mut due = VecDeque::from_iter(self.changes.iter().filter(|it| is_due(it)));
+        while let Some(change) = due.pop_front() {
             let outcome = match change.clone() {
                 Change::SetMember(member) => client.set_member(member).await,
                 Change::SetPublisher(account) => client.set_publisher(account).await,
@@ -118,6 +120,12 @@ impl Parcel {
             match outcome {
                 Ok(()) => committed += 1,
                 Err(Error::Refused(refusal)) if is_superseded(change, &refusal) => {}
+                // One of the records that follow may be that witness's expulsion.
+                Err(Error::Refused(Refusal::WitnessMissed(_)))
+                    if due.iter().any(|later| matches!(later, Change::SetMember(_))) =>
+                {
+                    due.push_back(change);
+                }
                 Err(Error::Refused(refusal)) if matches!(change, Change::SetMember(_)) => {
                     refused_record.get_or_insert(refusal);
                 }

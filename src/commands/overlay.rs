@@ -387,12 +387,16 @@ fn announce<'a>(
     let mut changes = Vec::new();
     // It goes first, since a replica's new key or its expulsion may leave too few to commit more.
     let changes_a = |role| members.iter().any(|member| member.role == role);
+    let changes_witnesses = changes_a(Role::Registry) || changes_a(Role::Origin);
     if changes_a(Role::Registry) || changes_a(Role::Origin) && seats::is_pending(operator) {
         changes.extend(seats::offer(operator)?);
     }
     changes.extend(members.into_iter().map(|member| Change::SetMember(operator.sign(member))));
     let delivery = submit::send(context, changes)?;
     seats::warn_of_awaited(operator, context);
+    if changes_witnesses {
+        seats::warn_of_unstarted(operator);
+    }
     Ok(delivery)
 }
 

@@ -111,14 +111,36 @@ fn a_revocation_that_is_in_the_log_already_is_reported_as_logged() {
     }
 }
 
-#[test]
-fn a_change_of_replicas_makes_no_witnesses_of_origins_that_have_never_run() {
+fn with_three_origins_that_have_never_run() -> Studio {
     let mut studio = Studio::on(Overlay::start_with(|plan| plan.origins = 1));
     for number in 1..4 {
         let place =
             format!("--region region-0 --host 127.0.0.1 --port {}", studio.claim_ports().unwrap());
         studio.line(&format!("overlay add origin-{number} --role origin {place}")).succeeds();
     }
+    studio
+}
+
+#[test]
+fn an_expulsion_beside_origins_that_have_never_run_stops_nothing() {
+    let mut studio = with_three_origins_that_have_never_run();
+    studio.kill("registry-2").unwrap();
+    studio.line("overlay expel registry-2").succeeds();
+    studio.line("channel set /studio/after /studio/game-1 --no-estimate").succeeds();
+    studio.play(1, REVOCATION_WINDOW);
+}
+
+#[test]
+fn a_new_key_beside_origins_that_have_never_run_stops_nothing() {
+    let studio = with_three_origins_that_have_never_run();
+    studio.line("overlay rotate origin-0 --force").succeeds();
+    studio.line("channel set /studio/after /studio/game-1 --no-estimate").succeeds();
+    studio.play(1, REVOCATION_WINDOW);
+}
+
+#[test]
+fn a_change_of_replicas_makes_no_witnesses_of_origins_that_have_never_run() {
+    let studio = with_three_origins_that_have_never_run();
     for change in ["drain", "resume"] {
         studio.line(&format!("overlay {change} registry-2")).succeeds();
         if change == "drain" {

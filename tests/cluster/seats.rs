@@ -219,6 +219,48 @@ fn a_folder_from_a_backup_gives_an_expelled_replica_no_seat_again() {
     assert_eq!(offered_seats(&overlay), ["registry-0"]);
 }
 
+const SUBMIT: &str =
+    "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
+
+#[test]
+fn seats_that_were_signed_offline_without_a_replica_are_refused_until_its_record_is_there() {
+    let mut overlay = start(2, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.add_node("registry-2", "--role registry --region region-0");
+    wait_for_voters(&overlay, 3.0);
+    backup.put_back(&overlay);
+    overlay.take_the_root_key_offline();
+
+    overlay.line("overlay expel registry-1 --force").succeeds();
+    let refusal = overlay.line(SUBMIT).fails_with(1);
+    assert!(
+        refusal.contains("registry-2") && refusal.contains("records are in force"),
+        "{refusal}"
+    );
+    assert!(offered_seats(&overlay).contains(&"registry-2".to_owned()));
+
+    let record = overlay.path("cluster/nodes/registry-2/credential.toml");
+    fs::copy(record, overlay.path("cluster/members/registry-2.toml")).unwrap();
+    overlay.line("overlay sync").succeeds();
+    overlay.line(&SUBMIT.replace("000001", "000002")).succeeds();
+    assert_eq!(offered_seats(&overlay), ["registry-0", "registry-2"]);
+}
+
+#[test]
+fn seats_that_were_signed_offline_with_an_expelled_replica_are_refused() {
+    let overlay = start(4, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.line("overlay expel registry-3 --force").succeeds();
+    backup.put_back(&overlay);
+    overlay.take_the_root_key_offline();
+
+    overlay.line("overlay drain registry-2 --force").succeeds();
+    overlay.line("overlay expel registry-2 --force").succeeds();
+    let refusal = overlay.line(&SUBMIT.replace("000001", "000002")).fails_with(1);
+    assert!(refusal.contains("registry-3"), "{refusal}");
+    assert!(!offered_seats(&overlay).contains(&"registry-3".to_owned()));
+}
+
 #[test]
 fn a_folder_that_has_missed_a_restore_unseats_the_replica_that_it_expels() {
     let mut overlay = start(3, 1);
@@ -275,4 +317,20 @@ fn after_a_power_cut_the_replicas_start_without_an_origin_that_is_expelled_meanw
     overlay.wait_until_healthy("registry-0").unwrap();
     overlay.line("overlay expel origin-1 --force").succeeds();
     overlay.publish("/studio/b", b"b");
+}
+
+#[test]
+fn origins_that_were_added_together_all_witness_once_they_have_run() {
+    let mut overlay = start(3, 1);
+    let added = ["origin-1", "origin-2", "origin-3"];
+    for id in added {
+        let place =
+            format!("--region region-0 --host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+        overlay.line(&format!("overlay add {id} --role origin --group {id} {place}")).succeeds();
+    }
+    added.iter().for_each(|id| overlay.start_issued(id));
+    eventually("four origins witness", || {
+        overlay.line("overlay sync").succeeds();
+        overlay.config().seating().unwrap().unwrap().origins.len() == 4
+    });
 }

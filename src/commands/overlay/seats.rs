@@ -21,6 +21,7 @@ const SEATS_TIME_MAX: Duration = Duration::from_secs(2);
 #[derive(clap::Args)]
 pub struct Args {
     /// With the root key offline: note that the latest seats have taken over, once all of them vote
+    /// and every origin has started
     // Off, because nodes and launchers that are given a seating refuse every earlier one.
     #[arg(long)]
     in_force: bool,
@@ -45,6 +46,7 @@ fn confirm(context: &Context) -> Result<Report> {
     );
     let seating = operator.seating()?.context("the overlay has no seats yet")?;
     operator.note_in_force(&seating)?;
+    operator.note_started(&operator.unstarted_origins()?)?;
     let seats = Vec::from_iter(seating.seats.iter().map(|seat| seat.id.as_str()));
     let text = format!("Exports and nodes' folders now go by the seats of: {}.", seats.join(", "));
     Ok(Report::new(text, json!({"seats": seats, "quorum": seating.quorum()})))
@@ -154,8 +156,30 @@ pub fn note_in_force_by(client: RegistryClient, operator: &Operator, context: &C
         Some(seating) => operator.note_in_force(&seating),
         None => Ok(()),
     };
-    if let Err(error) = seats.and_then(note) {
+    if let Err(error) = seats.and_then(note).and_then(|()| note_started(&client, operator, context))
+    {
         tracing::debug!("the seats in force are not known: {error:#}");
+    }
+}
+
+fn note_started(client: &RegistryClient, operator: &Operator, context: &Context) -> Result<()> {
+    if operator.unstarted_origins()?.is_empty() {
+        return Ok(());
+    }
+    operator.note_started(&context.block_on(async { Ok(client.started_origins().await?) })?)
+}
+
+/// Says so if new origins become witnesses only by a further command.
+pub fn warn_of_unstarted(operator: &Operator) {
+    if operator.has_witnesses_to_come().unwrap_or_default() {
+        let first = if operator.config().outbox.is_some() {
+            "`ridgeline overlay seat --in-force` and "
+        } else {
+            ""
+        };
+        tracing::warn!(
+            "once the new origins have started, run {first}`ridgeline overlay sync`, so that they become witnesses"
+        );
     }
 }
 

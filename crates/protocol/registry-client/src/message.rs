@@ -370,6 +370,8 @@ pub enum Query {
     EntriesBeforeSeats,
     /// Asks for [`Answer::Confirmed`], with each seat's word on what it would answer.
     Confirm(Question),
+    /// Asks for [`Answer::StartedOrigins`].
+    StartedOrigins,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -526,6 +528,8 @@ pub enum Answer {
     },
     /// What the seats say. They may be fewer than a quorum.
     Confirmed(Confirmation),
+    /// The origins that have started at least once.
+    StartedOrigins(Vec<Label>),
 }
 
 /// One page of the names that stand for some content, in byte order.

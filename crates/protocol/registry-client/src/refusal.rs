@@ -209,6 +209,11 @@ pub enum Refusal {
         "{0} has names, so repeat each earlier --add-group, and each --drain-group in its order"
     )]
     GroupLeftOut(Label),
+    #[error(
+        "these seats were signed by a folder that has missed the addition, new key or expulsion of \
+         {0}. Copy its credential.toml to members/{0}.toml, or expel it, and run `overlay sync`"
+    )]
+    WitnessMissed(Label),
 }
 
 impl Refusal {

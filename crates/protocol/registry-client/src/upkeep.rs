@@ -142,6 +142,14 @@ impl RegistryClient {
         }
     }
 
+    /// The origins that have started at least once.
+    pub async fn started_origins(&self) -> Result<Vec<Label>, Error> {
+        match self.query(Query::StartedOrigins).await? {
+            Answer::StartedOrigins(origins) => Ok(origins),
+            _ => Err(Error::Unexpected),
+        }
+    }
+
     /// The replicas whose votes the registry may need.
     pub async fn voters(&self) -> Result<Vec<Label>, Error> {
         match self.query(Query::Voters).await? {

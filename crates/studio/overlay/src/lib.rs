@@ -14,6 +14,7 @@ mod place;
 mod redundancy;
 mod seats;
 mod spec;
+mod unstarted;
 
 pub use difference::{Step, difference, pace};
 pub use hazard::{Condition, Departure, stand_ins};

@@ -9,6 +9,7 @@
 //! seats-settled.toml   the latest under which a change is known to have been acknowledged
 //! members/ID.toml      the latest signed record of each node
 //! expelled/ID.toml     the record that each origin had before its expulsion
+//! unstarted/ID         each origin that was added, and is not known to have run
 //! members.lock         held by the command that is changing a node
 //! records.lock         held while records, and the files that follow from them, are written
 //! outbox.last          the number of the outbox's latest file
@@ -173,6 +174,9 @@ impl Operator {
         let key = SecretKey::generate();
         let member = spec.member(key.public());
         members.push(member.clone());
+        if member.role == Role::Origin {
+            self.note_unstarted(&member.id)?;
+        }
         self.write_node_file(&member.id, data_root)?;
         self.write_seeds(&member, &members)?;
         self.issue(&member, &key)?;

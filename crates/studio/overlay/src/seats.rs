@@ -198,7 +198,7 @@ impl Operator {
     ) -> Result<SignedSeating> {
         let members = self.members()?;
         let seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
-        let mut seating = seating.with_witnesses(&members, last.as_deref());
+        let mut seating = self.choose_witnesses(seating, &members, last.as_deref());
         seating.signed_changes = signed_changes;
         if let Some(last) = &last {
             seating.departed = last.departed.clone();

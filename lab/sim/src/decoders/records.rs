@@ -107,6 +107,7 @@ fn requests() -> Vec<Vec<u8>> {
         Query::PurgeOrder(9),
         Query::EntriesBeforeSeats,
         Query::AwaitedOrigins,
+        Query::StartedOrigins,
         Query::EarlierRuns(name("/a/2")),
         Query::CheckUnpurged(vec![name("/a/2")]),
         Query::Placements { span, after: None },
@@ -140,6 +141,7 @@ fn replies() -> Vec<Vec<u8>> {
             next: None,
         }),
         Answer::Moment(MOMENT),
+        Answer::StartedOrigins(vec![ridgeline_proof::testing::label("origin-0")]),
         Answer::PurgeOrder(Some(order()), 10),
         Answer::EntriesBeforeSeats { era: 1, entries: 9 },
         Answer::Outlook(Outlook {

@@ -70,6 +70,7 @@ impl Checker<'_> {
         match query {
             Query::Tables
             | Query::AwaitedOrigins
+            | Query::StartedOrigins
             | Query::Seats
             | Query::Challenge
             | Query::OlderThan(_) => Ok(()),

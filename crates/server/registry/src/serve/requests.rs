@@ -310,6 +310,7 @@ impl Desk {
             Query::AwaitedOrigins => {
                 Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
             }
+            Query::StartedOrigins => Answer::StartedOrigins(ledger.started_origins()),
             Query::Seats => Answer::Seats(ledger.seats().clone(), self.node.witness.settled()),
             Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
             Query::Expiries { prefix } => {

@@ -3,7 +3,7 @@
 //! The seats follow the voters, so that a change of replicas never leaves a registry that can commit
 //! and cannot certify. This is a rule of the log: every replica decides it at the same entry.
 
-use ridgeline_proof::{Seat, Seating, Seats, SignedSeating};
+use ridgeline_proof::{Label, Role, Seat, Seating, Seats, SignedSeating};
 use ridgeline_registry_client::Refusal;
 
 use super::Ledger;
@@ -40,8 +40,31 @@ impl Ledger {
         if !seating.covers(self.era) {
             return Err(Refusal::UnusedEra);
         }
+        if let Some(missed) = self.witness_missed_by(&seating) {
+            return Err(Refusal::WitnessMissed(missed.id.clone()));
+        }
         self.sections.seats.offered = Some(seating);
         Ok(())
+    }
+
+    /// A witness that `seating` knows nothing of, or an expelled replica that it seats. An operator's
+    /// folder from a backup signs such a seating if it has nobody to ask.
+    fn witness_missed_by<'a>(&'a self, seating: &'a Seating) -> Option<&'a Seat> {
+        let row = |seat: &Seat| self.tables.members.get(&seat.id);
+        let is_missed = |seat: &&Seat| {
+            row(seat).is_some_and(|row| row.key == seat.key && !row.is_expelled())
+                && !seating.drained.contains(seat)
+                && seating.witnesses_and_departed().all(|named| named.key != seat.key)
+        };
+        let is_expelled = |seat: &&Seat| row(seat).is_some_and(|row| row.is_expelled());
+        let missed = self.seats().latest()?.witnesses().find(is_missed);
+        missed.or_else(|| seating.seats.iter().find(is_expelled))
+    }
+
+    /// The origins that have started at least once.
+    pub(crate) fn started_origins(&self) -> Vec<Label> {
+        let origins = self.tables.serving_as(Role::Origin).map(|origin| origin.id.clone());
+        origins.filter(|id| self.incarnation(id) > 0).collect()
     }
 
     /// Call this after each entry.

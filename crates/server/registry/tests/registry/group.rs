@@ -355,7 +355,10 @@ fn seating_of<'a>(
     replicas: impl Iterator<Item = &'a Member> + Clone,
 ) -> SignedSeating {
     let number = replicas.clone().map(|replica| replica.serial).sum();
-    SignedSeating::sign(&operator(), Seating::of(era, number, replicas))
+    let mut seating = Seating::of(era, number, replicas.clone());
+    let expelled = replicas.filter(|replica| replica.is_expelled());
+    seating.departed = expelled.map(ridgeline_proof::Seat::of).collect();
+    SignedSeating::sign(&operator(), seating)
 }
 
 async fn report_seatings(
