@@ -36,6 +36,18 @@ The same kind had three more members. The model shows each, as a weaker rule tha
   So until a seating is settled, whoever gathers words also checks that the rest of each earlier panel cannot acknowledge. That alone failed three steps later, when another change settled
   the seating among witnesses that still lacked the revocation. So that change counts only holders with the same revocations as its asker.
 
+## Origins that have never run
+
+The registry lets a seating wait until its new origins have started, but an expulsion or a new key cannot wait. With one origin running and three added, expelling a replica stopped all changes.
+
+Leaving them out of that one seating does not help. The seating before it had named them, and may have been in force for all that the folder knows, so they would be former witnesses that never answer.
+So no seating names more than one, which costs no more than one witness that is down. The folder notes each origin that it adds, until the registry says that it has started. The price is an `overlay sync` after adding several at once.
+
+## A folder from a backup
+
+Offline, it cannot know what it has missed, and refusing to sign would block every offline change. So the registry judges: it refuses a seating that has no place for a present witness,
+or that seats an expelled replica. Expulsions in the same file still take effect. A restore or a recovery is not checked, since a refusal there could leave no way back.
+
 ## The model
 
 `r` is a replica and `o` an origin. One after `-` leaves, one after `+` joins, and `101r` is drained and resumed. The usual tests have panels up to 3 and 3, and changes among up to four.

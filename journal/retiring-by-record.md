@@ -107,6 +107,18 @@ go back to the wrong one's channels. An origin now lays the changes of the era t
 
 A restore also lost paid folders and new ticket keys, which are in no catalogue entry. Each origin now keeps the accounts in a file, which it leaves alone
 while delivery waits. `registry redo` signs those folders and keys again. Serials cannot tell a restored account from one that was changed after the restore,
-so `publisher set` changes no paid folder or key meanwhile. Quotas are not put back: they expose nothing, and are not worth stopping all delivery for.
+so `publisher set` changes no paid folder or key meanwhile. A lowered quota is put back too, and holds delivery back like the rest. Otherwise delivery would resume by itself,
+origins would replace their files, and the quota would be gone in silence. The lower of the two wins, so none can be raised meanwhile.
+
+The redo first believed whichever origin claimed to have got furthest.
+
+| Option | Result |
+|---|---|
+| Origins keep the operator's signed accounts, or the seats' certificate of the table | That covers accounts only. A retire can still be made up or hidden, and the format changes |
+| Every origin must agree | One that was down for a day would block each redo |
+| Any two must agree | A thief can side with one that is behind, and hide a retire |
+| **The two that are furthest must lead to the same plan** | Chosen. Whatever a thief claims, one of them is the furthest honest origin |
+
+Plans are compared and not files, since an origin that has restarted keeps less than one that has not. If only one honest origin had heard of the last change, the operator must read it and give `--trust`.
 
 Origins never hear of expiries. One that was lengthened after the backup would retire what its owner meant to keep, so a restore pauses them all.

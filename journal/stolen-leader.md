@@ -43,6 +43,9 @@ The registry remembers a hash of the id and the change. With the bare id, a thie
 A rerun may send no change, so names that are found bound or retired are confirmed too, for one more round trip. A new publish finds none, and pays nothing. A page of a listing is read
 as of one size of the catalogue, since seats would never agree on a busy folder otherwise. Tables are not confirmed: the operator must read them in order to mend a registry that has no quorum.
 
+A megabyte of names did not reach a far seat in time, so they go in pieces of 32 KiB. At first those went in turn, and one missing signature began the page again. With one piece in three failing, a page of five
+never ended. Now four go at once, and a piece is asked again by itself unless the leader's own answer has changed.
+
 ### Snapshots
 
 The receiver asks the seats itself, before the transfer, for a hash of the whole state. That includes the recent ids, without which an order could be done again.
@@ -84,6 +87,8 @@ asks each seat for it, and takes the most that a quorum allows, but never more t
 - A command believes the replica that answers it on tables and logs. A thief can also refuse a change and log it later.
 - Two quorums of three seats may share only the thief, so it can give the others different signed changes. Ending that takes four seats and a quorum of three.
 - If most seats are further behind than the archive reaches, nobody can vouch, and the operator must recover from the furthest. A thief could claim to be just as far ahead.
+- One of three that is behind the archive waits while another is down, which 0.3.1 did not. Seats could sign checkpoints beforehand, but each replica must then keep an old state and its catalogue.
+  It was not built: delivery goes on, and a replica that was away for so long has often rebooted, and so needs both others anyway.
 - A thief can stop the registry, by disturbing elections or by claiming a history that conflicts.
 
 ## A seat that was once alone

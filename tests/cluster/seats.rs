@@ -228,6 +228,7 @@ fn seats_that_were_signed_offline_without_a_replica_are_refused_until_its_record
     let backup = FolderBackup::take(&overlay);
     overlay.add_node("registry-2", "--role registry --region region-0");
     wait_for_voters(&overlay, 3.0);
+    let seats_on_its_host = fs::read(overlay.path("cluster/nodes/registry-2/seats.toml")).unwrap();
     backup.put_back(&overlay);
     overlay.take_the_root_key_offline();
 
@@ -241,6 +242,8 @@ fn seats_that_were_signed_offline_without_a_replica_are_refused_until_its_record
 
     let record = overlay.path("cluster/nodes/registry-2/credential.toml");
     fs::copy(record, overlay.path("cluster/members/registry-2.toml")).unwrap();
+    fs::write(overlay.path("cluster/seats.toml"), seats_on_its_host).unwrap();
+    fs::remove_file(overlay.path("cluster/seats-latest.toml")).unwrap();
     overlay.line("overlay sync").succeeds();
     overlay.line(&SUBMIT.replace("000001", "000002")).succeeds();
     assert_eq!(offered_seats(&overlay), ["registry-0", "registry-2"]);

@@ -210,8 +210,9 @@ pub enum Refusal {
     )]
     GroupLeftOut(Label),
     #[error(
-        "these seats were signed by a folder that has missed the addition, new key or expulsion of \
-         {0}. Copy its credential.toml to members/{0}.toml, or expel it, and run `overlay sync`"
+        "the folder that signed these seats has missed a change of the witness {0}. Expel {0} if it is \
+         gone. Otherwise copy in the latest seats.toml and the records that the folder lacks, and \
+         delete seats-latest.toml. Then run `overlay sync`"
     )]
     WitnessMissed(Label),
 }

@@ -206,13 +206,14 @@ async fn without_seats_a_restarted_node_follows_no_expelled_replica_and_no_old_k
     let rotated = Member { serial: 2, key: secret("new").public(), ..replica(STOLEN) };
     for ended in [expelled, rotated] {
         let registry = Registry::new();
+        registry.change().is_certified = false;
         [replica(0), ended, edge()].iter().for_each(|member| registry.list(member));
         let [parent, _other] = two_cores(&registry).await;
         let folder = scratch();
         let child = Child::start(&edge(), folder.path(), [&parent.member]);
         assert!(within(20, || child.caught_up()).await);
         assert!(child.view().unwrap().seating.is_none());
-        within(20, || folder.path().join("replicas").exists()).await;
+        assert!(within(20, || folder.path().join("replicas").exists()).await);
         child.leave_folder();
         drop(child);
 
