@@ -221,6 +221,9 @@ impl Choice {
     /// TCP segment can make an honest edge seem to fail or lie.
     pub fn redial_pause(&self, now: Time, edge: usize) -> Duration {
         let Edge { strikes, struck, .. } = self.edges[edge];
+        if strikes == 0 {
+            return Duration::ZERO;
+        }
         struck + doubled(REDIAL_PAUSE, strikes.saturating_sub(1), REST_DOUBLINGS_MAX) - now
     }
 
@@ -534,4 +537,16 @@ impl Choice {
 
 fn doubled(wait: Duration, times: u32, times_max: u32) -> Duration {
     wait * (1 << times.min(times_max))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_process_dials_at_once() {
+        let mut choice = Choice::new(0, Capacity::default());
+        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
+        assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
+    }
 }
