@@ -236,10 +236,13 @@ impl Upload {
         if self.plan.signs_again() {
             return Ok(());
         }
+        // Far seats would take longer to confirm this than the receipts last. They confirm the look
+        // that follows the commit.
+        let leader = self.publisher.registry().clone().with_seating(None);
         for release in releases_among(&bindings[commit.clone()]) {
             let earlier = bindings[..commit.start].iter().map(|it| &it.name).chain(standing);
             let files: Vec<_> = earlier.filter(|it| it.is_under(release)).cloned().collect();
-            let states = self.publisher.registry().look_up(&files).await?;
+            let states = leader.look_up(&files).await?;
             let is_absent = |(_, state): &(Name, NameState)| !matches!(state, NameState::Bound(_));
             if let Some((file, _)) = files.into_iter().zip(states).find(is_absent) {
                 return Err(Error::Withdrawn(file));
