@@ -107,6 +107,8 @@ but nothing that could be told from noise on ext4.
   0.3.1 sends the same 564 MB for this input; its 457 MB were of other files. zstd is over half of the time, and the frames' level 9 alone takes more than the goal.
   Choosing the x86 filter by a sample would save about a tenth, but a publish could then no longer mend the blocks of an earlier version. Short files are no longer sampled, which changes no byte. Its gain was lost in the noise.
 - **Publishing a pack** still reads it over three times: to cut it, for its changed blocks, to cut it again into the longer chunks of origins, and for the last check. One size of chunk for both would save a pass.
+- **Two costs are unexplained.** A patch to 4 GB with stable offsets took 19 s to publish, where a shifted one took 4.7, so probably one target gets bsdiff on one core.
+  And the first round of a shifted update took two to four times the processor time of later ones. The copiers may spin on the file's lock while the VM gets fresh memory. Neither was profiled.
 - **An update of many files** still decodes two manifests, checks every path twice and writes the whole record twice. A record of changed rows would end most of that.
   No one step is over a tenth of its time, and two thirds of it are on one core.
 - **Memory:** two decoded manifests take about 2.3 MB for each GB of the game, and a first install also lists every chunk's place.
