@@ -126,6 +126,8 @@ impl Transport {
         patience: Duration,
     ) -> Result<(Answer, Link), Error> {
         let mut cause = "no replica replied".to_owned();
+        // A later attempt that merely fails must not hide that a change may be in force.
+        let mut is_unwitnessed = false;
         let deadline = Mutex::new(Instant::now() + patience);
         let attempts = async {
             // `hinter` is the replica that named the leader which is tried next.
@@ -156,7 +158,7 @@ impl Transport {
                         cause = "it has no leader".to_owned()
                     }
                     Ok((Reply::Unwitnessed, _)) => {
-                        cause = UNWITNESSED.to_owned();
+                        is_unwitnessed = true;
                     }
                     Err(failure) => (cause, way) = (failure, named_by.map(Way::Through)),
                 }
@@ -177,6 +179,9 @@ impl Transport {
                 }
             }
         };
+        if is_unwitnessed {
+            cause = UNWITNESSED.to_owned();
+        }
         outcome.unwrap_or(Err(Error::Unavailable { waited: patience, cause }))
     }
 
