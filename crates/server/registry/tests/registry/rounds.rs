@@ -61,7 +61,8 @@ async fn a_leader_that_has_lost_its_majority_signs_nothing() {
         group.replica(leader).health().unwrap_err(),
         "out of touch with a majority of the registry"
     );
-    assert_eq!(group.metric(leader, "leader"), 0);
+    // Unlike the health, the gauge is set only now and then.
+    eventually(async || (group.metric(leader, "leader") == 0).then_some(())).await;
 }
 
 #[tokio::test]
