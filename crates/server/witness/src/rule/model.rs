@@ -507,7 +507,8 @@ fn each_weaker_rule_lets_one_be_hidden() {
 fn so_do_those_that_need_a_longer_story() {
     assert_hidden(Variant::PresentLease, "r r r -o +o");
     assert_hidden(Variant::SettleUnlevel, "r r r -o +o");
-    assert_hidden(Variant::ReturnUnchanged, "r r r 101r");
+    // A lease that heeds the earlier panels makes up for this one.
+    assert!(!is_hidden(Variant::ReturnUnchanged, "r r r 101r"));
 }
 
 fn assert_hidden(variant: Variant, panel: &str) {
