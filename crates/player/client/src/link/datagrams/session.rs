@@ -10,7 +10,7 @@ use bytes::Bytes;
 use ridgeline_proof::Time;
 use ridgeline_wire::datagram::{
     Datagram, Frame, FramesAsk, Header, Intent, Kind, Label, Notice, PROOF_FRAMES, Pacing,
-    RecordAsk, Request, RunLayout,
+    RecordAsk, Request, RunLayout, SEGMENT_FRAMES,
 };
 use ridgeline_wire::frame::{self, IN_LINE_FOR};
 use ridgeline_wire::{Ask, Refusal};
@@ -259,6 +259,7 @@ impl Session {
         self.review(at);
         if self.is_in_line() {
             at.exchange.note_line();
+            self.request_repairs(at.now);
         }
         if self.is_leaving && self.has_finished_segments() {
             return Err(Ending::Outgrown);
@@ -437,6 +438,20 @@ impl Session {
             && let Some(sent) = self.request(now, id, 0, Pacing::default())
         {
             sent.expected = 0;
+        }
+    }
+
+    /// Keeps a segment's worth of repairs requested, whatever the window. Requests that are in line
+    /// can fill that for several turns.
+    fn request_repairs(&mut self, now: Time) {
+        let repairs = self.flight.requests.iter().filter(|sent| sent.stretch.is_repair);
+        let mut room = u32::from(SEGMENT_FRAMES).saturating_sub(repairs.map(Sent::missing).sum());
+        while room > 0
+            && let Some(id) = self.next_wanted()
+            && self.wanted[&id].next_repair().is_some()
+            && let Some(sent) = self.request(now, id, room, Pacing::default())
+        {
+            room = room.saturating_sub(sent.expected);
         }
     }
 

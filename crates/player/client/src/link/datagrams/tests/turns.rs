@@ -42,6 +42,8 @@ fn frames_sent(lost: &[usize]) -> usize {
     let mut queue = VecDeque::new();
     let mut line = VecDeque::new();
     let mut sent = 0;
+    let mut segments = 0;
+    let mut progressed = 0;
     for millisecond in 1..60_000 {
         session.poll(at).unwrap();
         let queued = queue.len();
@@ -67,6 +69,11 @@ fn frames_sent(lost: &[usize]) -> usize {
         while let Some((_, datagram)) = line.pop_front_if(|(arrival, _)| *arrival <= at.now) {
             session.receive(at, &datagram).unwrap();
         }
+        if at.exchange.segments(id) > segments {
+            segments = at.exchange.segments(id);
+            progressed = millisecond;
+        }
+        assert!(millisecond - progressed < 3 * TURN_EVERY_MS - 50, "a repair has missed a turn");
         if at.exchange.outcome(id) == Some(Ok(())) {
             return sent;
         }
@@ -78,5 +85,5 @@ fn frames_sent(lost: &[usize]) -> usize {
 fn only_lost_frames_are_asked_for_again_when_turns_end_within_requests() {
     let frames = RunLayout::new(RUN_BYTES as u64, 0).unwrap().frames().len();
     assert_eq!(frames_sent(&[]), frames);
-    assert_eq!(frames_sent(&[100, 301, 502]), frames + 3);
+    assert_eq!(frames_sent(&[100, 205, 301, 395, 502, 610]), frames + 6);
 }
