@@ -26,7 +26,7 @@ since that is for stolen nodes, which are the likeliest to run on.
 A panel is two bit sets, and a departed witness about 50 bytes. Panels that a later one covers are dropped, and so are those before the latest seating under which the operator's folder has seen
 a change acknowledged. An offline folder sees none, so after 32 departures it asks for `overlay stopped`.
 
-The same kind had three more members. The model shows each, as a weaker rule that fails:
+The same kind had three more members. The model found each, as a weaker rule that failed:
 
 - **The mirror image.** Those that are cut off acknowledge a revocation under the old seating. The rest then counted under the new one as soon as they had all heard each other, and gave leases without it.
   Now they wait while the unheard of an earlier panel, with the disks that may be lost, could have acknowledged.
@@ -61,7 +61,12 @@ or that seats an expelled replica. Expulsions in the same file still take effect
 | `r r r o +o` | 3.3 million | Holds |
 | `r r r -o +o` | 3.1 million | Holds. It failed twice first |
 | `r r r 101r` | 6.5 million | The same |
-| `r r r -o -o -o`, `r r r o -o`, `r r -r +r o`, 5 and 3 | | Not run to their end. Since the last two above found holes, these should be |
+| `r r r o -o` | 5.5 million | Holds |
+| 5 and 3 | | Stopped after ten minutes on four threads, with no result |
+| `r r r -o -o -o`, `r r -r +r o`, 5 and 4 | | Not run to their end. Smaller panels found holes, so these should be |
+
+`so_do_those_that_need_a_longer_story` takes about five minutes. Two of its weaker rules hide a revocation. The third, in which a resumed replica counts as before, no longer does in `r r r 101r`,
+probably since leases now heed earlier panels. So the model does not show that its rule is needed. It stays as slack.
 
 ## A stolen witness
 

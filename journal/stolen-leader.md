@@ -44,7 +44,10 @@ A rerun may send no change, so names that are found bound or retired are confirm
 as of one size of the catalogue, since seats would never agree on a busy folder otherwise. Tables are not confirmed: the operator must read them in order to mend a registry that has no quorum.
 
 A megabyte of names did not reach a far seat in time, so they go in pieces of 32 KiB. At first those went in turn, and one missing signature began the page again. With one piece in three failing, a page of five
-never ended. Now four go at once, and a piece is asked again by itself unless the leader's own answer has changed.
+never ended. Now four go at once, and a piece is asked again by itself unless the leader's own answer has changed. The test of a full commit at 400 ms with 2% loss went from about 295 s to 225 s.
+
+A release's files are also looked up between its receipts and its commit. With 18,600 files at that distance, the receipts grew too old and the publish failed after 580 s. That look is no longer confirmed, since the one
+after the commit is. The whole case then took 207 s, as with 0.3.1.
 
 ### Snapshots
 

@@ -40,7 +40,10 @@ first column is the same program without seats, so with Raft's reads and one sig
 | `publish` of a small file | 1,063 ms | 1,363 ms |
 
 So each change takes two more round trips. At no distance the difference was within the noise. Under faults at 400 ms, the simulation's writers finish 1,497 commits in 300 seeds, from 2,438.
-The rate of commits under load has not been measured. A new player in five regions takes 4 ms longer than with 0.3.1. How much of that is the certificate is not known.
+The rate of commits under load has not been measured.
+
+A new player in five regions took longer than with 0.3.1, and the certificate was suspected. `strace` showed that both versions slept before they opened any socket. The clock starts with the process,
+so every edge seemed to have failed at time zero, and the pause before a redial applied. Ending that took 112-114 ms to 94-99 on a busy Zen 5, where 0.3.1 takes 105. What made the first difference is still not known.
 
 When the leader died, requests through a channel still waited 0.78 s, and 1.07 s when it froze. The core of its region opened a link to a far replica, which then asked far witnesses.
 Keeping that link open would have left 300 ms of waiting and two round trips. Now a late round also goes to the region's witnessing origin, which needs one: 0.30 s and 0.41 s.
