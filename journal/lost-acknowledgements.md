@@ -20,7 +20,7 @@ The congestion control opens the window, and only while it is frugal. The kernel
 
 ## Figures
 
-The workload of `target/10000-http` with a patch of 500 MB, in the order run. The machine was a Zen 5 with several times more work than cores, so no run is valid
+The workload of `target/10000-http` with a patch of 500 MB, in the order run. The machine was a Zen 5, mostly with several times more work than cores, so no run is valid
 and the rates say little. The build without the change also lacked an hour's other commits.
 
 | Build | Gbit/s: peace; flood | Lost in the queue | Could not connect | No response | Stalled once begun |
@@ -29,6 +29,7 @@ and the rates say little. The build without the change also lacked an hour's oth
 | Without | 11.7; 4.5 | 42% | 387 | 181 | 61 |
 | Without | 11.1; 4.7 | 64% | 2,110 | 1,024 | 1,092 |
 | With, as the machine's load doubled | 3.3; 4.1 | 53% | 473 | 317 | 17 |
+| With, on a quieter machine, and a patch of 2 GB | 12.5; 6.0 | 57% | 1,520 | 853 | 12 |
 
 ## The price, and what is left
 
