@@ -54,7 +54,7 @@ pub struct Args {
     regions: Option<usize>,
     /// The percentage of packets to lose on every data link, or with --apart on all links. It needs
     /// root and `nft`
-    #[arg(long, alias = "packet-loss", default_value_t = 0.0, value_name = "PERCENT")]
+    #[arg(long, default_value_t = 0.0, value_name = "PERCENT")]
     loss: f64,
     /// Also flood an edge of each cluster, with this many packets a second
     #[arg(long, value_name = "PER_SECOND")]
