@@ -1,6 +1,8 @@
 //! A few runs of the promise checker and the simulation, and proof that both see planted bugs.
 
 use std::process::Command;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::thread::available_parallelism;
 
 use crate::common::{BINARY, Outcome};
 use serde_json::Value;
@@ -11,12 +13,20 @@ fn lab(arguments: &str) -> Command {
     command
 }
 
+/// A check loads a whole cluster, which takes several CPUs. On a small machine they take turns.
+fn turn() -> Option<MutexGuard<'static, ()>> {
+    static MACHINE: Mutex<()> = Mutex::new(());
+    let is_small = available_parallelism().unwrap().get() < 16;
+    is_small.then(|| MACHINE.lock().unwrap_or_else(PoisonError::into_inner))
+}
+
 fn count(report: &Value, tally: &str, kind: &str) -> u64 {
     report[tally][kind].as_u64().unwrap_or(0)
 }
 
 #[test]
 fn real_processes_keep_the_promises() {
+    let _turn = turn();
     // A paused edge, and one that restarts from an old disk. A failed run keeps its folder.
     let report = Outcome::of(&mut lab("check --seed 2 --runs 2")).succeeds();
     let files = ["publish ok", "read ok", "read revoked", "probe ok", "resolve ok", "scan ok"];
@@ -28,6 +38,7 @@ fn real_processes_keep_the_promises() {
 
 #[test]
 fn replays_outlast_killed_gateways_and_origins_while_their_groups_change() {
+    let _turn = turn();
     let report = Outcome::of(&mut lab("check replays --seed 1")).succeeds();
     assert!(count(&report, "faults", "kill") > 0 && count(&report, "faults", "kill-gateway") > 0);
     assert!(count(&report, "operations", "demand P2") > 1, "{report}");
@@ -36,6 +47,7 @@ fn replays_outlast_killed_gateways_and_origins_while_their_groups_change() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_checker_catches_a_handover_that_loses_replays() {
+    let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let mut command = lab("check replays --seed 1 --plant heir-copies-nothing");
     let outcome = Outcome::of(command.env("TMPDIR", folder.path()));
@@ -45,6 +57,7 @@ fn the_checker_catches_a_handover_that_loses_replays() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_checker_catches_each_planted_bug() {
+    let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let bugs = "skip-verification,ack-one-replica,lease-never-lapses,stale-not-found";
     let mut command = lab(
@@ -61,6 +74,7 @@ fn the_checker_catches_each_planted_bug() {
 #[cfg(feature = "planted-bugs")]
 #[track_caller]
 fn assert_caught(arguments: &str, promise: &str) {
+    let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let mut command = lab(&format!("check --seed 0 --scenario connected {arguments}"));
     let outcome = Outcome::of(command.arg("--dir").arg(folder.path()));
@@ -102,6 +116,7 @@ fn the_checker_catches_a_registry_that_is_founded_again() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_checker_catches_a_change_that_too_few_witnesses_hold() {
+    let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
     let mut command =
         lab("check --seed 0 --plant ack-few-witnesses --aim split-witnesses --faults pause");
@@ -114,6 +129,7 @@ fn the_checker_catches_a_change_that_too_few_witnesses_hold() {
 
 #[test]
 fn the_promises_hold_with_the_registry_down_or_the_witnesses_split() {
+    let _turn = turn();
     let aims = "--aim dead-registry,two-replicas-down,split-witnesses";
     let report = Outcome::of(&mut lab(&format!("check --seed 0 --runs 3 --registries 3 {aims}")));
     assert!(count(&report.succeeds(), "faults", "cut-from") > 0);
@@ -129,6 +145,7 @@ fn the_checker_catches_a_lone_replica_whose_state_never_ages() {
 
 #[test]
 fn the_stories_that_catch_those_two_pass_without_them() {
+    let _turn = turn();
     let aimed = "check --seed 0 --runs 2 --aim one-key,stale-seeds --faults pause";
     let report = Outcome::of(&mut lab(aimed)).succeeds();
     assert_eq!(["theft", "stale-seeds"].map(|kind| count(&report, "faults", kind)), [1, 1]);
