@@ -55,7 +55,6 @@ It did repeat, before and after, on a worker that got a sixth of a core on a mac
   So a session's first 32 KiB now need no turn, unless its network is over 2 ms ahead. In three pairs of runs, the first byte's p99 fell from 3.4, 15.5 and 4.2 s
   to 1.5, 2.5 and 1.0. Downloads still failed in each.
 
-## What is left
+## What was left
 
-On the final build, `tokens/overload` keeps 77% of the goodput, and 1,011 downloads fail though the first byte's p99 is 0.8 s. So downloads that have begun stall for 5 s.
-The cause is not known. One suspect is that an overdue session gets only 12 frames each 1.5 s, which need not complete a segment, and that overdue turns share a sixteenth of the worker.
+`tokens/overload` then kept 77% of the goodput, and 1,011 downloads failed. We suspected the short turns of overdue sessions. [The cause was in the player](turns-within-requests.md).
