@@ -130,7 +130,7 @@ async fn add_delta(
     base: &Name,
     release: &Name,
 ) -> Result<()> {
-    paywall::check_delta(publisher, base, release).await??;
+    let access = paywall::check_delta(publisher, base, release).await??;
     let opened = tokio::try_join!(releases.open(base), releases.open(release));
     let (base, release) = opened.map_err(explain)?;
     if BaseUse::between(base.secret(), release.secret()) == BaseUse::CopyOnly {
@@ -146,7 +146,7 @@ async fn add_delta(
         bar.set_position(done);
     };
     let name = release.name().clone();
-    let made = LaterDelta::make(base.clone(), release, show).await.map_err(draft_failed)?;
+    let made = LaterDelta::make(base.clone(), access, release, show).await.map_err(draft_failed)?;
     let delta = made.map_err(update::failed)?;
     let item = Item::path(delta.name.clone(), &delta.path);
     // The registry refuses it if the release has been retired meanwhile.

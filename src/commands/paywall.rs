@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, ensure};
+use ridgeline_draft::Access;
 use ridgeline_proof::limits::PAYWALL_BYTES_MAX;
 use ridgeline_proof::{Label, Member, Name, Paywall, Role, Tables, codec};
 use ridgeline_publisher::Publisher;
@@ -76,8 +77,12 @@ impl PaywallArgs {
     }
 }
 
-/// The inner error says that a delta from `base` to `release` would give paid bytes away.
-pub async fn check_delta(publisher: &Publisher, base: &Name, release: &Name) -> Result<Result<()>> {
+/// Says whether `base` is paid. The inner error says that there may be no delta from it to `release`.
+pub async fn check_delta(
+    publisher: &Publisher,
+    base: &Name,
+    release: &Name,
+) -> Result<Result<Access>> {
     let outlook = publisher.registry().outlook(publisher.label(), Vec::new(), &[]).await;
     let tables = outlook.map_err(registry::failed)?.tables;
     let paywall = tables.publishers.get(publisher.label()).and_then(|it| it.paywall.as_ref());
@@ -85,7 +90,10 @@ pub async fn check_delta(publisher: &Publisher, base: &Name, release: &Name) -> 
         Some(folder) => Err(Exit::Usage.because(anyhow!(
             "{folder} needs a ticket, and a delta from {base} to {release} would show parts of it"
         ))),
-        None => Ok(()),
+        None if paywall.is_some_and(|it| it.folders_with(base).next().is_some()) => {
+            Ok(Access::Paid)
+        }
+        None => Ok(Access::Free),
     })
 }
 

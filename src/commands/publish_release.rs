@@ -1,5 +1,6 @@
 //! What `ridgeline publish` does for a release: its blocks, its deltas and its secret.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, anyhow, bail};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
-use ridgeline_draft::{Bytes, Draft, Options, Part, Stage};
+use ridgeline_draft::{Access, Bytes, Draft, Options, Part, Stage};
 use ridgeline_durable::blocking;
 use ridgeline_install::{DiskCost, Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
@@ -159,11 +160,16 @@ impl ReleaseArgs {
             if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
         previous.iter().try_for_each(|it| job.check_kind(it))?;
         previous.iter().try_for_each(|it| job.check_parts(it))?;
-        if let Some(base) = &previous
-            && let Err(why) = paywall::check_delta(job.publisher, base.name(), job.name).await?
-        {
-            tracing::warn!("there will be no delta: {why:#}");
-            previous = None;
+        let mut paid_bases = BTreeSet::new();
+        if let Some(base) = &previous {
+            match paywall::check_delta(job.publisher, base.name(), job.name).await? {
+                Ok(Access::Free) => {}
+                Ok(Access::Paid) => _ = paid_bases.insert(base.name().clone()),
+                Err(why) => {
+                    tracing::warn!("there will be no delta: {why:#}");
+                    previous = None;
+                }
+            }
         }
         let mut others = Vec::<Release>::new();
         for name in &self.delta_from {
@@ -172,7 +178,9 @@ impl ReleaseArgs {
                 return Err(Exit::Usage.because(cause));
             }
             if previous.iter().chain(&others).all(|known| known.name() != name) {
-                paywall::check_delta(job.publisher, name, job.name).await??;
+                if paywall::check_delta(job.publisher, name, job.name).await?? == Access::Paid {
+                    paid_bases.insert(name.clone());
+                }
                 let base = bases.open(name).await?.map_err(explain);
                 others.push(base.with_context(|| format!("cannot make a delta from {name}"))?);
             }
@@ -186,8 +194,7 @@ impl ReleaseArgs {
             Stage::Compressing => show("compressing", done, total),
             Stage::Comparing => show("making a delta", done, total),
         });
-        let options = Options { secret, single_file: job.single_file, progress };
-        let (listing, name) = (job.listing.clone(), job.name.clone());
+        let options = Options { secret, single_file: job.single_file, paid_bases, progress };
         // Blocks are taken on trust, so not from a release that another key, perhaps a thief's, signed.
         let lender =
             previous.iter().chain(&others).find(|it| it.key() == job.publisher.key()).cloned();
@@ -197,8 +204,7 @@ impl ReleaseArgs {
                 bases.push(base.clone());
             }
         }
-        let made = Draft::make(listing, name, lender, bases.clone(), options).await;
-        let mut draft = made.map_err(draft_failed)?;
+        let mut draft = job.draft(lender, &bases, options).await?;
 
         if let Some(base) = previous.iter().chain(&others).next()
             && job.is_due(ancestors_name(job.name)?).await?
@@ -206,7 +212,8 @@ impl ReleaseArgs {
             let earlier = base.ancestors().await.unwrap_or_default();
             draft.add_ancestors(&[vec![base.name().clone()], earlier].concat())?;
         }
-        let taken = job.drop_taken(&mut draft.parts).await?;
+        let taken = job.taken(&draft.parts).await?;
+        draft.parts.retain(|it| !taken.contains(&it.name));
         let mut updates = Vec::new();
         for (base, bytes) in bases.iter().zip(std::mem::take(&mut draft.update_bytes)) {
             let from = base.name().clone();
@@ -238,6 +245,43 @@ impl ReleaseArgs {
 }
 
 impl Job<'_> {
+    /// A delta that is to be mended must come out as it did at first, though its base may have become
+    /// paid or free since. So one that differs is made again the other way.
+    async fn draft(
+        &self,
+        lender: Option<Release>,
+        bases: &[Release],
+        mut options: Options,
+    ) -> Result<Draft> {
+        let make = |options| {
+            Draft::make(
+                self.listing.clone(),
+                self.name.clone(),
+                lender.clone(),
+                bases.to_vec(),
+                options,
+            )
+        };
+        let draft = make(options.clone()).await.map_err(draft_failed)?;
+        if self.making == Making::WhatIsNew {
+            return Ok(draft);
+        }
+        let taken = self.taken(&draft.parts).await?;
+        let mut differing = BTreeSet::new();
+        for base in bases {
+            let delta = delta_name(self.name, Some(base.name()))?;
+            if taken.contains(&delta) && is_served(self.publisher, delta).await? {
+                differing.insert(base.name().clone());
+            }
+        }
+        if differing.is_empty() {
+            return Ok(draft);
+        }
+        drop(draft);
+        options.paid_bases = &options.paid_bases ^ &differing;
+        make(options).await.map_err(draft_failed)
+    }
+
     /// Refuses a release that has lost the parts of the one before it.
     fn check_parts(&self, before: &Release) -> Result<()> {
         let loses_parts =
@@ -295,9 +339,9 @@ impl Job<'_> {
         Ok(self.making == Making::Everything || !is_served(self.publisher, name).await?)
     }
 
-    /// Takes out, and returns, the short cuts whose names are bound to other bytes. A name never
-    /// changes, and players do without them.
-    async fn drop_taken(&self, parts: &mut Vec<Part>) -> Result<Vec<Name>> {
+    /// The short cuts whose names are bound to other bytes. A name never changes, and players do
+    /// without them.
+    async fn taken(&self, parts: &[Part]) -> Result<Vec<Name>> {
         let mut taken = Vec::new();
         for Part { name, bytes } in
             parts.iter().filter(|it| is_short_cut(self.name, &it.name)).cloned()
@@ -309,7 +353,6 @@ impl Job<'_> {
                 taken.push(name);
             }
         }
-        parts.retain(|it| !taken.contains(&it.name));
         Ok(taken)
     }
 

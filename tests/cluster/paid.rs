@@ -10,6 +10,7 @@ use bytes::BytesMut;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use ridgeline_client::{Client, Config, Error, Via};
 use ridgeline_proof::{PublicKey, SecretKey};
+use ridgeline_release::{delta_name, patch};
 use ridgeline_ticket::{Held, mint_for_names, mint_for_publisher, unix_time};
 use ridgeline_wire::frame::{Request, decode_hello};
 use ridgeline_wire::{Ask, Refusal};
@@ -279,7 +280,7 @@ fn a_paid_game_gets_deltas_and_no_free_channel_opens_it() {
         assert!(fs::read(overlay.path("game/data.pak")).unwrap() == data);
     }
     let [one, two] = ["/studio/dlc/1", "/studio/dlc/2"].map(|name| name.parse().unwrap());
-    let delta = ridgeline_release::delta_name(&two, Some(&one)).unwrap();
+    let delta = delta_name(&two, Some(&one)).unwrap();
     assert_eq!(by_http(&overlay, delta.as_str(), ""), 403);
     assert_eq!(by_http(&overlay, delta.as_str(), &ticket), 200);
 }
@@ -426,4 +427,79 @@ fn no_delta_leads_out_of_a_paid_folder() {
         let refused = overlay.line(&format!("{command} --delta-from /studio/dlc/1")).fails_with(2);
         assert!(refused.contains("/studio/dlc needs a ticket"), "{refused}");
     }
+}
+
+const ONLY_IN_OLD: &[u8] = b"harbor at night!";
+
+/// Writes the builds `old` and `new`, which differ as compiled code does, and gives the new file.
+fn write_builds(overlay: &Overlay) -> Vec<u8> {
+    let new = noise(3, 100_000);
+    let mut old = new.clone();
+    old.iter_mut().step_by(97).for_each(|byte| *byte = byte.wrapping_add(16));
+    old[50_000..][..ONLY_IN_OLD.len()].copy_from_slice(ONLY_IN_OLD);
+    for (folder, bytes) in [("old", &old), ("new", &new)] {
+        fs::create_dir(overlay.path(folder)).unwrap();
+        fs::write(overlay.path(folder).join("game"), bytes).unwrap();
+    }
+    new
+}
+
+/// Whether the holder of `ticket` and of the `new` file can read [`ONLY_IN_OLD`] from the delta.
+fn delta_shows_base(
+    overlay: &Overlay,
+    [base, release]: [&str; 2],
+    new: &[u8],
+    ticket: &str,
+) -> bool {
+    let name = delta_name(&release.parse().unwrap(), Some(&base.parse().unwrap())).unwrap();
+    let (status, delta) = overlay.curl("edge-0", &format!("{name}?ticket={ticket}"), &[]);
+    if matches!(status, 403 | 404) {
+        return false;
+    }
+    let body = &delta[ridgeline_release::Header::length_of(&delta).unwrap()..];
+    // On zeros, a patch leaves its corrections: each is a new byte minus an old one.
+    let corrections = patch::apply(&vec![0; new.len()], body, new.len()).unwrap();
+    let old = Vec::from_iter(new.iter().zip(corrections).map(|(new, by)| new.wrapping_sub(by)));
+    old.windows(ONLY_IN_OLD.len()).any(|bytes| bytes == ONLY_IN_OLD)
+}
+
+#[test]
+fn a_ticket_for_one_release_reads_nothing_of_another_from_its_delta() {
+    let (overlay, _, whole) = start(1);
+    let new = write_builds(&overlay);
+    for command in [
+        "publish old /studio/dlc/1 --channel /studio/stable",
+        "publish new /studio/dlc/2 --channel /studio/stable",
+        "publish new /studio/dlc/3",
+        "channel set /studio/stable /studio/dlc/3 --delta-from /studio/dlc/1",
+    ] {
+        overlay.line(command).succeeds();
+    }
+    let update_to = |release: &str, ticket: &str| {
+        overlay.line(&format!("channel set /studio/stable {release}")).succeeds();
+        overlay.line(&format!("update /studio/stable game --ticket {ticket}")).succeeds()
+    };
+    let shown = ["/studio/dlc/2", "/studio/dlc/3"].map(|release| {
+        let ticket = mint(&overlay, &format!("--names {release}"));
+        update_to("/studio/dlc/1", &whole);
+        let update = update_to(release, &ticket);
+        assert!(update["bytes_downloaded"].as_u64().unwrap() < 30_000, "{update}");
+        assert!(fs::read(overlay.path("game/game")).unwrap() == new);
+        assert_eq!(by_http(&overlay, "/studio/dlc/1/game", &ticket), 403);
+        delta_shows_base(&overlay, ["/studio/dlc/1", release], &new, &ticket)
+    });
+    assert_eq!(shown, [false; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a delta from when its base was free stays free")]
+fn a_delta_shows_nothing_of_a_release_that_became_paid_later() {
+    let (overlay, ..) = start(1);
+    let new = write_builds(&overlay);
+    overlay.line("publish old /studio/full/1").succeeds();
+    overlay.line("publish new /studio/demo --delta-from /studio/full/1").succeeds();
+    overlay.line("publisher set studio --require-ticket /studio/full").succeeds();
+    eventually("it is paid", || by_http(&overlay, "/studio/full/1/game", "") == 403);
+    let is_shown = delta_shows_base(&overlay, ["/studio/full/1", "/studio/demo"], &new, "");
+    assert!(!is_shown, "known issue: a delta from when its base was free stays free");
 }

@@ -59,10 +59,15 @@ impl Paywall {
     /// A paid folder that has bytes of the release `base`, and does not hold `release`. A delta between
     /// the two would give those bytes away.
     pub fn folder_left(&self, base: &Name, release: &Name) -> Option<&String> {
-        let inside_base = format!("{base}/");
-        let has_bytes = |folder: &str| base.is_within(folder) || folder.starts_with(&inside_base);
-        let is_left = |folder: &&String| has_bytes(folder) && !release.is_within(folder);
-        self.folders.iter().find(is_left).filter(|_| base != release)
+        self.folders_with(base)
+            .find(|folder| !release.is_within(folder))
+            .filter(|_| base != release)
+    }
+
+    /// The paid folders that have bytes of `release`.
+    pub fn folders_with(&self, release: &Name) -> impl Iterator<Item = &String> {
+        let inside = format!("{release}/");
+        self.folders.iter().filter(move |it| release.is_within(it) || it.starts_with(&inside))
     }
 }
 

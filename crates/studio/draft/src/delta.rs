@@ -15,7 +15,7 @@ use ridgeline_release::{
 
 use crate::blocks::saves;
 use crate::diff;
-use crate::disclosure::BaseUse;
+use crate::disclosure::{Access, BaseUse};
 use crate::draft::Gauge;
 use crate::material::Material;
 use crate::pairing::{Changes, Target, ids};
@@ -52,9 +52,14 @@ impl Made {
 }
 
 /// How a delta to a release with this `secret` may use `base`. Fails if there may be none.
-pub(crate) fn allowed_use(base: &Release, secret: Option<&Secret>) -> Result<BaseUse, DraftError> {
+pub(crate) fn allowed_use(
+    base: &Release,
+    access: Access,
+    secret: Option<&Secret>,
+) -> Result<BaseUse, DraftError> {
     match BaseUse::between(base.secret(), secret) {
         BaseUse::Forbidden => Err(DraftError::SecretBase(base.name().clone())),
+        BaseUse::Any if access == Access::Paid => Ok(BaseUse::CopyOnly),
         allowed => Ok(allowed),
     }
 }

@@ -2,13 +2,22 @@
 
 use ridgeline_release::Secret;
 
+/// Whom edges serve a delta's base to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Anyone.
+    Free,
+    /// Those who have a ticket for it. A ticket for the next release need not be one.
+    Paid,
+}
+
 /// How a delta may use the bytes of its base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BaseUse {
     /// Whoever can read the delta can read the base, so any patch will do.
     Any,
-    /// Its readers have another secret. A patch may copy bytes that the new release has too, but may
-    /// not correct one: the new byte minus the correction is the old byte.
+    /// Its readers may lack the base's secret or ticket. A patch may copy bytes that the new release has
+    /// too, but may not correct one: the new byte minus the correction is the old byte.
     CopyOnly,
     /// Anyone could read the delta, and learn which parts the secret base has. None is made.
     Forbidden,

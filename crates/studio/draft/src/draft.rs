@@ -1,5 +1,6 @@
 //! The parts of a release, made in order.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
@@ -19,6 +20,7 @@ use ridgeline_release::{
 };
 use tempfile::{NamedTempFile, TempDir};
 
+use crate::disclosure::Access;
 use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN, PROGRESS_STEP_BYTES};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
@@ -42,13 +44,20 @@ pub struct Options {
     pub secret: Option<Secret>,
     /// The listing is of one file, which the release is to stand for.
     pub single_file: bool,
+    /// The bases that need a ticket. A delta from one holds no byte that only the base has.
+    pub paid_bases: BTreeSet<Name>,
     /// Hears of the bytes done in a stage, and of their total.
     pub progress: Arc<dyn Fn(Stage, u64, u64) + Send + Sync>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { secret: None, single_file: false, progress: Arc::new(|_, _, _| {}) }
+        Self {
+            secret: None,
+            single_file: false,
+            paid_bases: BTreeSet::new(),
+            progress: Arc::new(|_, _, _| {}),
+        }
     }
 }
 
@@ -313,7 +322,9 @@ impl Scanned {
         self: &Arc<Self>,
         base: &Release,
     ) -> Result<Result<Vec<delta::Made>, ridgeline_install::Error>, DraftError> {
-        let base_use = delta::allowed_use(base, self.options.secret.as_ref())?;
+        let is_paid = self.options.paid_bases.contains(base.name());
+        let access = if is_paid { Access::Paid } else { Access::Free };
+        let base_use = delta::allowed_use(base, access, self.options.secret.as_ref())?;
         let (this, old) = (self.clone(), base.manifest().clone());
         let scratch = TempDir::new_in(self.scratch.path()).map_err(DraftError::Temporary)?.keep();
         let changes = blocking(move || Changes::between(&old, &this.manifest)).await;

@@ -11,6 +11,7 @@ use ridgeline_release::{DeltaIndex, DraftError, Places, delta_name};
 use tempfile::TempDir;
 
 use crate::delta;
+use crate::disclosure::Access;
 use crate::draft::{Gauge, Stage, own, private_folder};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
@@ -30,10 +31,11 @@ impl LaterDelta {
     /// of them cannot be downloaded.
     pub async fn make(
         base: Release,
+        base_access: Access,
         release: Release,
         progress: impl Fn(u64, u64) + Send + Sync + 'static,
     ) -> Result<Result<Self, ridgeline_install::Error>, DraftError> {
-        let base_use = delta::allowed_use(&base, release.secret())?;
+        let base_use = delta::allowed_use(&base, base_access, release.secret())?;
         let name = own(delta_name(release.name(), Some(base.name())))?;
         let scratch = private_folder().map_err(DraftError::Temporary)?;
         let (old, new) = (base.manifest().clone(), release.manifest().clone());

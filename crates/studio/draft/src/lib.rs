@@ -19,6 +19,6 @@ mod noise;
 mod pairing;
 mod scan;
 
-pub use disclosure::BaseUse;
+pub use disclosure::{Access, BaseUse};
 pub use draft::{Bytes, Draft, Options, Part, Segments, Stage};
 pub use later::LaterDelta;
