@@ -26,6 +26,14 @@ Steps can also overtake each other, which `tests/cluster/releases/rollouts/races
 
 At first the registry had no conditional delete. A `finish`, `abort` or `halt` that was held up for the whole of another `start` then ended or halted that rollout too.
 
+## A step that is run again
+
+A `finish` or `abort` that was killed after its last write left no rollout, so its rerun exited 3, and the promise checker had to excuse that. Now a step that finds no rollout reads the side channel's log.
+The last rollout was finished if the channel has moved to its release since it opened, and aborted if the channel has not moved. That path writes nothing, so it cannot end the next rollout.
+A `finish` whose move another has just made succeeds too, and its delete keeps its guard.
+
+Succeeding whenever there is no rollout would be shorter, but would say "finished" after an abort or a rollback. A step names only the channel, so a rerun after the next `start` is a step of that rollout.
+
 ## What an update pays
 
 It asks for the side channel together with the channel, and believes one edge that says it is absent. Asking a second edge would cost every update a round trip. A lying edge can so keep an install out of a rollout. It cannot take one back: an install that

@@ -138,12 +138,6 @@ impl Story<'_> {
                 .await
             {
                 Exit::Done(json) => return json,
-                // An earlier attempt has ended it.
-                Exit::Failed(_, why)
-                    if matches!(words[1], "abort" | "finish") && why.contains("has no rollout") =>
-                {
-                    return Value::Null;
-                }
                 Exit::Failed(_, why) => why,
                 Exit::Killed => "it takes too long".to_owned(),
             };

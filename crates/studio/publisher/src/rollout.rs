@@ -4,7 +4,7 @@
 
 use ridgeline_proof::{Kind, Name, NameError};
 use ridgeline_registry_client::{
-    Error as RegistryError, NameState, Refusal, RegistryClient, Sighting,
+    Error as RegistryError, NameState, Refusal, RegistryClient, Sighting, Span,
 };
 use ridgeline_release::rollout::Channels;
 pub use ridgeline_release::rollout::Share;
@@ -67,6 +67,12 @@ struct Look {
     /// Of the channel that points to the new release.
     side: Sighting,
     state: State,
+}
+
+/// How a rollout ended, and how it stood then. Its share is left out.
+enum Ending {
+    Finished(State),
+    Aborted(State),
 }
 
 /// The rollout of one channel, whether or not there is one.
@@ -226,7 +232,16 @@ impl Rollout {
 
     /// Ends the rollout, so that the next update takes every install back. Gives how it stood.
     pub async fn abort(&self) -> Result<State, RolloutError> {
-        let Look { side, state, .. } = self.look().await?;
+        let Look { side, state, .. } = match self.look().await {
+            Err(none @ RolloutError::NoRollout(_)) => {
+                return match self.ending().await? {
+                    Some(Ending::Aborted(state)) => Ok(state),
+                    Some(Ending::Finished(state)) => Err(RolloutError::Finished(state.release)),
+                    None => Err(none),
+                };
+            }
+            look => look?,
+        };
         let has_closed = self.close(&side).await?;
         // This entry stops a finish that has looked already.
         if has_closed && let Err(error) = self.client.keep_channel(self.channel.clone()).await {
@@ -240,11 +255,48 @@ impl Rollout {
 
     /// Moves the channel to the release, and ends the rollout. Gives how it stood.
     pub async fn finish(&self) -> Result<State, RolloutError> {
-        let Look { channel, side, state } = self.look().await?;
+        let Look { channel, side, state } = match self.look().await {
+            Err(none @ RolloutError::NoRollout(_)) => {
+                return match self.ending().await? {
+                    Some(Ending::Finished(state)) => Ok(state),
+                    _ => Err(none),
+                };
+            }
+            look => look?,
+        };
         // The kind was checked at the start.
-        self.client.move_channel_from(&channel, &state.release, true).await?;
+        match self.client.move_channel_from(&channel, &state.release, true).await {
+            // Another finish may have made the same move.
+            Err(moved @ RegistryError::Refused(Refusal::ChannelMoved(_))) => {
+                let now = self.client.see_channel(&self.channel).await?;
+                if now.release.as_ref() != Some(&state.release) {
+                    return Err(moved.into());
+                }
+            }
+            moved => moved?,
+        }
         self.close(&side).await?;
         Ok(state)
+    }
+
+    /// How the last rollout ended, if the channel is still as that left it. This only reads, so a step
+    /// that is run again and finds no rollout cannot touch one that begins meanwhile.
+    async fn ending(&self) -> Result<Option<Ending>, RegistryError> {
+        let mut last_two = [None, None];
+        let log = self.client.channel_log(Span::One(self.sides.release.clone()), |entry, moved| {
+            last_two = [last_two[1].take(), Some((entry, moved.to))];
+        });
+        log.await?;
+        let [Some((opened, Some(release))), Some((_, None))] = last_two else { return Ok(None) };
+        let seen = self.client.see_channel(&self.channel).await?;
+        let has_release = seen.release.as_ref() == Some(&release);
+        let state = |from| State { from, release, share: None };
+        Ok(match seen.last_move.filter(|(entry, _)| *entry > opened) {
+            Some((_, moved)) if has_release => Some(Ending::Finished(state(moved.from))),
+            None if !has_release => Some(Ending::Aborted(state(seen.release))),
+            // The channel has gone elsewhere since, or a start was refused halfway.
+            _ => None,
+        })
     }
 
     async fn close(&self, side: &Sighting) -> Result<bool, RegistryError> {

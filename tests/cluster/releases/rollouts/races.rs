@@ -198,3 +198,65 @@ fn an_abort_or_a_halt_that_is_held_up_anywhere_changes_only_the_rollout_that_it_
         assert!(has_looked, "no step was overtaken between its look and its write");
     }
 }
+
+#[test]
+fn a_finish_or_an_abort_that_is_run_again_says_how_the_rollout_ended() {
+    let overlay = start();
+    let step = |word: &str| overlay.line(&format!("rollout {word} /studio/stable"));
+    for word in ["abort", "finish"] {
+        overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+        let mut first = step(word).succeeds();
+        first["percent"] = Value::Null;
+        assert_eq!(step(word).succeeds(), first);
+        assert_eq!(channels(&overlay), 1);
+        match word {
+            "abort" => assert!(step("finish").fails_with(3).contains("has no rollout")),
+            _ => assert!(step("abort").fails_with(1).contains("had been finished")),
+        }
+    }
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    step("finish").fails_with(3);
+    step("abort").fails_with(3);
+    assert_eq!(versions(&overlay), "111");
+}
+
+/// The other finish may be an earlier run, whose write outlived it.
+#[test]
+fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_that_it_reports() {
+    let overlay = start();
+    publish(&overlay, 3, "");
+    let runtime = Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let studio = "studio".parse().unwrap();
+    let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let rollout_of =
+        |it: &Publisher| Rollout::of(it.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    let publisher = connect();
+    let other = rollout_of(&publisher);
+    let held = rollout_of(&connect());
+    for has_next in [false, true] {
+        'pauses: for polls in 1.. {
+            let _ = runtime.block_on(other.abort());
+            overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+            runtime.block_on(start_for_all("/studio/2")(&other, &publisher)).unwrap();
+            let mut step = pin!(held.finish());
+            let (signal, woken) = channel();
+            let waker = Waker::from(Arc::new(Signal(signal)));
+            for _ in 0..polls {
+                if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+                    break 'pauses;
+                }
+                woken.recv().unwrap();
+            }
+            let finished = runtime.block_on(other.finish()).unwrap();
+            if !has_next {
+                assert_eq!(runtime.block_on(step).unwrap().release, finished.release);
+                continue;
+            }
+            let next = runtime.block_on(start_for_all("/studio/3")(&other, &publisher)).unwrap();
+            if !runtime.block_on(step).is_ok_and(|reported| reported.release == next.release) {
+                assert_eq!(runtime.block_on(other.state()).ok(), Some(next), "after {polls} polls");
+            }
+        }
+    }
+}
