@@ -23,6 +23,19 @@ keeps short files of different parts in different patches, so that a player need
 - **A file that is shipped once loses its row** in the record, so it stays the player's even when a later release drops it.
 - **`--complete` stays on the installed release.** Following the channel could replace files under the running game.
 
+## A forgotten `--parts`
+
+Such a release gives every player all parts. At first `publish` noticed only if it had read the channel's manifest for a delta, and `channel set` and `rollout start` never did.
+
+| Option | Why not |
+|---|---|
+| Always read the manifest | It takes an edge and the old secret, and neither may be needed to replace a bad release |
+| A field in the publish's statement | A new encoding in the registry's log |
+| **A mark, `.ridgeline/parts`, that commands look up in the registry** | Chosen. No node or launcher changes. It shows that a secret release has parts |
+
+The mark holds the release's digest, since a publish with parts may die and be run again without. A move to where the channel has been is let through, so no rollback is held up.
+A release that was divided before there were marks counts as whole until it is published again, which adds its mark.
+
 ## Cost
 
 On loopback in the test profile, with files of 8 kB in ten equal shares, of which the player has two. Installs and publishes ran once on a busy machine, and the rest are medians of three.

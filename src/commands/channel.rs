@@ -30,7 +30,7 @@ enum Action {
         channel: Name,
         /// A release or a file of the same publisher
         release: Name,
-        /// Let it go from a release to a single file or the other way, or from public to secret
+        /// Let it go from a release to a single file or the other way, from public to secret, or from parts to none
         // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
         allow_kind_change: bool,

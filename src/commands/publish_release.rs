@@ -13,6 +13,7 @@ use ridgeline_durable::blocking;
 use ridgeline_install::{DiskCost, Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
+use ridgeline_publisher::channel::has_parts;
 use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
 use ridgeline_release::{
@@ -159,7 +160,10 @@ impl ReleaseArgs {
         let mut previous =
             if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
         previous.iter().try_for_each(|it| job.check_kind(it))?;
-        previous.iter().try_for_each(|it| job.check_parts(it))?;
+        match &previous {
+            Some(previous) => job.check_parts(previous)?,
+            None => job.check_marked_parts().await?,
+        }
         let mut paid_bases = BTreeSet::new();
         if let Some(base) = &previous {
             match paywall::check_delta(job.publisher, base.name(), job.name).await? {
@@ -284,16 +288,28 @@ impl Job<'_> {
 
     /// Refuses a release that has lost the parts of the one before it.
     fn check_parts(&self, before: &Release) -> Result<()> {
-        let loses_parts =
-            before.manifest().parts().is_some() && self.listing.outline().parts().is_none();
-        if loses_parts && !self.allow_kind_change && self.making == Making::WhatIsNew {
-            bail!(
-                "{} has parts, and every player would get all of this release; give --parts, or \
-                 --allow-kind-change if that is intended",
-                before.name()
-            );
+        if self.may_forget_parts() && before.manifest().parts().is_some() {
+            return Err(forgotten_parts(before.name()));
         }
         Ok(())
+    }
+
+    /// The same for a channel whose release has not been read.
+    async fn check_marked_parts(&self) -> Result<()> {
+        let client = self.publisher.registry();
+        if self.may_forget_parts()
+            && let Some(before) = self.channels_release().await?
+            && has_parts(client, &before).await.map_err(registry::failed)? == Some(true)
+        {
+            return Err(forgotten_parts(&before));
+        }
+        Ok(())
+    }
+
+    fn may_forget_parts(&self) -> bool {
+        self.listing.outline().parts().is_none()
+            && !self.allow_kind_change
+            && self.making == Making::WhatIsNew
     }
 
     /// The registry cannot tell whether a secret from before version 0.4 is a file. Its manifest can.
@@ -455,6 +471,13 @@ impl Bases<'_> {
         }
         Ok(None)
     }
+}
+
+fn forgotten_parts(before: &Name) -> anyhow::Error {
+    anyhow!(
+        "{before} has parts, and every player would get all of this release; give --parts, or \
+         --allow-kind-change if that is intended"
+    )
 }
 
 fn warn_of_shifts(base: &Name, shifted: &[String]) {

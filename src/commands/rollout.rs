@@ -35,7 +35,7 @@ enum Action {
         /// From 0 to 100, such as 1 or 0.25
         #[arg(long, value_name = "N")]
         percent: Share,
-        /// Let it go from public to secret
+        /// Let it go from public to secret, or from parts to none
         // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
         allow_kind_change: bool,

@@ -253,3 +253,37 @@ fn a_publish_that_forgets_its_parts_is_refused() {
         overlay.line(&format!("{publish} --allow-kind-change")).succeeds();
     }
 }
+
+#[test]
+fn forgotten_parts_are_noticed_though_no_earlier_release_is_read() {
+    let overlay = start();
+    overlay.line("secret new secret").succeeds();
+    let forgetful = "publish build /studio/9 --channel /studio/stable";
+    for (version, before, now) in [(1, "", "--no-delta"), (2, " --secret secret", "--public")] {
+        ship(&overlay, version, &format!("{before} --allow-kind-change"));
+        let refused = overlay.line(&format!("{forgetful} {now}")).fails_with(1);
+        assert!(refused.contains("--parts"), "{refused}");
+        assert_eq!(overlay.get("/studio/9", &[]), Err(3));
+    }
+}
+
+#[test]
+fn a_channel_loses_its_parts_only_by_a_rollback_or_on_request() {
+    let overlay = start();
+    build(&overlay, 1);
+    overlay.line("publish build /studio/1 --channel /studio/stable").succeeds();
+    ship(&overlay, 2, "");
+    overlay.line("publish build /studio/3").succeeds();
+    let set = "channel set /studio/stable";
+    for command in [set, "rollout start --percent 100 /studio/stable"] {
+        let refused = overlay.line(&format!("{command} /studio/3")).fails_with(1);
+        assert!(refused.contains("--parts"), "{refused}");
+        overlay.line(&format!("{command} /studio/absent")).fails_with(3);
+    }
+    overlay.line("rollout show /studio/stable").fails_with(3);
+    overlay.line("update /studio/stable game").succeeds();
+    assert_eq!(paths(&overlay, "game"), USUAL);
+    for target in ["/studio/1", "/studio/2", "/studio/3 --allow-kind-change"] {
+        overlay.line(&format!("{set} {target}")).succeeds();
+    }
+}

@@ -106,6 +106,12 @@ pub fn secret_mark_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/secret"))
 }
 
+/// The name of the file by which the registry's names alone show that `release` has optional parts. It
+/// holds the release's digest, so that one which a publish that died has left behind does not count.
+pub fn parts_mark_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/parts"))
+}
+
 /// The name of the file that says which game `release` is a version of. It holds the game's label.
 pub fn game_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/game"))

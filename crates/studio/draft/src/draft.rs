@@ -16,7 +16,7 @@ use ridgeline_proof::{Hash, Name, NameError, PayloadHash};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
     Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
-    ancestors_name, block_name, delta_name, placed, secret_mark_name,
+    ancestors_name, block_name, delta_name, parts_mark_name, placed, secret_mark_name,
 };
 use tempfile::{NamedTempFile, TempDir};
 
@@ -273,6 +273,10 @@ impl Scanned {
             Some(secret) => Manifest::encrypt(&encoded, secret)?,
             None => encoded,
         };
+        if manifest.parts().is_some() {
+            let bytes = Bytes::Memory(Hash::of(&published_manifest).0.to_vec());
+            parts.push(Part { name: own(parts_mark_name(&self.name))?, bytes });
+        }
         let (from_nothing, compressed, rest) = from_nothing?;
         let mut manifest_bytes = published_manifest.len() as u64;
         if secret.is_some() || compressed + MANIFEST_SAVING_BYTES_MIN <= manifest_bytes {

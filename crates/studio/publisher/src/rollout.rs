@@ -172,10 +172,13 @@ impl Rollout {
         let seen = client.see_channel(&sides.release).await?;
         let moved =
             move_channel(client, &sides.release, release, allow_kind_change, is_at_present).await;
-        if let Err(MoveError::Registry(RegistryError::Refused(why))) = &moved
-            && !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
-            && is_at_present(&seen).is_ok()
-        {
+        let is_unfit = match &moved {
+            Err(MoveError::Registry(RegistryError::Refused(why))) => {
+                !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
+            }
+            moved => matches!(moved, Err(MoveError::LosesParts { .. })),
+        };
+        if is_unfit && is_at_present(&seen).is_ok() {
             self.close(&seen).await?;
         }
         moved.map(drop)

@@ -16,11 +16,12 @@
 
 mod rerun;
 
-use ridgeline_proof::Name;
+use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Life, Log, Refusal, RegistryClient, Run, Sighting, Span,
-    starts_log,
+    ChannelStart, Error as RegistryError, Life, Log, NameState, Refusal, RegistryClient, Run,
+    Sighting, Span, starts_log,
 };
+use ridgeline_release::parts_mark_name;
 
 use self::rerun::{Situation, Verdict, judge};
 use crate::limits::MOVE_TRIES_MAX;
@@ -51,6 +52,11 @@ pub enum MoveError {
         how = .0.describe()
     )]
     Diverted(Box<Sighting>),
+    #[error(
+        "{from} has parts, and every player would get all of {to}; publish the build with --parts, \
+         or give --allow-kind-change if that is intended"
+    )]
+    LosesParts { from: Name, to: Name },
     #[error(transparent)]
     Registry(#[from] RegistryError),
 }
@@ -69,6 +75,9 @@ pub async fn move_channel(
         // A repeat of a move that was made succeeds.
         if seen.release.as_ref() != Some(release) {
             may_move(&seen)?;
+            if !allow_kind_change {
+                check_parts(client, &seen, release).await?;
+            }
         }
         match client.move_channel_from(&seen, release, allow_kind_change).await {
             Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
@@ -93,6 +102,34 @@ pub(crate) async fn move_channel_seen(
         }
     }
     move_channel(client, &seen.channel, release, allow_kind_change, may_move).await.map(drop)
+}
+
+/// Whether a release is marked as having optional parts. `None` if the name is not a live release.
+pub async fn has_parts(
+    client: &RegistryClient,
+    release: &Name,
+) -> Result<Option<bool>, RegistryError> {
+    let names = Vec::from_iter([release.clone()].into_iter().chain(parts_mark_name(release).ok()));
+    Ok(match &client.look_up(&names).await?[..] {
+        [NameState::Bound(release), mark @ ..] if release.kind == Kind::Release => {
+            let digest = Hash::of(&release.digest.0);
+            Some(matches!(mark, [NameState::Bound(mark)] if mark.digest == digest))
+        }
+        _ => None,
+    })
+}
+
+/// Refuses a move from a release with parts to one with none, unless it is a rollback.
+async fn check_parts(client: &RegistryClient, seen: &Sighting, to: &Name) -> Result<(), MoveError> {
+    if let Some(from) = &seen.release
+        && has_parts(client, from).await? == Some(true)
+        && has_parts(client, to).await? == Some(false)
+        && let Some(known) = client.known(to).await?
+        && !has_pointed(client, &seen.channel, to, known.first).await?
+    {
+        return Err(MoveError::LosesParts { from: from.clone(), to: to.clone() });
+    }
+    Ok(())
 }
 
 /// Fails unless the channel points to `expected`, if that is given.
