@@ -53,5 +53,12 @@ Only the reports without numbers, which 0.3.0 sent, were deleted. An edge also n
 
 ## Backups
 
-The sums are in no backup. Every replica has them and a new one copies them, so they are lost only with all the replicas' disks. They do not depend
-on the era, so after a restore the file from any old folder can be put back. Adding them to the backup would take a new query, and was not done.
+At first the sums were in no backup, so a restore lost them. That was thought to need a new query, and does not: the command saves whatever
+the leader sends. The leader now sends the pages of a copy after the image (`state/served/backup.rs`). They include how far each core's reports were counted,
+so a running core adds what it still has from after the backup, and nothing twice. `a_restore_brings_back_usage_and_counts_nothing_twice` shows both.
+
+| Rejected | Why |
+|---|---|
+| A new version of the image | 0.3.1 could not restore a backup from the middle of an upgrade. It ignores what follows the image. The price is that a file which is cut just there looks like an old backup, so a restore says when it finds no figures |
+| The fullest replica's sums, as `usage` shows | Any stolen or slow replica could then hold up every backup, or make it endless |
+| Failing the backup if the sums cannot be read | Opening them takes a write, so a leader with a full disk could back up nothing |

@@ -251,13 +251,17 @@ fn report(summary: &Summary, done: bool) -> Report {
         0 => "",
         _ => "Expiries are paused. Check them with `expire /PUBLISHER`, and set each again.\n",
     };
+    let usage = match summary.lacks_usage {
+        true => "The backup has no figures for `usage`. Copy in an old served.redb to keep them.\n",
+        false => "",
+    };
     let text = format!(
         "Era {era}, term {term}, entry {sequence}: {catalogue_entries} catalogue entries and {keys} \
          keys, of which {} revoked.\n\
          Whatever was acknowledged after that entry is lost: publishes, retires, channel moves, new keys, \
          changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again. \
          Once the origins are back, run `registry redo`. It makes the lost retires and moves again, \
-         and delivery waits for it if there are any.\n{paused}{next}",
+         and delivery waits for it if there are any.\n{paused}{usage}{next}",
         revoked.len()
     );
     Report::new(text, json!({"done": done, "state": summary}))

@@ -333,6 +333,29 @@ fn a_replica_that_was_down_while_a_core_restarted_gets_what_it_missed() {
 }
 
 #[test]
+fn a_restore_brings_back_usage_and_counts_nothing_twice() {
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    download(&overlay, &REPLICAS, 2000.0);
+    // Only the backup will have the first download, and only the core the third. Both have the second.
+    overlay.revive("core-0");
+    download(&overlay, &REPLICAS, 4000.0);
+    overlay.line("registry backup backup").succeeds();
+    download(&overlay, &REPLICAS, 6000.0);
+
+    REPLICAS.iter().for_each(|id| overlay.wipe(id));
+    let restored = overlay.line("registry restore backup cluster/nodes/registry-0/node.toml");
+    let restored = restored.succeeds();
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    REPLICAS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    let all_show = || REPLICAS.iter().all(|id| shown(&overlay, id) >= 6000.0);
+    eventually("every replica has every byte", all_show);
+    assert_eq!(usage(&overlay), 3000.0);
+    assert_eq!(restored["state"]["lacks_usage"], false);
+}
+
+#[test]
 fn names_go_on_ageing_though_the_only_replica_is_recovered_again_and_again() {
     let mut overlay = one_replica();
     overlay.publish("/studio/replays/a", b"a");

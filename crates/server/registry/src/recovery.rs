@@ -20,7 +20,7 @@ use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
 use crate::replica::{cannot_open, open_seeds, own_record};
 use crate::serve::carry_ages;
-use crate::state::{LEVEL, Ledger, State};
+use crate::state::{LEVEL, Ledger, ServedBook, State};
 
 /// Holds the draw of a request for an era, until that is answered.
 const DRAW_FILE: &str = "era-draw";
@@ -43,6 +43,8 @@ pub struct Summary {
     pub revoked: Vec<KeyId>,
     /// The folders whose expiry is paused, since it came from a backup.
     pub paused_expiries: usize,
+    /// Whether it came from a backup that has no sums of what was served.
+    pub lacks_usage: bool,
     /// The other replicas that are not expelled.
     pub other_replicas: Vec<Label>,
 }
@@ -59,6 +61,7 @@ impl Summary {
             keys: keys.rows().count(),
             revoked: keys.rows().filter(|row| row.is_revoked()).map(|row| row.id).collect(),
             paused_expiries: ledger.sections.paused_expiries.len(),
+            lacks_usage: false,
             other_replicas: others.map(|other| other.id.clone()).collect(),
         }
     }
@@ -122,13 +125,15 @@ pub fn restore(
 ) -> io::Result<Summary> {
     own_record(identity)?;
     let (log, state) = open_empty(identity, data_dir)?;
-    let mut ledger = state.load_image(BufReader::new(backup))?;
+    let mut backup = BufReader::new(backup);
+    let mut ledger = state.load_image(&mut backup)?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
+    let lacks_usage = !ServedBook::in_folder(data_dir).restore(backup)?;
     ledger.raised.level = LEVEL;
     ledger.pause_expiries();
-    begin_era(identity, &log, &state, ledger, permit)
+    Ok(Summary { lacks_usage, ..begin_era(identity, &log, &state, ledger, permit)? })
 }
 
 /// Only for the folder's owner. The replica could not read another user's files, or find the seal.

@@ -18,6 +18,7 @@ mod secrecy;
 mod served;
 mod witnessing;
 
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -35,7 +36,7 @@ use crate::limits::{BULK_THREADS, CHUNK_BYTES, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::Node;
 use crate::raft;
-use crate::state::{ImageWriter, State};
+use crate::state::{ImageWriter, State, SumsWriter};
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
@@ -98,10 +99,24 @@ pub(crate) async fn send_image(
     state: &Arc<State>,
     mut image: ImageWriter,
 ) -> Result<(), LinkError> {
+    let state = state.clone();
+    send_pieces(link, move || state.image_piece(&mut image)).await
+}
+
+/// The same for a whole image, followed by this replica's sums of what was served.
+async fn send_backup(link: &mut Link, node: Arc<Node>) -> Result<(), LinkError> {
+    let (mut image, mut sums) = (ImageWriter::new(node.state.ledger(), 0), SumsWriter::New);
+    let next = move || Ok(node.state.image_piece(&mut image)?.or_else(|| sums.next(&node.served)));
+    send_pieces(link, next).await
+}
+
+async fn send_pieces(
+    link: &mut Link,
+    mut next: impl FnMut() -> io::Result<Option<Vec<u8>>> + Send + 'static,
+) -> Result<(), LinkError> {
     loop {
-        let state = state.clone();
         let piece;
-        (piece, image) = blocking(move || (state.image_piece(&mut image), image)).await;
+        (piece, next) = blocking(move || (next(), next)).await;
         let Some(piece) = piece?.map(Bytes::from) else {
             return link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await;
         };

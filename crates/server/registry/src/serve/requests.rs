@@ -20,14 +20,14 @@ use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
 use super::secrecy::UnmarkedSecrets;
 use super::witnessing::{Duty, shows_changes};
-use super::{Lines, expiry, outlook, send_image, served};
+use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
 use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
 use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, vetting};
-use crate::state::{ImageWriter, Ledger, Names};
+use crate::state::{Ledger, Names};
 
 /// Why a request has no answer.
 #[derive(Debug)]
@@ -144,8 +144,7 @@ impl Desk {
             allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
             drop(turns);
             if has_image {
-                let state = &self.node.state;
-                send_image(&mut link, state, ImageWriter::new(state.ledger(), 0)).await?;
+                send_backup(&mut link, self.node.clone()).await?;
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The state as a stream of bytes, which is both a snapshot and a backup.
+//! The state as a stream of bytes, which is a snapshot and the first part of a backup.
 //!
 //! After [`MAGIC`] come frames of `length (8, little-endian) | BLAKE3 (32) | value`. The first is
 //! the ledger and a position. The rest are pages of the catalogue, from there to the ledger's head.
@@ -157,12 +157,12 @@ fn read_page(from: &mut impl Read, level: u8) -> io::Result<Page> {
     bytes.ok().and_then(|bytes| codec::decode(&bytes).ok()).ok_or_else(damaged)
 }
 
-fn frame(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn frame(value: &impl Serialize) -> Vec<u8> {
     let body = codec::encode(value);
     [&(body.len() as u64).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
 }
 
-fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
+pub(super) fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
     let header = take(from, 8 + 32)?;
     let (length, checksum) = header.split_first_chunk().ok_or_else(damaged)?;
     let body = take(from, u64::from_le_bytes(*length))?;
@@ -176,6 +176,6 @@ fn take(from: &mut impl Read, length: u64) -> io::Result<Vec<u8>> {
     (bytes.len() as u64 == length).then_some(bytes).ok_or_else(damaged)
 }
 
-fn damaged() -> io::Error {
+pub(super) fn damaged() -> io::Error {
     io::Error::new(ErrorKind::InvalidData, "it is damaged or cut short")
 }

@@ -61,7 +61,7 @@ pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
 pub(crate) use self::quotas::watch_quotas;
 use self::rules::{Draft, Failure};
 use self::sections::Sections;
-pub(crate) use self::served::{Page, ServedBook};
+pub(crate) use self::served::{Page, ServedBook, SumsWriter};
 use crate::limits::DIGESTS_KEPT;
 use crate::limits::{APPLY_TIME_PER_NAME_MAX, BULK_NAMES_MIN};
 use crate::raft::{LogEntry, StoredMembership};

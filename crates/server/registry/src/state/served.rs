@@ -1,6 +1,7 @@
 //! What edges say that they have served. Cores tell every replica, and each keeps its own sums in
 //! `served.redb`. They are no part of the replicated state, so no rule may read them.
 
+mod backup;
 mod copying;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use ridgeline_proof::Label;
 use ridgeline_registry_client::Total;
 use ridgeline_wire::served::{Amount, Item, Served, Stretch};
 
+pub(crate) use self::backup::SumsWriter;
 pub(crate) use self::copying::Page;
 use super::pages::CheckedPages;
 use super::try_redb;

@@ -19,7 +19,7 @@ use crate::state::try_redb;
 
 type OwnedKey = (u64, String, String);
 
-/// A piece of a copy.
+/// A piece of a copy. Backups store these.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Page {
     /// Rows of the table with this place in [`TIERS`].
@@ -43,6 +43,11 @@ pub(crate) struct Original {
 }
 
 impl Original {
+    pub(super) fn of(database: Arc<Database>) -> io::Result<Self> {
+        let read = try_redb(|| Ok(database.begin_read()?))?;
+        Ok(Self { read, _database: database, tier: 0, after: OwnedKey::default() })
+    }
+
     pub(crate) fn next_page(&mut self) -> io::Result<Page> {
         try_redb(|| {
             let Some((definition, ..)) = TIERS.get(self.tier) else {
@@ -99,6 +104,10 @@ impl ServedBook {
         if self.is_partial() {
             return Ok(None);
         }
+        self.bytes()
+    }
+
+    pub(super) fn bytes(&self) -> io::Result<Option<i64>> {
         self.using(|database| {
             let (read, mut sum) = (database.begin_read()?, None);
             for (definition, ..) in TIERS {
@@ -111,12 +120,11 @@ impl ServedBook {
     }
 
     pub(crate) fn original(&self) -> io::Result<Original> {
-        let _database = self.open()?;
+        let database = self.open()?;
         if self.is_partial() {
             return Err(io::Error::other("these sums are partial"));
         }
-        let read = try_redb(|| Ok(_database.begin_read()?))?;
-        Ok(Original { read, _database, tier: 0, after: OwnedKey::default() })
+        Original::of(database)
     }
 
     /// An empty book beside this one, to take the pages of a copy.
