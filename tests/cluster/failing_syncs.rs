@@ -54,6 +54,42 @@ fn a_relay_on_which_only_syncs_fail_or_hang_says_so_and_serves_on() {
 }
 
 #[test]
+fn a_new_relay_of_an_empty_overlay_is_healthy_only_once_it_can_take_names() {
+    let mut overlay =
+        Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 2, 1));
+    let relays = ["core-0", "edge-0"];
+    overlay.prepare_faults(relays.map(|id| (id, "HANG_SYNCS_WHILE")));
+    // So that they open their folders with a good disk, and hear of the registry with a bad one.
+    let parents = ["registry-0", "origin-0", "origin-1", "origin-2"];
+    parents.iter().for_each(|id| overlay.pause(id).unwrap());
+    for id in relays {
+        overlay.wipe(id);
+        overlay.restart(id).unwrap();
+        eventually("it asks for rounds", || {
+            overlay.metrics(id).is_ok_and(|page| page.sum("follower_round_failures_total") > 0.0)
+        });
+    }
+    fs::write(overlay.path("broken"), "").unwrap();
+    parents.iter().for_each(|id| overlay.resume(id).unwrap());
+    for id in relays {
+        let rounds = || overlay.metrics(id).unwrap().sum("follower_rounds_total");
+        eventually("it has had rounds", || rounds() > 3.0);
+    }
+    let health = relays.map(|id| overlay.health_of(id));
+    let first_answer = || {
+        overlay.publish("/studio/early", b"early");
+        overlay.curl("edge-0", "/studio/early", &[]).0
+    };
+    assert!(!health.contains(&Health::Healthy), "{health:?}, and a name gets {}", first_answer());
+
+    fs::remove_file(overlay.path("broken")).unwrap();
+    relays.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    fs::write(overlay.path("broken"), "").unwrap();
+    overlay.publish("/studio/a", b"a");
+    assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 200);
+}
+
+#[test]
 fn every_role_answers_and_says_so_when_its_syncs_hang_from_its_first_second() {
     let mut overlay = Overlay::start_with(|plan| (plan.cores, plan.edges) = (1, 1));
     let nodes = ["registry-2", "core-0", "edge-0", "origin-0"];

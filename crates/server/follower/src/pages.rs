@@ -228,6 +228,8 @@ impl Pages {
         let observer = self.observer.clone();
         in_folder(&self.shared, move |shared| rewind(shared, &observer, era, from.as_deref()))
             .await?;
+        // If the registry has no entries, the catalogue is complete now.
+        crate::driver::publish(&self.shared, &mut self.shared.rounds.lock());
         Ok(false)
     }
 
