@@ -31,7 +31,10 @@ fn replay(archive: &Path) {
     let unpacked =
         Command::new("tar").arg("-xzf").arg(archive).arg("-C").arg(folder.path()).status();
     assert!(unpacked.unwrap().success());
-    let open = |name| State::open(&folder.path().join(name), operator().public()).unwrap();
+    // A change in the log counts only if it leads back to the overlay's own root key.
+    let owner = fs::read_to_string(folder.path().join("saved/owner")).unwrap();
+    let anchor = owner.split_whitespace().last().unwrap().parse().unwrap();
+    let open = |name| State::open(&folder.path().join(name), anchor).unwrap();
     let (saved, crashed) = (open("saved"), open("crashed"));
     assert!(crashed.ledger().catalogue.size == 0 && saved.ledger().catalogue.size > 20);
 
@@ -49,15 +52,20 @@ fn replay(archive: &Path) {
     };
     assert_eq!(summary(&crashed), summary(&saved), "{}", archive.display());
     assert_history_is_known(&crashed);
-    assert_every_name_has_a_record(&saved);
+    let is_derived = ["0.1.0", "0.2.0", "0.3.0", "0.3.1"]
+        .iter()
+        .any(|version| archive.ends_with(format!("{version}.tar.gz")));
+    assert_every_name_has_a_record(&saved, is_derived);
 }
 
-fn assert_every_name_has_a_record(state: &State) {
+/// A record that a migration has derived holds no statement of the publisher.
+fn assert_every_name_has_a_record(state: &State, is_derived: bool) {
     let all = Span::Prefix("/".to_owned());
     for known in state.read(|_, names| names.survey(&all, 0..u64::MAX, None)).unwrap().names {
         let record = state.read(|_, names| names.record(&known.binding.name)).unwrap().unwrap();
         let Entry::Bind(first) = state.catalogue().entry(known.first).unwrap() else { panic!() };
-        assert_eq!((record.key, record.position, record.statement), (first.key, known.first, None));
+        assert_eq!((record.key, record.position), (first.key, known.first));
+        assert_eq!(record.statement.is_none(), is_derived, "{}", known.binding.name);
     }
 }
 
@@ -83,7 +91,7 @@ fn the_records_of_earlier_versions_are_derived_and_outlast_a_new_backup() {
         drop(restored(folders[1].path(), &Vec::from_iter(image)[..]));
         let state = State::open(folders[1].path(), operator().public()).unwrap();
         assert_eq!(state.ledger().digest(), upgraded.ledger().digest());
-        assert_every_name_has_a_record(&state);
+        assert_every_name_has_a_record(&state, true);
 
         let members = state.read(|_, names| names.members(&name("/studio/1"), None)).unwrap();
         let files = members.names.iter().filter(|(_, membership)| *membership != Part);
