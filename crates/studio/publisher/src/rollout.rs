@@ -237,7 +237,13 @@ impl Rollout {
     pub async fn abort(&self) -> Result<State, RolloutError> {
         let Look { side, state, .. } = match self.look().await {
             Err(none @ RolloutError::NoRollout(_)) => {
-                return match self.ending().await? {
+                let mut ending = self.ending().await?;
+                // The earlier run may have died between its two writes.
+                if matches!(ending, Some(Ending::Aborted(_))) {
+                    self.stop_finishes().await;
+                    ending = self.ending().await?;
+                }
+                return match ending {
                     Some(Ending::Aborted(state)) => Ok(state),
                     Some(Ending::Finished(state)) => Err(RolloutError::Finished(state.release)),
                     None => Err(none),
@@ -246,14 +252,20 @@ impl Rollout {
             look => look?,
         };
         let has_closed = self.close(&side).await?;
-        // This entry stops a finish that has looked already.
-        if has_closed && let Err(error) = self.client.keep_channel(self.channel.clone()).await {
-            tracing::debug!("a finish that is under way is not stopped: {error}");
+        if has_closed {
+            self.stop_finishes().await;
         }
         if self.client.see_channel(&self.channel).await?.release.as_ref() == Some(&state.release) {
             return Err(self.not_under_way(&side, state.release));
         }
         if has_closed { Ok(state) } else { Err(RolloutError::Overtaken(self.channel.clone())) }
+    }
+
+    /// Logs an entry that stops every finish that has looked already.
+    async fn stop_finishes(&self) {
+        if let Err(error) = self.client.keep_channel(self.channel.clone()).await {
+            tracing::debug!("a finish that is under way is not stopped: {error}");
+        }
     }
 
     /// Moves the channel to the release, and ends the rollout. Gives how it stood.

@@ -260,3 +260,34 @@ fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_t
         }
     }
 }
+
+#[test]
+fn an_abort_that_was_killed_and_is_run_again_stops_a_finish_that_has_looked() {
+    let overlay = start();
+    let runtime = Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let studio = "studio".parse().unwrap();
+    let publisher = runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let held = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    for polls in 1.. {
+        overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
+        overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+        let mut step = pin!(held.finish());
+        let (signal, woken) = channel();
+        let waker = Waker::from(Arc::new(Signal(signal)));
+        for _ in 0..polls {
+            if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+                return;
+            }
+            woken.recv().unwrap();
+        }
+        // The finish has made its last write.
+        if channels(&overlay) == 1 {
+            return;
+        }
+        // The first write of an abort.
+        overlay.line(&format!("channel delete {SIDE} {CHANNEL}.ridgeline-share")).succeeds();
+        let is_aborted = overlay.line("rollout abort /studio/stable").code == 0;
+        assert_ne!(runtime.block_on(step).is_ok(), is_aborted, "after {polls} polls");
+    }
+}
