@@ -125,12 +125,18 @@ pub fn restore(
 ) -> io::Result<Summary> {
     own_record(identity)?;
     let (log, state) = open_empty(identity, data_dir)?;
-    let mut backup = BufReader::new(backup);
+    let mut backup = BufReader::new(backup).take(u64::MAX);
     let mut ledger = state.load_image(&mut backup)?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
-    let lacks_usage = !ServedBook::in_folder(data_dir).restore(backup)?;
+    let image_bytes = u64::MAX - backup.limit();
+    let lacks_usage = !ServedBook::in_folder(data_dir).restore(backup).map_err(|error| {
+        io::Error::other(format!(
+            "the part with the figures of `usage`: {error}. The rest is whole. To do without them, \
+             restore a copy that is cut with `head -c {image_bytes}`"
+        ))
+    })?;
     ledger.raised.level = LEVEL;
     ledger.pause_expiries();
     Ok(Summary { lacks_usage, ..begin_era(identity, &log, &state, ledger, permit)? })

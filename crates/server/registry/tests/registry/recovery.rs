@@ -29,6 +29,20 @@ impl Group {
 }
 
 #[tokio::test]
+async fn a_backup_whose_usage_is_damaged_is_restored_once_it_is_cut_as_the_error_says() {
+    let (mut group, mut backup) = (Group::start(1).await, Vec::new());
+    group.publish("/studio/a").await;
+    group.operator().backup(&mut backup).await.unwrap();
+    *backup.last_mut().unwrap() ^= 1;
+    group.wipe(0);
+    let (me, folder) = (identity(&group.replica_record(0)), group.folder(0));
+    let error = restore(&me, &folder, &backup[..], group.permit()).unwrap_err().to_string();
+    let length: usize = error.split_once("head -c ").unwrap().1.trim_matches('`').parse().unwrap();
+    let summary = restore(&me, &folder, &backup[..length], group.permit()).unwrap();
+    assert_eq!((summary.catalogue_entries, summary.lacks_usage), (1, true));
+}
+
+#[tokio::test]
 async fn a_backup_brings_back_its_moment_in_a_new_era() {
     let mut group = Group::start(3).await;
     group.commit(&group.key, &files(&group.key, "/studio/r", 4000)).await.unwrap();

@@ -4,7 +4,10 @@
 //! After [`MAGIC`] come frames like the image's, each with one [`Page`], up to the last. A frame with
 //! none says that the sums could not be read, which must not keep the state from being backed up.
 
+use std::fs;
 use std::io::{self, Read};
+
+use ridgeline_durable::if_present;
 
 use super::copying::Original;
 use super::{Page, ServedBook};
@@ -60,11 +63,17 @@ impl ServedBook {
             return Err(damaged());
         }
         let copy = self.begin_copy()?;
+        let has_sums = self.restore_pages(rest, &copy);
+        if_present(fs::remove_file(&copy.path))?;
+        has_sums
+    }
+
+    fn restore_pages(&self, mut rest: impl Read, copy: &Self) -> io::Result<bool> {
         while let Some(page) = read_frame::<Option<Page>>(&mut rest)? {
             copy.take_page(&page)?;
             if page.is_last() {
                 if self.offer().unwrap_or(None) <= copy.bytes()? {
-                    self.adopt(&copy)?;
+                    self.adopt(copy)?;
                 }
                 return Ok(true);
             }
@@ -109,6 +118,7 @@ mod tests {
         for ((new, _), bytes) in [(&empty, 25_000), (&behind, 25_000), (&ahead, 25_500)] {
             assert!(new.restore(&backup[..]).unwrap());
             assert_eq!(new.offer().unwrap(), Some(bytes));
+            assert!(!new.path.with_extension("copy").exists());
         }
         assert_eq!(empty.0.totals(None, 0).unwrap(), old.0.totals(None, 0).unwrap());
     }
@@ -126,7 +136,7 @@ mod tests {
     #[test]
     fn sums_that_cannot_be_read_are_left_out() {
         let [old, new] = [0, 0].map(book);
-        std::fs::create_dir(&old.0.path).unwrap();
+        fs::create_dir(&old.0.path).unwrap();
         assert!(!new.0.restore(&pieces(&old.0).concat()[..]).unwrap() && new.0.is_partial());
     }
 
