@@ -10,6 +10,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 |---|---|
 | [The edge's side of datagrams](datagram-edge.md) | Stands |
 | [Datagrams take turns by what they cost](datagram-turns.md) | Stands |
+| [A turn can end within a request](turns-within-requests.md) | Stands |
 | [The cost of a burst, and of a miss](burst-cost.md) | Stands |
 | [Level 2 of the data port: say it, so that nobody has to guess](data-port-level-2.md) | Stands |
 | [Transport: TCP for all bulk data](transport.md) | Stands in part |
