@@ -160,6 +160,7 @@ async fn waits_too(node: &Node, joined: &Joined, voter: &Member, handed: &Handed
 mod tests {
     use ridgeline_control::{Credential, Identity};
     use ridgeline_proof::testing::{operator, replica, seating, secret};
+    use ridgeline_proof::{Seat, Seating, SignedSeating};
 
     use super::*;
     use crate::metrics::Metrics;
@@ -182,7 +183,9 @@ mod tests {
         let node =
             Node::new(identity, replica(0), log, state, metrics, Default::default()).unwrap();
 
-        let change = Change::OfferSeating(seating(0, 2, &[0, 1]));
+        let departed = vec![Seat::of(&replica(2))];
+        let smaller = Seating { departed, ..Seating::clone(&seating(0, 2, &[0, 1])) };
+        let change = Change::OfferSeating(SignedSeating::sign(&operator(), smaller));
         assert!(note(&node, &change));
         node.memory.set_floor(Some(LogId::new(Vote::new(1, replica(2).id).leader_id, 9)));
         assert!(!note(&node, &change));

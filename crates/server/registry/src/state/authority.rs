@@ -170,7 +170,8 @@ pub(super) mod tests {
         let key = TestKey::new("studio", 0).row;
         let new_key = TestKey::new("studio", 1).row;
         let grant = thief.sign(&new_key.grant.peek_unverified().unwrap());
-        let alone = Seating::clone(&seating(0, 9, &[1]));
+        let departed = seating(0, 1, &[0, 2]).seats.clone();
+        let alone = Seating { departed, ..Seating::clone(&seating(0, 9, &[1])) };
         let before = state.ledger().digest();
         for forged in [
             Action::SetMember(expelled.clone()),
