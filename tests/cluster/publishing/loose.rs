@@ -213,6 +213,23 @@ fn a_file_is_left_to_a_writer_that_no_list_of_processes_shows() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: half of a file is published for good")]
+fn a_file_that_is_closed_between_two_writes_is_published_whole() {
+    use std::io::Write;
+
+    let overlay = start(&[]);
+    let each = || overlay.line("publish --each replays /studio/replays");
+    overlay.write("replays/running.dem", "the first half");
+    each().succeeds();
+    let reopened = fs::File::options().append(true).open(overlay.path("replays/running.dem"));
+    reopened.unwrap().write_all(b", and the second").unwrap();
+    each();
+    let published = overlay.get("/studio/replays/running.dem", &[]).unwrap();
+    assert_ne!(published, b"the first half", "known issue: half of a file is published for good");
+    assert_eq!(published, b"the first half, and the second");
+}
+
+#[test]
 fn no_odd_entry_of_a_folder_keeps_its_other_files_from_being_published() {
     use std::os::unix::ffi::OsStrExt;
 
