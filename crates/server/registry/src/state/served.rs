@@ -299,9 +299,28 @@ mod tests {
         assert!(since(100).is_empty() && book.totals(Some("other"), 0).unwrap().is_empty());
     }
 
-    /// redb answers so to all who share the file with a call that has met a full disk.
+    /// Runs the calling test in a process of its own, in which this returns false.
+    fn has_run_alone() -> bool {
+        const ALONE: &str = "RIDGELINE_TEST_ALONE";
+        if std::env::var_os(ALONE).is_some() {
+            return false;
+        }
+        let mut alone = std::process::Command::new("sh");
+        alone.args(["-c", r#"trap "" XFSZ; exec "$0" --exact "$1""#]).env(ALONE, "1");
+        alone.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
+        let output = alone.output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        assert!(said.contains("ok. 1 passed"), "{said}");
+        true
+    }
+
+    /// redb answers so to all who share the file with a call that has met a full disk. This runs alone,
+    /// since a child that another test is starting would hold the file's lock for a moment.
     #[test]
     fn sums_outlast_a_call_that_follows_a_failed_write() {
+        if has_run_alone() {
+            return;
+        }
         let folder = tempfile::tempdir().unwrap();
         let book = ServedBook::in_folder(folder.path());
         let rows = [(label("studio"), Item::Other, Amount { bytes: 10, downloads: 0 })];
@@ -320,14 +339,8 @@ mod tests {
     /// runs in one of its own.
     #[test]
     fn sums_outlast_a_disk_that_fills_during_a_commit() {
-        const ALONE: &str = "RIDGELINE_TEST_ALONE";
-        if std::env::var_os(ALONE).is_none() {
-            let mut alone = std::process::Command::new("sh");
-            alone.args(["-c", r#"trap "" XFSZ; exec "$0" --exact "$1""#]).env(ALONE, "1");
-            alone.arg(std::env::current_exe().unwrap()).arg(std::thread::current().name().unwrap());
-            let output = alone.output().unwrap();
-            let said = String::from_utf8_lossy(&output.stdout);
-            return assert!(said.contains("ok. 1 passed"), "{said}");
+        if has_run_alone() {
+            return;
         }
         let (now, core) = (20_000 * DAY, label("core-0"));
         let rows = [(label("studio"), Item::Other, Amount { bytes: 10, downloads: 0 })];
