@@ -2,7 +2,7 @@
 
 > [The manual](../docs/performance/flood.md) has today's figures.
 
-Up to the last section, these are of 0.3.1 unless stated. Trials then had no verdicts and no fresh edges, and most floods fell short of their rate.
+Up to the last two sections, these are of 0.3.1 unless stated. Trials then had no verdicts and no fresh edges, and most floods fell short of their rate.
 So they cannot be compared with today's rows. Figures that miss a goal are bold. Beside the share kept, the goals were that no download fails,
 p99 at most doubles, and a newcomer has its first byte within 2 s.
 
@@ -198,3 +198,27 @@ These ran on a host that often held the machine's cores back, so their peace is 
 |---|---|--:|--:|--:|--:|---|
 | `flood/cold` | 5 Gbit/s; 70% kept | 6.4; 5.2 | 81% | 0; 0 | 0.7; 0.3 | Met |
 | `region/spread` | 20 Gbit/s in peace; 95% kept | 24.0; 23.3 | 97% | 0; 0 | 0.2; 1.2 | Met |
+
+## Single runs shortly before 0.4.0
+
+These are rows of `ridgeline lab rows` on a Zen 3. Pairs are peace and attack. A *busy* run had a host that often held the cores back, so it settles nothing.
+
+| Row | Players | Goal under the flood | Gbit/s | Kept | Failed | Note |
+|---|---|---|--:|--:|--:|---|
+| `target/10000-http` | 10,000 real, plain HTTP | 17.5 Gbit/s, and 20 in peace | **18.6; 13.5** | 73% | 0; **56** | |
+| | | | 21.2; **12.6** | 60% | 0; **308** | Busy |
+| `target/800-http` | 800 real, plain HTTP | 19 Gbit/s, 90% | 23.4; 21.5 | 92% | 0; **1** | |
+| `flood/crowd-http` | 10,000 near, plain HTTP | 96 Gbit/s, 80% | Not run; **90.4** | | **1,128** | |
+| | | | 97.7; **78.7** | 81% | 0; **3,395** | Busy |
+| `flood/cold` | 16 near, empty cache | 5 Gbit/s, 70% | 6.4; 5.2 | 81% | 0; 0 | Busy, so peace was slow. [Earlier runs](../../journal/parents-queue.md#figures) kept **26-53%** |
+| `flood/cold-http` | The same, plain HTTP | 4.6 Gbit/s, 70% | 8.2; 5.1 | **63%** | 0; 0 | |
+| | | | 7.7; **3.7** | **49%** | 0; 0 | Busy |
+| `flood/cold-card` | 16 near, a queue for parents | 6.4 Gbit/s, 80% | Not run; **5.4** | | 0 | |
+| | | | 6.6; **4.4** | **67%** | 0; 0 | Busy |
+| `flood/core -- --via tcp` | 256 near, behind a core relay on two cores | 32 Gbit/s, 80% | 61.7; 41.3 | **67%** | 0; 0 | |
+| | | | 52.9; 32.8 | **62%** | 0; 0 | Busy |
+| `flood/core` | The same | The same | 24.8; **8.6** | **35%** | 0; 0 | Invalid: the host took up to 47% of the cores |
+| `region/one-flooded` | 800 real, plain HTTP | The region keeps 95% | 22.9; 19.0 | 98% | 0; **11** | Busy. The flood reached 2.7 million |
+| `region/spread` | The same, an eighth of the flood | 95% | 24.0; 23.3 | 97% | 0; 0 | Busy |
+
+In `flood/all-kinds` by TCP, relays of 0.3.1 kept 56% and 51%: 55.0 of 98.9 Gbit/s, and 49.5 of 97.6.
