@@ -45,4 +45,4 @@ With a tenth of the bytes cold, the flooded workers spend 70% of their time in t
 
 ## Beside 0.3.1
 
-COMPARISON
+[The target, beside 0.3.1](target-beside-0.3.1.md) has the runs.
