@@ -210,7 +210,7 @@ These are rows of `ridgeline lab rows` on a Zen 3. Pairs are peace and attack. A
 | `target/800-http` | 800 real, plain HTTP | 19 Gbit/s, 90% | 23.4; 21.5 | 92% | 0; **1** | |
 | `flood/crowd-http` | 10,000 near, plain HTTP | 96 Gbit/s, 80% | Not run; **90.4** | | **1,128** | |
 | | | | 97.7; **78.7** | 81% | 0; **3,395** | Busy |
-| `flood/cold` | 16 near, empty cache | 5 Gbit/s, 70% | 6.4; 5.2 | 81% | 0; 0 | Busy, so peace was slow. [Earlier runs](../../journal/parents-queue.md#figures) kept **26-53%** |
+| `flood/cold` | 16 near, empty cache | 5 Gbit/s, 70% | 6.4; 5.2 | 81% | 0; 0 | Busy, so peace was slow. [Earlier runs](parents-queue.md#figures) kept **26-53%** |
 | `flood/cold-http` | The same, plain HTTP | 4.6 Gbit/s, 70% | 8.2; 5.1 | **63%** | 0; 0 | |
 | | | | 7.7; **3.7** | **49%** | 0; 0 | Busy |
 | `flood/cold-card` | 16 near, a queue for parents | 6.4 Gbit/s, 80% | Not run; **5.4** | | 0 | |
