@@ -279,7 +279,14 @@ impl Group {
 
     pub async fn publish(&self, name: &str) -> Binding {
         let binding = file(&self.key, name, name.as_bytes());
-        self.commit(&self.key, std::slice::from_ref(&binding)).await.unwrap();
+        let commit = || self.commit(&self.key, std::slice::from_ref(&binding));
+        match commit().await {
+            // An election voids the challenge, and a publisher must then get new receipts.
+            Err(Error::Refused(ridgeline_registry_client::Refusal::StaleReceipts)) => {
+                commit().await.unwrap()
+            }
+            outcome => outcome.unwrap(),
+        }
         binding
     }
 
