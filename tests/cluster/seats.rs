@@ -205,6 +205,24 @@ fn a_folder_from_a_backup_takes_no_seat_from_a_replica_that_it_lacks() {
     assert_eq!(offered_seats(&overlay), ["registry-0"]);
 }
 
+/// Its expulsion names a key that nobody has, and its successor needs its vote.
+#[test]
+fn a_folder_from_a_backup_expels_a_leader_that_it_lacks() {
+    let mut overlay = start(1, 1);
+    let backup = FolderBackup::take(&overlay);
+    overlay.add_node("registry-1", "--role registry --region region-0");
+    wait_for_voters(&overlay, 2.0);
+    overlay.line("overlay drain registry-0 --force").succeeds();
+    wait_for_voters(&overlay, 1.0);
+    overlay.line("overlay resume registry-0").succeeds();
+    wait_for_voters(&overlay, 2.0);
+    backup.put_back(&overlay);
+
+    overlay.line("overlay expel registry-1 --force").succeeds();
+    wait_for_voters(&overlay, 1.0);
+    overlay.publish("/studio/a", b"a");
+}
+
 #[test]
 fn a_folder_from_a_backup_gives_an_expelled_replica_no_seat_again() {
     let overlay = start(4, 1);

@@ -247,12 +247,18 @@ impl Directory {
     /// An expelled replica is heard until it has lost its vote, since that change may need it.
     pub(crate) fn admits_replica(&self, credential: &Member) -> bool {
         let latest = self.latest(credential);
-        let votes = || self.state.ledger().membership.voter_ids().any(|id| id == latest.id);
-        let is_out = latest.is_expelled()
-            || self.is_unlisted(credential, |seating| seating.lists(credential));
+        let ledger = self.state.ledger();
+        let votes = ledger.membership.voter_ids().any(|id| id == latest.id);
+        let is_member = if latest.is_expelled() {
+            // A folder from a backup signs an expulsion with an earlier key, or one that nobody has.
+            let voter = ledger.membership.get_node(&latest.id);
+            votes && voter.is_some_and(|voter| has_same_or_later_key(credential, voter))
+        } else {
+            let is_unlisted = self.is_unlisted(credential, |seating| seating.lists(credential));
+            latest.key == credential.key && (votes || !is_unlisted)
+        };
         credential.role == Role::Registry
-            && latest.key == credential.key
-            && (!is_out || votes())
+            && is_member
             && !self.is_shunned(&latest.id)
             && !self.known.lock().removed.contains(&latest.id)
     }
@@ -278,11 +284,41 @@ impl Directory {
     }
 }
 
+/// Raft's membership learns of a new key a moment after the member table does.
+fn has_same_or_later_key(credential: &Member, voter: &Member) -> bool {
+    credential.key == voter.key || credential.serial > voter.serial && !credential.is_expelled()
+}
+
 #[cfg(test)]
 mod tests {
-    use ridgeline_proof::testing::{member, operator};
+    use ridgeline_proof::testing::{member, operator, replica, secret};
 
     use super::*;
+    use crate::raft::founding::first_ledger;
+    use crate::raft::seat;
+
+    #[test]
+    fn the_key_in_an_expulsion_does_not_decide_who_is_heard() {
+        let folder = tempfile::tempdir().unwrap();
+        let anchor = operator().public();
+        let state = Arc::new(State::open(folder.path(), anchor).unwrap());
+        let directory = Directory::new(anchor, state.clone());
+        let replaced = replica(1);
+        let voting = Member { key: secret("second").public(), serial: 2, ..replica(1) };
+        let later = Member { key: secret("third").public(), serial: 3, ..replica(1) };
+        let expulsion = Member { standing: Standing::Expelled, serial: 9, ..replaced.clone() };
+        let admitted =
+            || [&replaced, &voting, &later, &expulsion].map(|peer| directory.admits_replica(peer));
+
+        let mut ledger = first_ledger(&replica(0), &[replica(0), voting.clone()], None).unwrap();
+        ledger.set_member(expulsion.clone()).unwrap();
+        state.replace(ledger.clone()).unwrap();
+        assert_eq!(admitted(), [false, true, true, false]);
+
+        seat(&mut ledger, &replica(0).id, [replica(0)].into_iter());
+        state.replace(ledger).unwrap();
+        assert_eq!(admitted(), [false; 4]);
+    }
 
     /// It has heard of no seating since its expulsion.
     #[test]
