@@ -1,11 +1,13 @@
 //! Several edges of one region: who is asked for what.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use ridgeline_client::limits::STRIPE_ROUND_TRIPS_MIN;
 use ridgeline_client::{Client, Config, Error};
 use ridgeline_proof::Name;
+use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::testing::label;
-use ridgeline_wire::{Ask, Refusal};
+use ridgeline_wire::{Ask, Refusal, STRIPE_RUNS};
 
 use crate::edge::{TestEdge, block, client, config, fetch, honestly};
 use crate::overlay::{Overlay, SEGMENT};
@@ -58,7 +60,23 @@ async fn a_large_file_comes_by_stripes() {
     let overlay = Overlay::default();
     let ((_edges, config), (name, bytes)) =
         (region(&overlay, 6), overlay.publish("/studio/f", 64 << 20));
-    assert!(sources(&config, &name, &bytes).await.len() > 1);
+    let client = Client::new(config).unwrap();
+    let began = Instant::now();
+    let mut reader = client.get(&name).await.unwrap();
+    let first = reader.next().await.unwrap().unwrap().bytes;
+    let round_trip_max = began.elapsed();
+
+    // A download that is fast for its round trip stays with one edge, and a loaded machine makes the
+    // round trip long. This pause makes the download slow for any that the client can have measured.
+    let stripes = (bytes.len() / RUN_BYTES) as u32 / STRIPE_RUNS;
+    tokio::time::sleep(round_trip_max * STRIPE_ROUND_TRIPS_MIN * stripes).await;
+    let rest = reader.to_vec().await.unwrap();
+    assert!([&first[..], &rest].concat() == bytes);
+
+    let usage = client.usage();
+    let half_a_stripe = u64::from(STRIPE_RUNS / 2) * RUN_BYTES as u64;
+    let senders = usage.by_edge.iter().filter(|(_, sent)| *sent > half_a_stripe);
+    assert!(senders.count() > 1, "{usage:?}");
 }
 
 #[tokio::test]
