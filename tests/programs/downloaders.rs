@@ -1,6 +1,10 @@
-//! curl and aria2.
+//! curl, wget and aria2.
 
 use std::fs;
+use std::io::{self, Read};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::thread;
 
 use ridgeline_overlay::local::Tweak;
 use ridgeline_traffic::http::Certificate;
@@ -35,4 +39,73 @@ fn curl_resumes_a_download_over_https() {
     let fetched = output_of(curl.arg(format!("https://localhost:{port}/studio/pack.bin")));
     assert_eq!(fetched, (bytes.len() - 1_234_567).to_string());
     assert!(fs::read(overlay.path("pack.bin")).unwrap() == bytes);
+}
+
+/// The start of `pack.bin` is here, from a channel that has moved since. Also gives the old file.
+fn half_fetched_through_a_channel() -> (Overlay, Vec<u8>) {
+    let (overlay, old) = (overlay(), noise(1, 100_000));
+    fs::create_dir(overlay.path("build")).unwrap();
+    for (version, bytes) in [(1, &old), (2, &noise(2, 100_000))] {
+        fs::write(overlay.path("build/pack.bin"), bytes).unwrap();
+        overlay
+            .line(&format!("publish build /studio/{version} --channel /studio/stable"))
+            .succeeds();
+    }
+    fs::write(overlay.path("pack.bin"), &old[..40_000]).unwrap();
+    (overlay, old)
+}
+
+#[test]
+fn wget_resumes_by_a_releases_name_and_not_through_a_channel() {
+    let (overlay, old) = half_fetched_through_a_channel();
+    let resume = |name| {
+        let mut wget = program(&overlay, "wget");
+        let status = wget.args(["--no-config", "-qc", &url(&overlay, name)]).status().unwrap();
+        (status.success(), fs::read(overlay.path("pack.bin")).unwrap())
+    };
+    assert!(resume("/studio/stable/pack.bin") == (false, old[..40_000].to_vec()));
+    assert!(resume("/studio/1/pack.bin") == (true, old));
+}
+
+#[test]
+fn wget_stays_with_its_release_if_the_channel_moves_before_a_retry() {
+    let (overlay, _) = half_fetched_through_a_channel();
+    fs::remove_file(overlay.path("pack.bin")).unwrap();
+    let edge = url(&overlay, "").replace("http://", "");
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = format!("http://{}/studio/stable/pack.bin", proxy.local_addr().unwrap());
+    let ((say_cut, cut), (say_moved, moved)) = (mpsc::channel(), mpsc::channel::<()>());
+    // It cuts the first connection short, and holds the second until the channel has moved.
+    thread::spawn(move || {
+        for limit in [40_000, u64::MAX] {
+            let (near, far) = (proxy.accept().unwrap().0, TcpStream::connect(&edge).unwrap());
+            thread::scope(|scope| {
+                scope.spawn(|| io::copy(&mut &near, &mut &far));
+                let _ = io::copy(&mut (&far).take(limit), &mut &near);
+                let _ = near.shutdown(Shutdown::Both);
+            });
+            let _ = say_cut.send(());
+            let _ = moved.recv();
+        }
+    });
+    let mut wget = program(&overlay, "wget");
+    let mut wget = wget.args(["--no-config", "-q", "-t2", "-T60", &address]).spawn().unwrap();
+    cut.recv().unwrap();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    drop(say_moved);
+    assert!(wget.wait().unwrap().success());
+    assert!(fs::read(overlay.path("pack.bin")).unwrap() == noise(2, 100_000));
+}
+
+#[test]
+#[should_panic(expected = "known issue: curl joins two releases")]
+fn curl_joins_no_two_releases_when_it_resumes_through_a_channel() {
+    let (overlay, old) = half_fetched_through_a_channel();
+    let address = url(&overlay, "/studio/stable/pack.bin");
+    program(&overlay, "curl").args(["-fs", "-C", "-", "-O", &address]).status().unwrap();
+    let now = fs::read(overlay.path("pack.bin")).unwrap();
+    assert!(
+        old.starts_with(&now) || now == noise(2, 100_000),
+        "known issue: curl joins two releases"
+    );
 }

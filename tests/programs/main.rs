@@ -1,4 +1,4 @@
-//! Other people's programs against a real edge: curl, aria2, ffmpeg, Chromium, nginx and Varnish.
+//! Other people's programs against a real edge: curl, wget, aria2, ffmpeg, Chromium, nginx and Varnish.
 //! They must be installed, so these tests need the feature `program-tests`.
 
 mod browser;

@@ -10,8 +10,8 @@ use ridgeline_relay::Listed;
 
 use super::body::{Body, Piece};
 use super::content_type::{self, OCTETS};
-use super::range;
 use super::routes::{Response, bare, failure, set, status_of};
+use super::{range, wget};
 use crate::connection::Connection;
 
 /// Room for every header of a response, so that the map is allocated once.
@@ -33,6 +33,11 @@ pub(crate) async fn respond<B>(
     }
     if lists(headers, header::IF_NONE_MATCH, &etag, true) == Some(true) {
         return Ok(cacheable(StatusCode::NOT_MODIFIED, etag));
+    }
+    if *asked != file.name
+        && let Some(answer) = wget::divert(request, &file.name)
+    {
+        return answer;
     }
     let unchanged = headers.get(header::IF_RANGE).is_none_or(|validator| *validator == *etag);
     let asked_ranges = text(headers, header::RANGE).filter(|_| is_get && unchanged);
@@ -127,7 +132,7 @@ fn lists(headers: &HeaderMap, name: HeaderName, etag: &str, weak_counts: bool) -
     }))
 }
 
-fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
+pub(super) fn text(headers: &HeaderMap, name: HeaderName) -> Option<&str> {
     headers.get(name)?.to_str().ok()
 }
 

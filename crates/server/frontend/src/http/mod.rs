@@ -11,6 +11,7 @@ mod resolve;
 mod routes;
 mod ticket;
 mod waiters;
+mod wget;
 
 use std::cell::Cell;
 use std::convert::Infallible;

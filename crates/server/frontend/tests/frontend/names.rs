@@ -60,6 +60,40 @@ fn a_channel_can_be_read_and_followed() {
 }
 
 #[test]
+fn only_wget_is_redirected_or_refused_through_a_channel() {
+    let edge = Edge::start();
+    let bytes = edge.publish("/studio/v1/a", 100);
+    edge.publish("/studio/v1/empty", 0);
+    edge.shelf.state().point("/studio/stable", "/studio/v1");
+    edge.shelf.state().point("/studio/latest", "/studio/v1/a");
+    let (wget, rest) = ("User-Agent: Wget/1.21.3", "Range: bytes=40-");
+    let same = format!("If-Match: \"{}\"", ridgeline_proof::Hash::of(&bytes));
+    for (path, headers, status) in [
+        ("/studio/stable/a", &[wget, rest][..], 428),
+        ("/studio/latest", &[wget, rest], 428),
+        // wget would take the usual answers to these to mean that it has the whole file.
+        ("/studio/stable/a", &[wget, "Range: bytes=100-"], 428),
+        ("/studio/stable/empty", &[wget, rest], 428),
+        ("/studio/stable/a", &[wget, rest, "If-Range: \"other\""], 428),
+        ("/studio/stable/a", &[wget, rest, "If-Match: \"other\""], 412),
+        ("/studio/stable/a", &[wget, rest, &same], 206),
+        ("/studio/stable/a", &[wget], 302),
+        ("/studio/stable/a", &[wget, "Range: bytes=0-9"], 302),
+        ("/studio/v1/a", &[wget, rest], 206),
+        ("/studio/stable/a", &["User-Agent: Wget", rest], 428),
+        ("/studio/stable/a", &["User-Agent: wget2/1.99.1", rest], 206),
+        ("/studio/stable/a", &["User-Agent: Wget/2.2.0", rest], 206),
+        ("/studio/stable/a", &["User-Agent: Lavf/61.7.100", rest], 206),
+    ] {
+        assert_eq!(edge.get(path, headers).status, status, "{path} {headers:?}");
+    }
+    edge.publish("/studio/v1/50% é#", 10);
+    let moved = edge.get("/studio/stable/50%25%20%C3%A9%23?ticket=a%2Bb", &[wget]);
+    assert_eq!(moved.header("location"), "/studio/v1/50%25%20%C3%A9%23?ticket=a%2Bb");
+    assert_eq!(moved.header("cache-control"), "no-store");
+}
+
+#[test]
 fn an_old_round_does_not_answer_for_a_channel() {
     let edge = Edge::start();
     edge.publish("/studio/v1/a", 10);
