@@ -60,15 +60,22 @@ The price is room: a player who joins a beta that has neither `--game` nor `--de
 ## As root
 
 The first version gave the owner whatever was root's in the install's own folders when a call ended. A killed call left staged files that the owner could not write,
-and the owner could be given any file of root's that they were able to move there. Now each thing is given away as it is made, through its handle.
+and the owner could be given any file of root's that they were able to move there. The second gave each thing away as it was made, through its handle.
 
 The owner could also link a folder, or `.ridgeline`, to any place, or write rows such as `/etc` into the record, and root then replaced or deleted files there.
 
 | Option | Why it lost or won |
 |---|---|
-| Become the owner | It ends every such trick. But a library cannot change its process's user, and an install that root made with 0.3.1 in a user's folder has only root's files |
-| Open every path from a folder's handle, and follow no link | It ends them too, and would change every call on the disk. Not built |
-| Follow a link only to a folder of whoever may have made it, and drop rows that leave the install | Chosen. It does not stop an owner who swaps a folder while the call runs |
+| The command becomes the owner, and the library refuses | Chosen, after it was first passed over. The kernel ends every such trick, and nothing is given away. But a launcher that runs as root is refused in a user's folder, and an install that root made there with 0.3.1 needs a `chown` |
+| Open every path from a folder's handle, and follow no link | Players do link folders to other disks, so [the experiment](../experiments/guarded-links/README.md) judged each link. It changed every call on the disk, and had two ways round it |
+| `setfsuid` on the library's threads | Not built. The work runs on the host's tokio and rayon pools, and a thread that they start meanwhile would inherit the identity for good |
+| Follow a link only to a folder of whoever may have made it, and drop rows that leave the install | Built first, and the rows are still dropped. It did not stop an owner who swaps a folder while the call runs |
+
+The owner is whoever owns any folder or link on the way, since the owner of `/home/ann` can replace a folder of root's in it.
+Their groups come from their account, because a plain `chown` leaves a folder in root's group. Owners that a user namespace does not map are ignored: under `unshare -r`, even `/` has one.
+
+Modes are not judged. Refusing every folder that others may write would refuse root on a disk that is mounted with mode 777, and in a container's scratch volume.
+So a user whom root lets write in its own install can still misdirect it.
 
 ## In a container
 

@@ -4,6 +4,7 @@ mod commands;
 mod context;
 mod exit;
 mod fleet;
+mod identity;
 #[cfg(all(unix, feature = "lab"))]
 mod lab;
 mod listing;

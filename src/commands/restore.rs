@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::update::failed;
 use crate::context::Context;
+use crate::identity;
 use crate::output::Report;
 
 #[derive(clap::Args)]
@@ -20,6 +21,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
+    identity::become_owner_of(&args.dir)?;
     let Some(path) = args.path else {
         let files = replaced_files(&args.dir).map_err(failed)?;
         let lines =

@@ -1,5 +1,6 @@
 //! `ridgeline update`, and what `verify` and `get` of a release share with it.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Instant;
 
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 use super::get::PlayerArgs;
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::identity;
 use crate::output::{Report, progress_bar};
 
 #[derive(clap::Args)]
@@ -124,12 +126,14 @@ pub struct Done {
     travel: Value,
 }
 
-/// Makes one call on the install in `folder`, with a progress bar.
+/// Makes one call on the install in `folder`, with a progress bar. Root does so as the install's owner,
+/// so it must have read its config and secrets by now.
 pub async fn carry_out(
     client: &Client,
     folder: &Path,
     call: impl AsyncFnOnce(Install) -> Result<Outcome>,
 ) -> Result<Done> {
+    identity::become_owner_of(folder)?;
     let began = Instant::now();
     let bar = progress_bar("");
     let show = move |Progress { step, done, total }| {
@@ -163,6 +167,12 @@ pub fn failed(error: Error) -> anyhow::Error {
         }
         Error::Manifest(ManifestError::NoSecret) => {
             exit.because(anyhow!("{error}; give it with --secret"))
+        }
+        Error::Disk { ref cause, .. } if cause.kind() == ErrorKind::PermissionDenied => {
+            match identity::advice() {
+                Some(advice) => exit.because(anyhow!("{error}; {advice}")),
+                None => exit.because(error),
+            }
         }
         error => exit.because(error),
     }

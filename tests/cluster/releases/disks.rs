@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::player::{kept, update_meanwhile};
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, small, versions};
-use crate::common::{BINARY, Mount, Outcome, Overlay, noise, run, text};
+use crate::common::{BINARY, Mount, Outcome, Overlay, eventually, noise, run, text};
 
 #[test]
 fn an_install_spans_mounts_and_each_stages_its_own_files() {
@@ -313,6 +313,7 @@ fn root_gives_away_and_overwrites_no_file_that_the_installs_owner_has_planted() 
     let own = overlay.path("game/.ridgeline");
     fs::remove_file(own.join("install.lock")).unwrap();
     make(&own, &moved.map(|path| (path, file("root's"))));
+    run("chown", &["61001", text(&own.join("chain")), text(&own.join("preload-1"))]);
     let opened = moved.map(|path| fs::File::open(own.join(path)).unwrap());
     make(&overlay.path("etc"), &[("linked", file("root's")), ("pointed at", file("root's"))]);
     let staged = |path: &str| own.join("stage").join(&Hash::of(path.as_bytes()).to_string()[..32]);
@@ -342,13 +343,107 @@ fn root_follows_a_players_link_only_to_a_folder_of_the_players() {
         run("chown", &["-R", "0:0", text(&target)]);
         let before = listing(&target);
         overlay.release(version, &[("data/a", file(version))]);
-        for line in ["update /studio/stable game", "verify game"] {
-            assert!(overlay.line(line).fails_with(1).contains("root does not follow"));
-            assert_eq!(listing(&target), before);
-        }
+        let error = overlay.line("update /studio/stable game").fails_with(1);
+        assert!(error.contains("root works here as user 61001"), "{error}");
+        // With nothing to repair it may pass, as it would for the owner.
+        overlay.line("verify game");
+        assert_eq!(listing(&target), before);
 
         run("chown", &["-R", "61001:61000", text(&target)]);
         overlay.update();
         assert_eq!(fs::read_to_string(overlay.path("game/data/a")).unwrap(), version);
     }
+}
+
+/// Has release 1 in `game`, and release 2 on the channel. `root's` is a copy of `game/data`.
+fn one_release_behind() -> Overlay {
+    let overlay = small();
+    overlay.release("1", &[("data/pack", file("1")), ("z", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("data/new", file("2")), ("data/pack", file("1")), ("z", file("2"))]);
+    run("cp", &["-a", text(&overlay.path("game/data")), text(&overlay.path("root's"))]);
+    overlay
+}
+
+/// Whether root's folder stays as it is, if a link to it takes the place of `game/data` among the renames.
+fn survives_a_swap(overlay: &Overlay) -> bool {
+    let before = listing(&overlay.path("root's"));
+    // The update says there that it has paused.
+    run("chmod", &["1777", text(&overlay.path(""))]);
+    let mut update = overlay.faulty_update("PAUSE_AT", "game/data/new");
+    // It could otherwise notice at its end, and take back what it did.
+    let mut update = update.env("KILL_AT", "game/z").spawn().unwrap();
+    eventually("the update has paused", || overlay.path("paused").exists());
+    fs::rename(overlay.path("game/data"), overlay.path("game/away")).unwrap();
+    std::os::unix::fs::symlink(overlay.path("root's"), overlay.path("game/data")).unwrap();
+    fs::remove_dir(overlay.path("paused")).unwrap();
+    update.wait().unwrap();
+    listing(&overlay.path("root's")) == before
+}
+
+#[test]
+fn an_owner_who_swaps_a_folder_for_a_link_during_an_update_does_not_misdirect_root() {
+    let overlay = one_release_behind();
+    // Root's group must be given up too, though the install is left in it.
+    run("chown", &["-R", "61001", text(&overlay.path("game"))]);
+    run("chmod", &["g+w", text(&overlay.path("root's"))]);
+    assert!(survives_a_swap(&overlay));
+}
+
+#[test]
+#[should_panic(expected = "known issue: root is misdirected")]
+fn a_user_whom_root_lets_write_in_its_own_install_does_not_misdirect_it() {
+    let overlay = one_release_behind();
+    run("chmod", &["a+w", text(&overlay.path("game"))]);
+    assert!(survives_a_swap(&overlay), "known issue: root is misdirected");
+}
+
+#[test]
+fn the_library_refuses_root_in_another_users_install() {
+    let overlay = one_release_behind();
+    run("chown", &["-R", "61001:61000", text(&overlay.path("game"))]);
+    let outcome = update_meanwhile(&overlay, || {});
+    assert!(matches!(outcome, Err(Error::OtherOwner { user: 61001, .. })), "{outcome:?}");
+    overlay.assert_installed("1");
+    assert_eq!(owned_by_root(&overlay.path("game")), [] as [PathBuf; 0]);
+}
+
+#[test]
+fn root_works_as_whoever_owns_the_way_to_an_install() {
+    let overlay = one_release_behind();
+    let home = overlay.path("home");
+    let update = |folder: &str| overlay.line(&format!("update {CHANNEL} {folder}"));
+    fs::create_dir(&home).unwrap();
+    run("chown", &["61001:61000", text(&home)]);
+    std::os::unix::fs::symlink("home", overlay.path("link")).unwrap();
+    for folder in ["home/games/first", "link/second", "root's/../home/third"] {
+        update(folder).succeeds();
+    }
+    assert_eq!(owned_by_root(&home), [] as [PathBuf; 0]);
+
+    // The link and its target are root's, but the user can replace the link.
+    std::os::unix::fs::symlink("../game", home.join("out")).unwrap();
+    assert!(update("home/out").fails_with(1).contains("root works here as user 61001"));
+    overlay.assert_installed("1");
+
+    // Version 0.3.1 left all of such an install to root.
+    fs::rename(overlay.path("game"), home.join("game")).unwrap();
+    let before = listing(&home.join("game"));
+    assert!(update("home/game").fails_with(1).contains("chown -R 61001"));
+    run("chown", &["-R", "61002", text(&home.join("game"))]);
+    assert!(update("home/game").fails_with(1).contains("run this as the install's owner"));
+    assert_eq!(listing(&home.join("game")), before);
+    run("chown", &["-R", "61001", text(&home.join("game"))]);
+    assert_eq!(update("home/game").succeeds()["release"], "/studio/2");
+}
+
+#[test]
+fn root_follows_no_link_from_its_own_install_to_a_users_folder() {
+    let overlay = one_release_behind();
+    fs::rename(overlay.path("game/data"), overlay.path("theirs")).unwrap();
+    std::os::unix::fs::symlink(overlay.path("theirs"), overlay.path("game/data")).unwrap();
+    run("chown", &["61001", text(&overlay.path("theirs"))]);
+    assert!(overlay.line("update /studio/stable game").fails_with(1).contains("user 61001 owns"));
+    run("chown", &["0", text(&overlay.path("theirs"))]);
+    overlay.update();
 }

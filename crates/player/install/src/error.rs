@@ -101,12 +101,17 @@ pub enum Error {
     /// A folder that the player moved and linked is not where the link says.
     #[error("{0} links to a folder that is missing; bring it back, or delete the link")]
     BrokenLink(PathBuf),
-    /// The caller is root, and a link that another user may have made leads to a folder that is not theirs.
+    /// The caller is root, and another user owns a folder or link on the way to the install's files.
     #[error(
-        "{0} links to another user's folder, so root does not follow it; \
-         run this as the install's owner, or give them that folder"
+        "user {user} owns {path} and could misdirect root from there; \
+         run this as the install's owner, or give root that path and all in it"
     )]
-    ForeignLink(PathBuf),
+    OtherOwner {
+        /// The folder or link.
+        path: PathBuf,
+        /// Its owner's id.
+        user: u32,
+    },
     /// The install is damaged, and its release can no longer be downloaded.
     #[error("{path} is damaged, and {release} is retired; an update will mend it")]
     Retired {

@@ -94,6 +94,7 @@ pub use finder::{Address, Finder, Found};
 pub use install::Install;
 pub use installed::{Installed, installed};
 pub use outcome::Outcome;
+pub use ownership::{PathOwner, other_owners};
 pub use parts::{PartInfo, PartList};
 #[doc(hidden)]
 pub use preload::{Blob, Note, RecordHeader, Subject};

@@ -7,7 +7,6 @@ use std::path::Path;
 use ridgeline_proof::Hash;
 
 use crate::error::{Error, at};
-use crate::ownership;
 
 /// Held until it is dropped.
 #[derive(Debug)]
@@ -54,7 +53,7 @@ impl Drop for Lock {
 
 /// NFS locks only a file that is open for writing, but other disks also lock another user's.
 fn open(path: &Path) -> io::Result<File> {
-    match ownership::create_file(path) {
+    match File::create_new(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             File::options().read(true).write(true).open(path).or_else(|_| File::open(path))
         }

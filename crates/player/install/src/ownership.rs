@@ -1,126 +1,101 @@
-//! Makes an install's files and folders. What root makes goes to the owner of the folder that holds it,
-//! who could not otherwise update the install. Where that fails, as on a disk without owners, it stays root's.
+//! Keeps root out of installs that another user controls.
 //!
-//! A thing is given away as it is made, and through its handle. So a kill leaves nothing of root's,
-//! and a file of root's that the owner has moved or linked into the install is never given away.
+//! Whoever owns a folder or link on the way to an install can swap what follows it for a link, at any
+//! moment. No check of paths wins that race, so the work must be done as that user, whom the kernel confines.
 
-use std::fs::{self, File};
-use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-/// As [`File::create_new`].
-pub(crate) fn create_file(path: &Path) -> io::Result<File> {
-    #[cfg(unix)]
-    if let Some(folder) = unix::UsersFolder::holding(path) {
-        return folder.create_file();
-    }
-    File::create_new(path)
+use crate::error::Error;
+
+/// A user other than root who owns a folder or link on the way to an install.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct PathOwner {
+    /// The user's id.
+    pub user: u32,
+    /// The last thing on the way that is theirs.
+    pub path: PathBuf,
+    /// The id of its group.
+    pub group: u32,
 }
 
-/// As [`fs::create_dir`].
-pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
-    #[cfg(unix)]
-    if let Some(folder) = unix::UsersFolder::holding(path) {
-        return folder.create_folder();
-    }
-    fs::create_dir(path)
-}
-
-/// As [`fs::create_dir_all`].
-pub(crate) fn create_folders(path: &Path) -> io::Result<()> {
-    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
-    for folder in Vec::from_iter(path.ancestors().take_while(is_missing)).into_iter().rev() {
-        match create_folder(folder) {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists && folder.is_dir() => {}
-            created => created?,
-        }
-    }
-    Ok(())
-}
-
-/// Opens or makes a file, and keeps what it holds.
-pub(crate) fn open_to_write(path: &Path) -> io::Result<File> {
-    #[cfg(unix)]
-    if let Some(folder) = unix::UsersFolder::holding(path) {
-        match folder.create_file() {
-            Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-            created => return created,
-        }
-    }
-    File::options().write(true).create(true).truncate(false).open(path)
-}
-
-/// Whether to follow `link`, which leads out of the install at `root`. Whoever can put a link there could
-/// otherwise have root change any folder. So root goes only to a folder of theirs.
+/// The users who could misdirect this process in `folder`, which need not exist. There are none unless
+/// it runs as root. If there is one, only a process of that user can update the folder. Blocks.
 #[cfg_attr(not(unix), expect(unused_variables))]
-pub(crate) fn may_follow(root: &Path, link: &Path) -> io::Result<bool> {
+pub fn other_owners(folder: &Path) -> Result<Vec<PathOwner>, Error> {
     #[cfg(unix)]
-    if rustix::process::geteuid().is_root() {
-        use std::os::unix::fs::MetadataExt;
-
-        let holder = ridgeline_durable::folder_of(link);
-        let makers = [root.metadata()?, holder.metadata()?, link.symlink_metadata()?];
-        let owner = link.metadata()?.uid();
-        return Ok(makers.iter().all(|maker| maker.uid() == 0 || maker.uid() == owner));
+    if rustix::process::geteuid().is_root() && !folder.as_os_str().is_empty() {
+        return unix::owners(folder).map_err(crate::error::at(folder));
     }
-    Ok(true)
+    Ok(Vec::new())
 }
 
-/// Windows gives a new file its folder's permissions, and needs none of this.
+/// Fails if `folder` has [`other_owners`].
+pub(crate) fn check(folder: &Path) -> Result<(), Error> {
+    match other_owners(folder)?.pop() {
+        Some(PathOwner { user, path, .. }) => Err(Error::OtherOwner { path, user }),
+        None => Ok(()),
+    }
+}
+
 #[cfg(unix)]
 mod unix {
-    use std::ffi::OsStr;
-    use std::fs::File;
-    use std::io;
-    use std::os::fd::OwnedFd;
-    use std::path::Path;
+    use std::fs;
+    use std::io::{self, ErrorKind};
+    use std::os::unix::fs::MetadataExt;
+    use std::path::{self, Component, Path, PathBuf};
 
-    use ridgeline_durable::folder_of;
-    use rustix::fs::{Dir, Gid, Mode, OFlags, Uid, fchown, fstat, mkdirat, open, openat};
+    use super::PathOwner;
+    use crate::limits::LINKS_FOLLOWED_MAX;
 
-    const FOLDER: OFlags = OFlags::RDONLY.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
-
-    /// Another user's folder, in which root is to make `name`. It is kept open, so that no link that is
-    /// made meanwhile can lead into a folder of someone else's.
-    pub(super) struct UsersFolder<'a> {
-        folder: OwnedFd,
-        name: &'a OsStr,
-        owner: Uid,
-        group: Gid,
+    /// Resolves `folder` from the top, as the kernel does. So each step is taken in a folder that is
+    /// root's, or whose owner has been noted.
+    pub fn owners(folder: &Path) -> io::Result<Vec<PathOwner>> {
+        let mut owners = Vec::<PathOwner>::new();
+        let mut rest = path::absolute(folder)?;
+        'links: for _ in 0..=LINKS_FOLLOWED_MAX {
+            let mut here = PathBuf::new();
+            let mut parts = rest.components();
+            while let Some(part) = parts.next() {
+                if part == Component::ParentDir {
+                    here.pop();
+                    continue;
+                }
+                here.push(part);
+                let found = match here.symlink_metadata() {
+                    Err(error) if is_absent(&error) => continue,
+                    found => found?,
+                };
+                if found.uid() != 0 && is_mapped(found.uid()) {
+                    owners.retain(|owner| owner.user != found.uid());
+                    let path = here.clone();
+                    owners.push(PathOwner { user: found.uid(), path, group: found.gid() });
+                }
+                if found.is_symlink() {
+                    let target = here.read_link()?;
+                    here.pop();
+                    rest = here.join(target).join(parts.as_path());
+                    continue 'links;
+                }
+            }
+            return Ok(owners);
+        }
+        Err(rustix::io::Errno::LOOP.into())
     }
 
-    impl<'a> UsersFolder<'a> {
-        /// `None` unless we are root, and the folder is not.
-        pub fn holding(path: &'a Path) -> Option<Self> {
-            let name = path.file_name().filter(|_| rustix::process::geteuid().is_root())?;
-            let folder = open(folder_of(path), FOLDER, Mode::empty()).ok()?;
-            let found = fstat(&folder).ok().filter(|found| found.st_uid != 0)?;
-            let owner = Uid::from_raw(found.st_uid);
-            Some(Self { folder, name, owner, group: Gid::from_raw(found.st_gid) })
-        }
+    fn is_absent(error: &io::Error) -> bool {
+        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
+    }
 
-        pub fn create_file(&self) -> io::Result<File> {
-            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-            let file = openat(&self.folder, self.name, flags, Mode::from_raw_mode(0o666))?;
-            self.give(&file);
-            Ok(file.into())
-        }
-
-        pub fn create_folder(&self) -> io::Result<()> {
-            mkdirat(&self.folder, self.name, Mode::from_raw_mode(0o777))?;
-            let made = openat(&self.folder, self.name, FOLDER | OFlags::NOFOLLOW, Mode::empty())?;
-            // The owner may have put another in its place. An empty one they could have replaced anyway.
-            let is_empty = Dir::read_from(&made)?.all(|entry| {
-                entry.is_ok_and(|entry| matches!(entry.file_name().to_bytes(), b"." | b".."))
-            });
-            if is_empty {
-                self.give(&made);
+    /// In a user namespace, as under `unshare -r`, the real root's folders show an owner who does not
+    /// exist there. Its own root is an ordinary user to them.
+    fn is_mapped(user: u32) -> bool {
+        let Ok(map) = fs::read_to_string("/proc/self/uid_map") else { return true };
+        map.lines().any(|line| {
+            match Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>))[..] {
+                [first, _, count] => (first..first + count).contains(&user.into()),
+                _ => true,
             }
-            Ok(())
-        }
-
-        fn give(&self, made: &OwnedFd) {
-            let _ = fchown(made, Some(self.owner), Some(self.group));
-        }
+        })
     }
 }

@@ -21,10 +21,10 @@ use crate::changes::{Changes, Fate};
 use crate::error::{Error, at};
 use crate::found::{Disk, Found};
 use crate::record::{read_manifest, read_or_default};
+use crate::request;
 use crate::site::{REPLACED, Site, create_anew, replace_file};
 use crate::stage::{Layout, Method};
 use crate::volume::set_executable;
-use crate::{ownership, request};
 
 const FORMAT: u8 = 1;
 
@@ -173,7 +173,7 @@ impl Store {
         self.latest += 1;
         let path = self.path("chunks");
         let write = || {
-            ownership::create_folders(&self.folder)?;
+            fs::create_dir_all(&self.folder)?;
             sync_folder(folder_of(&self.folder))?;
             write_chunks(&path, &batch.chunks, sources)
         };

@@ -15,12 +15,12 @@ use tokio_util::sync::CancellationToken;
 use crate::call::{Call, Mode, Options, Trust};
 use crate::error::Error;
 use crate::limits::MOVES_FOLLOWED_MAX;
-use crate::notice;
 use crate::outcome::Outcome;
 use crate::progress::Watcher;
 use crate::record::Record;
 use crate::rollout::{Assigned, release_for};
 use crate::site::Site;
+use crate::{notice, ownership};
 
 /// The release that a call is about.
 pub(crate) enum Target {
@@ -44,6 +44,8 @@ impl Request {
         if self.options.folder.as_os_str().is_empty() {
             return Err(Error::EmptyPath);
         }
+        let folder = self.options.folder.clone();
+        blocking(move || ownership::check(&folder)).await?;
         let _timer = self.options.client.time(Activity::Storing);
         let began = Instant::now();
         for _ in 0..MOVES_FOLLOWED_MAX {

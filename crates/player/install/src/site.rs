@@ -19,7 +19,7 @@ use crate::inode::identity;
 use crate::kept::{Base, Kept, KeptManifest};
 use crate::limits::EARLY_MANIFEST_BYTES_MAX;
 use crate::lock::Lock;
-use crate::ownership::{create_file, create_folders, may_follow};
+use crate::ownership;
 use crate::preload;
 use crate::progress::Bookmark;
 use crate::record::{FIRST_FORMAT_FILES, Record};
@@ -54,19 +54,24 @@ pub(crate) struct Site {
 
 impl Site {
     pub fn open(root: &Path, turn: Turn) -> Result<Self, Error> {
+        ownership::check(root)?;
         let mut site = Self::view(root);
         let own = site.own.clone();
+        fs::create_dir_all(root).map_err(at(&own))?;
+        // In a folder such as /tmp, another user may have made it just before.
+        ownership::check(root)?;
         if !own.exists() {
-            // A new install is its maker's, wherever it is.
-            fs::create_dir_all(root).and_then(|()| create_folders(&own)).map_err(at(&own))?;
+            fs::create_dir_all(&own).map_err(at(&own))?;
         }
         if own.is_symlink() {
-            check_link(root, &own)?;
+            check_link(&own)?;
         }
         clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
         let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
         site.lock = Some((lock, turn));
-        site.clear_strays().and_then(|()| create_folders(&site.first.stage())).map_err(at(&own))?;
+        site.clear_strays()
+            .and_then(|()| fs::create_dir_all(site.first.stage()))
+            .map_err(at(&own))?;
         Ok(site)
     }
 
@@ -236,7 +241,7 @@ impl Site {
 
     /// Makes one of our own folders, and checks that it has room for so many bytes.
     pub fn make_room(&self, folder: &Path, needed: u64) -> Result<(), Error> {
-        create_folders(folder).map_err(at(folder))?;
+        fs::create_dir_all(folder).map_err(at(folder))?;
         let free = free_space(folder);
         if needed > free {
             let disk = |path: &Path| identity(path).map(|(disk, _)| disk);
@@ -264,7 +269,7 @@ impl Site {
             !parents.any(blocked) && to.symlink_metadata().is_err()
         };
         let to = homes.find(is_free).expect("the numbers never end").join(path);
-        create_folders(folder_of(&to))?;
+        fs::create_dir_all(folder_of(&to))?;
         Ok(to)
     }
 
@@ -293,15 +298,12 @@ impl Drop for Site {
     }
 }
 
-/// Fails unless `link`, which stands for a folder of the install at `root`, can and may be followed.
-pub(crate) fn check_link(root: &Path, link: &Path) -> Result<(), Error> {
+/// Fails unless `link`, which stands for a folder of an install, can and may be followed.
+pub(crate) fn check_link(link: &Path) -> Result<(), Error> {
     if !link.is_dir() {
         return Err(Error::BrokenLink(link.into()));
     }
-    if !may_follow(root, link).map_err(at(link))? {
-        return Err(Error::ForeignLink(link.into()));
-    }
-    Ok(())
+    ownership::check(link)
 }
 
 /// The free bytes on the disk that holds `folder`, or would. Some disks cannot say, or say that they
@@ -315,7 +317,12 @@ pub(crate) fn free_space(folder: &Path) -> u64 {
 /// Makes an empty file with the umask's mode. One that is there may be another user's, so it goes.
 pub(crate) fn create_anew(path: &Path) -> io::Result<File> {
     if_present(fs::remove_file(path))?;
-    create_file(path)
+    File::create_new(path)
+}
+
+/// Opens or makes a file, and keeps what it holds.
+pub(crate) fn open_to_write(path: &Path) -> io::Result<File> {
+    File::options().write(true).create(true).truncate(false).open(path)
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {

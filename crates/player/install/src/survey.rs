@@ -145,7 +145,7 @@ impl<'a> Disk<'a> {
         if !target.has_root() && up <= path.matches('/').count() {
             return Ok(false);
         }
-        check_link(root, &full)?;
+        check_link(&full)?;
         *found = Found::Folder;
         Ok(true)
     }

@@ -12,11 +12,11 @@ use ridgeline_release::{Content, Places, placed};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::in_place::UndoLog;
+use crate::layers;
 use crate::replaced::write_chunks;
 use crate::site::{Site, create_anew};
 use crate::stage::dropped;
 use crate::volume::{Volume, clear_unless, set_executable};
-use crate::{layers, ownership};
 
 enum Done<'a> {
     Renamed {
@@ -181,7 +181,7 @@ impl<'a> Undo<'a> {
     }
 
     pub fn make_folder(&mut self, path: &Path) -> io::Result<()> {
-        ownership::create_folder(path).map(|()| self.done.push(Done::MadeFolder(path.into())))
+        fs::create_dir(path).map(|()| self.done.push(Done::MadeFolder(path.into())))
     }
 
     /// Returns whether it is gone. A folder stays if it holds anything, or is a mount point.
@@ -243,7 +243,7 @@ impl<'a> Undo<'a> {
                 difference.rebuild().map_err(at(&path))
             }
             Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
-            Done::RemovedFolder(path) => ownership::create_folder(&path).map_err(at(&path)),
+            Done::RemovedFolder(path) => fs::create_dir(&path).map_err(at(&path)),
             Done::SetMode(path, mode) => fs::set_permissions(&path, mode).map_err(at(&path)),
         })?;
         unpatched

@@ -12,8 +12,6 @@ use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{LOCAL_FOLDER, Node};
 use tempfile::{Builder, TempDir};
 
-use crate::ownership::{create_folder, create_folders};
-
 /// Ends the name of a new folder that is staged with all that it holds.
 pub(crate) const TREE_EXTENSION: &str = "tree";
 
@@ -47,9 +45,10 @@ impl Volume {
 
     /// A new folder for trials and for replaced files. [`Volume::tidy`] deletes it.
     pub fn scratch(&self) -> io::Result<PathBuf> {
-        create_folders(&self.all_scratch())?;
-        let made =
-            Builder::new().disable_cleanup(true).make_in(self.all_scratch(), create_folder)?;
+        fs::create_dir_all(self.all_scratch())?;
+        let made = Builder::new()
+            .disable_cleanup(true)
+            .make_in(self.all_scratch(), |path| fs::create_dir(path))?;
         Ok(made.path().to_owned())
     }
 

@@ -18,7 +18,7 @@ use ridgeline_release::ChunkHash;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::PRELOAD_RECORD_BYTES_MAX;
-use crate::ownership::open_to_write;
+use crate::site::open_to_write;
 
 const FORMAT: u8 = 2;
 const FIRST_FORMAT: u8 = 1;

@@ -17,10 +17,10 @@ use crate::error::{Error, at};
 use crate::limits::{
     BATCH_BYTES, LONG_FILE_BYTES, PARTIAL_SECTIONS_MAX, SECTION_BYTES, WRITE_BACK_BYTES,
 };
-use crate::ownership::open_to_write;
 use crate::progress::Meter;
 use crate::record::Stamp;
 use crate::sections::{self, SectionHash, read_range, write_at};
+use crate::site::open_to_write;
 
 /// Bounds the memory of all [`Slot::Partial`].
 static PARTIAL_SECTIONS: Semaphore = Semaphore::const_new(PARTIAL_SECTIONS_MAX);

@@ -17,7 +17,6 @@ use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::found::{Disk, Found};
 use crate::limits::{CLOSING_WAIT_MAX, LONG_FILE_BYTES, OPENERS_CHECKED_EVERY};
-use crate::ownership::create_folders;
 use crate::site::free_space;
 use crate::work::Work;
 use crate::{inode, layers, running};
@@ -129,7 +128,7 @@ impl<'a> Layout<'a> {
         let mut rooms = rooms(work, &self.jobs);
         rooms.entry(work.site.first_volume().stage()).or_default().lasting += other_bytes;
         rooms.iter().try_for_each(|(stage, room)| work.site.make_room(stage, room.bytes()))?;
-        self.folders.iter().try_for_each(|folder| create_folders(folder).map_err(at(folder)))
+        self.folders.iter().try_for_each(|folder| fs::create_dir_all(folder).map_err(at(folder)))
     }
 
     /// The job that writes least, unless an earlier call has begun another.
