@@ -41,9 +41,23 @@ and a test with such a ticket read 16 chosen bytes of the release before from th
 
 The same two releases can now give two different deltas. A publish that mends lost trees therefore tries the other way too, and keeps the one that has the bound digest.
 
-**Still open:** a delta that was made while its base was free (`a_delta_shows_nothing_of_a_release_that_became_paid_later`). `publisher set` could purge those. That was not built, since it
-would miss an account that is signed offline, and a publish that read the account before the change and commits after it. A whole fix needs the registry to know how each delta was made,
-to withdraw the unsafe ones with the account's change, and to refuse late ones. That is a new statement and a new rule of the log.
+## A base that becomes paid later
+
+A delta from a free base may correct bytes, and the registry cannot tell whether it does.
+
+| Option | Result |
+|---|---|
+| `publisher set` purges those deltas | Misses an account that is signed offline, and a publish that read the account before the change and commits after it |
+| Each publish states how its deltas were made, and the log withdraws the unsafe ones | A new statement and a new rule of the log |
+| **The leader refuses the account while such a delta is live or held** | Chosen. Nothing new is stored, and the wire gains one refusal, which lists the deltas. `--delete-deltas` purges them and asks again |
+
+The leader goes through the names of each new paid folder, and looks each up in the index of deltas by base that purges use. If the catalogue has grown meanwhile, it does so again
+while the publisher's other changes wait. In one run in the test profile, a refusal for 200,000 names took 0.7 s. `registry redo` deletes such deltas unasked, since a backup from before the sale has them.
+
+A late commit is caught as one that a retire overtakes is. The publisher reads its account again after it has its receipts, and the leader refuses receipts from before it first saw that account.
+That costs a commit with a delta one more round trip, and the first after an election or a change of a seller's account new receipts.
+
+A deleted delta may have shared a tree with other small files. If every origin loses that tree, no publish can make it again, as after a purge of the base.
 
 ## Cost
 

@@ -130,7 +130,9 @@ async fn add_delta(
     base: &Name,
     release: &Name,
 ) -> Result<()> {
-    let access = paywall::check_delta(publisher, base, release).await??;
+    let premise = paywall::check_delta(publisher, base, release).await??;
+    let access = paywall::access(&premise);
+    let publisher = &publisher.clone().with_premises(vec![premise]);
     let opened = tokio::try_join!(releases.open(base), releases.open(release));
     let (base, release) = opened.map_err(explain)?;
     if BaseUse::between(base.secret(), release.secret()) == BaseUse::CopyOnly {

@@ -5,14 +5,17 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use ridgeline_draft::Access;
 use ridgeline_proof::limits::PAYWALL_BYTES_MAX;
-use ridgeline_proof::{Label, Member, Name, Paywall, Role, Tables, codec};
-use ridgeline_publisher::Publisher;
+use ridgeline_proof::{
+    Label, Member, Name, Paywall, Publisher as Account, Role, SecretKey, Tables, codec,
+};
+use ridgeline_publisher::{DeltaPremise, Publisher};
+use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_release::release_of_delta;
 use ridgeline_ticket::Keys;
 use ridgeline_watch::{in_parallel, probe};
 
 use crate::exit::Exit;
 use crate::output::excerpt;
-use crate::registry;
 
 #[derive(clap::Args)]
 pub struct PaywallArgs {
@@ -22,6 +25,11 @@ pub struct PaywallArgs {
     /// Serve the names in this folder only with a ticket that covers them. May be repeated
     #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
     require_ticket: Vec<String>,
+    /// Delete the earlier deltas that would show parts of those folders. Players do without them
+    // It has no gain to measure. Off, because a deleted delta is gone for good, and updates that
+    // used it grow. Turn it on to sell a folder that has been free. See journal/paid-folders.md.
+    #[arg(long, requires = "require_ticket")]
+    pub delete_deltas: bool,
     /// Take back an earlier --require-ticket. May be repeated
     #[arg(long, value_name = "FOLDER", value_parser = parse_folder)]
     no_ticket: Vec<String>,
@@ -77,24 +85,53 @@ impl PaywallArgs {
     }
 }
 
-/// Says whether `base` is paid. The inner error says that there may be no delta from it to `release`.
+/// Reads the rules for a delta from `base` to `release`. The inner error says that there may be none.
 pub async fn check_delta(
     publisher: &Publisher,
     base: &Name,
     release: &Name,
-) -> Result<Result<Access>> {
-    let outlook = publisher.registry().outlook(publisher.label(), Vec::new(), &[]).await;
-    let tables = outlook.map_err(registry::failed)?.tables;
-    let paywall = tables.publishers.get(publisher.label()).and_then(|it| it.paywall.as_ref());
-    Ok(match paywall.and_then(|paywall| paywall.folder_left(base, release)) {
+) -> Result<Result<DeltaPremise>> {
+    let paywall = publisher.paywall().await.map_err(super::publish::failed)?;
+    Ok(match paywall.folder_left(base, release) {
         Some(folder) => Err(Exit::Usage.because(anyhow!(
             "{folder} needs a ticket, and a delta from {base} to {release} would show parts of it"
         ))),
-        None if paywall.is_some_and(|it| it.folders_with(base).next().is_some()) => {
-            Ok(Access::Paid)
-        }
-        None => Ok(Access::Free),
+        None => Ok(DeltaPremise { base: base.clone(), release: release.clone(), paywall }),
     })
+}
+
+/// Whom edges serve a delta's base to.
+pub fn access(premise: &DeltaPremise) -> Access {
+    match premise.paywall.folders_with(&premise.base).next() {
+        Some(_) => Access::Paid,
+        None => Access::Free,
+    }
+}
+
+/// Commits an account, after deleting the deltas that the registry refuses it for. Returns those.
+pub async fn set_deleting_deltas(
+    operator: &RegistryClient,
+    root: &SecretKey,
+    account: &Account,
+) -> Result<Vec<Name>, Error> {
+    let mut deleted = Vec::new();
+    loop {
+        let deltas = match operator.set_publisher(root.sign(account)).await {
+            Err(Error::Refused(Refusal::DeltasShowPaid(deltas))) => deltas,
+            outcome => return outcome.map(|()| deleted),
+        };
+        // The list is the leader's word, so it must not have the root key delete anything else.
+        let may_go = |delta: &Name| {
+            delta.publisher() == account.name
+                && release_of_delta(delta).is_some()
+                && !deleted.contains(delta)
+        };
+        if deltas.is_empty() || !deltas.iter().all(may_go) {
+            return Err(Error::Unexpected);
+        }
+        operator.purge(&deltas).await?;
+        deleted.extend(deltas);
+    }
 }
 
 /// A node of 0.3.1 cannot read an account that has a paywall, and would stop serving.

@@ -266,7 +266,7 @@ async fn send(
     args: &Args,
     config: &Config,
     build: Option<&Arc<Build>>,
-    publisher: Publisher,
+    mut publisher: Publisher,
     mut statement: Statement,
     making: Making,
 ) -> Result<Result<(Published, Option<Summary>), Error>> {
@@ -293,7 +293,8 @@ async fn send(
             };
             let prepared =
                 args.release.prepare(job, move |label, done, total| show(&bar, label, done, total));
-            let Prepared { mut parts, manifest, summary, draft } = prepared.await?;
+            let Prepared { mut parts, manifest, summary, premises, draft } = prepared.await?;
+            publisher = publisher.with_premises(premises);
             if let Some(game) = &statement.game {
                 parts.push(Item::bytes(game_name(name)?, game.to_string()));
             }

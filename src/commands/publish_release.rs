@@ -14,7 +14,7 @@ use ridgeline_install::{DiskCost, Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::channel::has_parts;
-use ridgeline_publisher::{Item, Publisher};
+use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
 use ridgeline_release::{
     DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
@@ -79,6 +79,7 @@ pub struct Prepared {
     pub parts: Vec<Item>,
     pub manifest: Item,
     pub summary: Summary,
+    pub premises: Vec<DeltaPremise>,
     pub draft: Draft,
 }
 
@@ -164,11 +165,10 @@ impl ReleaseArgs {
             Some(previous) => job.check_parts(previous)?,
             None => job.check_marked_parts().await?,
         }
-        let mut paid_bases = BTreeSet::new();
+        let mut premises = Vec::new();
         if let Some(base) = &previous {
             match paywall::check_delta(job.publisher, base.name(), job.name).await? {
-                Ok(Access::Free) => {}
-                Ok(Access::Paid) => _ = paid_bases.insert(base.name().clone()),
+                Ok(premise) => premises.push(premise),
                 Err(why) => {
                     tracing::warn!("there will be no delta: {why:#}");
                     previous = None;
@@ -182,9 +182,7 @@ impl ReleaseArgs {
                 return Err(Exit::Usage.because(cause));
             }
             if previous.iter().chain(&others).all(|known| known.name() != name) {
-                if paywall::check_delta(job.publisher, name, job.name).await?? == Access::Paid {
-                    paid_bases.insert(name.clone());
-                }
+                premises.push(paywall::check_delta(job.publisher, name, job.name).await??);
                 let base = bases.open(name).await?.map_err(explain);
                 others.push(base.with_context(|| format!("cannot make a delta from {name}"))?);
             }
@@ -198,6 +196,8 @@ impl ReleaseArgs {
             Stage::Compressing => show("compressing", done, total),
             Stage::Comparing => show("making a delta", done, total),
         });
+        let paid = premises.iter().filter(|premise| paywall::access(premise) == Access::Paid);
+        let paid_bases = paid.map(|premise| premise.base.clone()).collect();
         let options = Options { secret, single_file: job.single_file, paid_bases, progress };
         // Blocks are taken on trust, so not from a release that another key, perhaps a thief's, signed.
         let lender =
@@ -244,13 +244,13 @@ impl ReleaseArgs {
             install_bytes: draft.install_bytes,
             updates,
         };
-        Ok(Prepared { parts, manifest: manifest.of_kind(Kind::Release), summary, draft })
+        Ok(Prepared { parts, manifest: manifest.of_kind(Kind::Release), summary, premises, draft })
     }
 }
 
 impl Job<'_> {
     /// A delta that is to be mended must come out as it did at first, though its base may have become
-    /// paid or free since. So one that differs is made again the other way.
+    /// free since. So one that differs is made again the other way.
     async fn draft(
         &self,
         lender: Option<Release>,

@@ -12,14 +12,14 @@ use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
-use super::paywall::{PaywallArgs, check_nodes_upgraded};
+use super::paywall::{PaywallArgs, check_nodes_upgraded, set_deleting_deltas};
 use super::pool::PoolArgs;
 use super::spread::SpreadArgs;
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::output::{Report, table};
+use crate::output::{Report, excerpt, table};
 use crate::registry::{self, failed};
-use crate::submit::{self, Change};
+use crate::submit::{self, Change, Delivery};
 
 /// Roomy for a studio, and still a bound on what a stolen key can pour in.
 const QUOTA_BYTES_DEFAULT: u64 = 10_000_000_000_000;
@@ -134,6 +134,11 @@ fn set(
 ) -> Result<Report> {
     let Account { name, group, quota_bytes, quota_names } = args;
     let tables = read_tables(context)?;
+    let deletes_deltas = paywall.delete_deltas;
+    if deletes_deltas && tables.is_none() {
+        let cause = anyhow!("--delete-deltas cannot wait in an `outbox`; use settings without one");
+        return Err(Exit::Usage.because(cause));
+    }
     let unknown = || failed(Refusal::UnknownPublisher(name.clone()));
     let old = tables
         .as_ref()
@@ -190,8 +195,16 @@ fn set(
         }
         pool.check_copied(old, tables, context)?;
     }
-    let signed = context.config()?.root_key()?.sign(&account);
-    let delivery = submit::send(context, vec![Change::SetPublisher(signed)])?;
+    let root = context.config()?.root_key()?;
+    let mut deleted = Vec::new();
+    let delivery = if deletes_deltas {
+        let operator = registry::as_operator(context.config()?)?;
+        let set = async { set_deleting_deltas(&operator, &root, &account).await.map_err(failed) };
+        deleted = context.block_on(set)?;
+        Delivery { parcel: None }
+    } else {
+        submit::send(context, vec![Change::SetPublisher(root.sign(&account))])?
+    };
     let Publisher { name, quota_bytes, quota_names, .. } = &account;
     let groups = super::pool::describe(&account);
     let bytes = DecimalBytes(*quota_bytes);
@@ -203,11 +216,12 @@ fn set(
         paid_folders(&account).iter().map(|folder| format!("{folder} needs a ticket.\n")),
     );
     let spread = String::from_iter(account.spread.iter().map(super::spread::describe));
+    let deltas = excerpt("These deltas are deleted:", &deleted);
     Ok(Report::new(
         format!(
-            "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{delivery}"
+            "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{deltas}{delivery}"
         ),
-        json!({"publisher": account, "parcel": delivery.parcel}),
+        json!({"publisher": account, "parcel": delivery.parcel, "deleted_deltas": deleted}),
     ))
 }
 

@@ -12,7 +12,7 @@ use ridgeline_retiring::Redo;
 use serde_json::json;
 
 use self::accord::Accord;
-use super::retire;
+use super::{paywall, retire};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::{Report, excerpt};
@@ -63,9 +63,10 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     let mut refusals = Vec::new();
     for account in accounts.iter().filter(|_| !args.dry_run) {
         tracing::info!("signing: {}", describe_account(account).trim_end());
-        match operator.set_publisher(root.sign(account)).await {
+        // The backup may have deltas that were deleted when a folder became paid.
+        match paywall::set_deleting_deltas(operator, root, account).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
-            outcome => outcome.map_err(failed)?,
+            outcome => _ = outcome.map_err(failed)?,
         }
     }
     let mut redo = Redo::default();

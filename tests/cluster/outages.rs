@@ -194,7 +194,7 @@ fn changes_go_on_once_dead_witnesses_are_declared_stopped() {
 #[test]
 fn no_rerun_calls_a_change_done_that_too_few_witnesses_hold() {
     let changes = [
-        "publisher set studio --ticket-keys login.pub --require-ticket /studio/game-1/",
+        "publisher set studio --ticket-keys login.pub --require-ticket /studio/game-2/",
         "channel delete /studio/first",
         "channel set /studio/stable /studio/game-1",
     ];

@@ -1,15 +1,20 @@
 //! Folders that need a ticket.
 
 use std::fs;
+use std::future::poll_fn;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::pin::pin;
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::BytesMut;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use ridgeline_client::{Client, Config, Error, Via};
-use ridgeline_proof::{PublicKey, SecretKey};
+use ridgeline_proof::testing::name;
+use ridgeline_proof::{Name, PublicKey, SecretKey};
+use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_release::{delta_name, patch};
 use ridgeline_ticket::{Held, mint_for_names, mint_for_publisher, unix_time};
 use ridgeline_wire::frame::{Request, decode_hello};
@@ -492,14 +497,101 @@ fn a_ticket_for_one_release_reads_nothing_of_another_from_its_delta() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a delta from when its base was free stays free")]
 fn a_delta_shows_nothing_of_a_release_that_became_paid_later() {
     let (overlay, ..) = start(1);
     let new = write_builds(&overlay);
-    overlay.line("publish old /studio/full/1").succeeds();
-    overlay.line("publish new /studio/demo --delta-from /studio/full/1").succeeds();
-    overlay.line("publisher set studio --require-ticket /studio/full").succeeds();
+    overlay.line("publish old /studio/full/1 --channel /studio/stable").succeeds();
+    overlay.line("update /studio/stable game").succeeds();
+    overlay.line("publish new /studio/demo --channel /studio/stable").succeeds();
+    let is_shown = || delta_shows_base(&overlay, ["/studio/full/1", "/studio/demo"], &new, "");
+    let sell = "publisher set studio --require-ticket /studio/full";
+    let refused = overlay.line(sell).fails_with(1);
+    assert!(refused.contains("--delete-deltas"), "{refused}");
+    assert!(is_shown() && by_http(&overlay, "/studio/full/1/game", "") == 200);
+
+    for count in [1, 0] {
+        let sold = overlay.line(&format!("{sell} --delete-deltas")).succeeds();
+        assert_eq!(sold["deleted_deltas"].as_array().unwrap().len(), count);
+    }
     eventually("it is paid", || by_http(&overlay, "/studio/full/1/game", "") == 403);
-    let is_shown = delta_shows_base(&overlay, ["/studio/full/1", "/studio/demo"], &new, "");
-    assert!(!is_shown, "known issue: a delta from when its base was free stays free");
+    assert!(!is_shown());
+    overlay.line("update /studio/stable game").succeeds();
+    assert!(fs::read(overlay.path("game/game")).unwrap() == new);
+    overlay.line("publish new /studio/demo --channel /studio/stable").succeeds();
+}
+
+#[test]
+fn a_held_delta_inside_a_folder_keeps_it_from_being_sold_also_by_an_offline_root_key() {
+    let (overlay, ..) = start(1);
+    let new = write_builds(&overlay);
+    overlay.line("publish old /studio/full/1").succeeds();
+    let second = "publish new /studio/full/2 --delta-from /studio/full/1";
+    overlay.line(second).succeeds();
+    overlay.line("retire /studio/full/2").succeeds();
+    let sell = "publisher set studio --quota-names 999 --quota-bytes 1GB --require-ticket";
+    for folder in ["/studio", "/studio/full", "/studio/full/1", "/studio/full/1/game"] {
+        let refused = overlay.line(&format!("{sell} {folder}")).fails_with(1);
+        assert!(refused.contains("/studio/full/2/.ridgeline/delta-"), "{refused}");
+    }
+
+    let mut offline = overlay.config().clone();
+    offline.outbox = Some(overlay.path("outbox"));
+    let path = overlay.config_path().with_file_name("offline.toml");
+    offline.save(&path, "").unwrap();
+    let sign = format!(
+        "{sell} /studio/full --require-ticket /studio/dlc --ticket-keys login.pub --config {}",
+        path.display()
+    );
+    overlay.line(&format!("{sign} --delete-deltas")).fails_with(2);
+    let parcel = overlay.line(&sign).succeeds()["parcel"].take();
+    let submit = "overlay submit --as cluster/nodes/core-0/node.toml";
+    let refused = overlay.line(&format!("{submit} {}", parcel.as_str().unwrap())).fails_with(1);
+    assert!(refused.contains("--delete-deltas"), "{refused}");
+
+    overlay.line(&format!("{sell} /studio/full --delete-deltas")).succeeds();
+    overlay.line("retire /studio/full/2 --undo").succeeds();
+    overlay.line(&format!("{second} --revive")).succeeds();
+    let ticket = mint(&overlay, "--names /studio/full/2");
+    eventually("it is back", || by_http(&overlay, "/studio/full/2/game", &ticket) == 200);
+    assert!(!delta_shows_base(&overlay, ["/studio/full/1", "/studio/full/2"], &new, &ticket));
+}
+
+/// The publish is held up after each of its replies in turn, while its base is put on sale.
+#[test]
+fn of_a_delta_and_the_sale_of_its_base_that_race_only_one_succeeds() {
+    let (overlay, ..) = start(1);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let studio = "studio".parse().unwrap();
+    let publisher = runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let sellers_runtime = Runtime::new().unwrap();
+    let seller = sellers_runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
+    let root = overlay.config().root_key().unwrap();
+    let sell = async |base: &Name| {
+        let tables = seller.registry().tables().await.unwrap();
+        let mut account = tables.publishers.get(&studio).unwrap().clone();
+        account.serial += 1;
+        Arc::make_mut(account.paywall.as_mut().unwrap()).folders.push(base.to_string());
+        seller.registry().set_publisher(root.sign(&account)).await
+    };
+    for polls in 0.. {
+        let [base, release] = ["old", "new"].map(|age| name(&format!("/studio/{age}-{polls}")));
+        let delta = Item::bytes(delta_name(&release, Some(&base)).unwrap(), noise(polls, 99));
+        let paywall = runtime.block_on(publisher.paywall()).unwrap();
+        let premise = DeltaPremise { base: base.clone(), release, paywall };
+        let publisher = publisher.clone().with_premises(vec![premise]);
+        let mut publish = pin!(publisher.publish(vec![delta]));
+        let mut left = 0..polls;
+        let has_ended = runtime.block_on(poll_fn(|context| match left.next() {
+            Some(_) => publish.as_mut().poll(context).map(|outcome| outcome.map(|_| true)),
+            None => Poll::Ready(Ok(false)),
+        }));
+        if has_ended.unwrap() {
+            return;
+        }
+        match (sellers_runtime.block_on(sell(&base)), runtime.block_on(publish)) {
+            (Ok(()), Err(ridgeline_publisher::Error::BecamePaid(_))) => {}
+            (Err(refusal), Ok(_)) if refusal.to_string().contains("--delete-deltas") => {}
+            both => panic!("after {polls} polls: {both:?}"),
+        }
+    }
 }

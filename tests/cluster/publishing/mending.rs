@@ -8,7 +8,7 @@ use ridgeline_publisher::Item;
 
 use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
-use crate::paid::{mint, sell};
+use crate::paid::sell;
 
 const MIB: usize = 1 << 20;
 
@@ -57,8 +57,9 @@ fn the_same_command_mends_a_release_whose_tree_it_shares_with_a_delta() {
 }
 
 #[test]
-fn the_same_command_mends_a_delta_whose_base_has_become_paid() {
+fn the_same_command_mends_a_delta_whose_base_has_become_free() {
     let overlay = start(&[]);
+    sell(&overlay, 1);
     let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
     // Only a patch from a free base may correct such bytes.
     let mut game = fs::read(overlay.path("v2/game")).unwrap();
@@ -67,11 +68,10 @@ fn the_same_command_mends_a_delta_whose_base_has_become_paid() {
     overlay.line("publish v1 /studio/dlc/1 --channel /studio/stable").succeeds();
     let publish = "publish v2 /studio/dlc/2 --channel /studio/stable --timeout 8";
     overlay.line(publish).succeeds();
-    sell(&overlay, 1);
+    overlay.line("publisher set studio --no-ticket /studio/dlc").succeeds();
     overlay.rot_everywhere(&pack);
     overlay.line(publish).succeeds();
-    let ticket = mint(&overlay, "--names /studio/dlc");
-    assert!(overlay.get("/studio/dlc/2/pack", &["--ticket", &ticket]).unwrap() == pack);
+    overlay.assert_installs("new", &pack);
 }
 
 fn mend_after_every_disk_is_lost(secret: &str) {

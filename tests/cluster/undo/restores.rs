@@ -444,6 +444,29 @@ fn a_restore_makes_no_paid_folder_free_and_brings_back_no_old_ticket_key() {
     }
 }
 
+#[test]
+fn a_restore_brings_back_no_delta_that_was_deleted_as_its_base_became_paid() {
+    let mut overlay = start();
+    for build in ["1", "2"] {
+        overlay.build(build);
+        overlay
+            .line(&format!("publish {build} /studio/{build} --channel /studio/stable"))
+            .succeeds();
+    }
+    for step in [
+        "registry backup backup",
+        "ticket key login.pem --public login.pub",
+        "publisher set studio --ticket-keys login.pub --require-ticket /studio/1 --delete-deltas",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    let left = overlay.names("--all");
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--all"), left);
+    eventually("it is paid", || overlay.get("/studio/1/game", &[]) == Err(6));
+}
+
 /// With three replicas, origins are witnesses, and keep each other in the old era for a while.
 #[test]
 fn a_redo_straight_after_the_restore_waits_for_origins_to_hear_of_it() {

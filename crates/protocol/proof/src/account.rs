@@ -64,6 +64,14 @@ impl Paywall {
             .filter(|_| base != release)
     }
 
+    /// Whether a delta from `base` to `release` that was made under the `old` rules may show more than
+    /// these allow. One from a free base can hold bytes that only the base has.
+    pub fn outdates_delta(&self, old: &Self, base: &Name, release: &Name) -> bool {
+        let was_free = old.folders_with(base).next().is_none();
+        let mut added = self.folders_with(base).filter(|folder| !old.folders.contains(folder));
+        base != release && added.any(|folder| was_free || !release.is_within(folder))
+    }
+
     /// The paid folders that have bytes of `release`.
     pub fn folders_with(&self, release: &Name) -> impl Iterator<Item = &String> {
         let inside = format!("{release}/");
@@ -197,6 +205,23 @@ mod tests {
         assert!(codec::decode::<Older>(&codec::encode(&paid)).is_err());
         let rows = vec![paid.clone(), free(), paid];
         assert_eq!(codec::decode(&codec::encode(&rows)), Ok(rows));
+    }
+
+    #[test]
+    fn a_delta_is_outdated_if_its_base_becomes_paid_or_it_leaves_a_new_paid_folder() {
+        let [base, release] = ["/s/game/1", "/s/game/2"].map(|name| name.parse().unwrap());
+        for (old, new, is_outdated) in [
+            (&[][..], &["/s"][..], true),
+            (&[], &["/s/game"], true),
+            (&[], &["/s/game/1/maps"], true),
+            (&[], &["/s/game/2", "/s/game/10"], false),
+            (&["/s/game"], &["/s/game", "/s"], false),
+            (&["/s/game"], &["/s/game", "/s/game/1"], true),
+            (&["/s/game"], &[], false),
+        ] {
+            let [old, new] = [old, new].map(|folders| with(folders, &[]).paywall.unwrap());
+            assert_eq!(new.outdates_delta(&old, &base, &release), is_outdated, "{old:?} {new:?}");
+        }
     }
 
     #[test]

@@ -215,6 +215,12 @@ pub enum Refusal {
          delete seats-latest.toml. Then run `overlay sync`"
     )]
     WitnessMissed(Label),
+    #[error(
+        "earlier deltas, such as {}, would show parts of releases that this makes paid; add \
+         --delete-deltas to `publisher set`, or sell from a new folder",
+        .0.first().map_or("", Name::as_str)
+    )]
+    DeltasShowPaid(Vec<Name>),
 }
 
 impl Refusal {

@@ -93,6 +93,12 @@ pub fn is_delta_name(name: &Name) -> bool {
     name.as_str().contains(&format!("/{STATE_FOLDER}/delta-"))
 }
 
+/// The release that `name` leads to, if it is the name of a delta from another release.
+pub fn release_of_delta(name: &Name) -> Option<Name> {
+    let (release, _) = name.as_str().rsplit_once(&format!("/{STATE_FOLDER}/delta-"))?;
+    release.parse().ok().filter(|release| is_short_cut(release, name))
+}
+
 /// Whether `name` is a part of `release` that players can do without, and that only a publish with a
 /// base makes: a delta from another release, or the list of ancestors. Deeper down, a file of the
 /// release may have such a name.

@@ -35,7 +35,7 @@ pub use digest::file_digest;
 pub use encoding::Header;
 pub use layout::{
     Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, game_name, is_delta_name,
-    is_short_cut, parts_mark_name, secret_mark_name,
+    is_short_cut, parts_mark_name, release_of_delta, secret_mark_name,
 };
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};

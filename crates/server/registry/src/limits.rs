@@ -388,3 +388,6 @@ const _: () = {
     assert!(3 * RAFT_LEASE.as_millis() < LEASE.as_millis());
 };
 const _: () = assert!(2 * HEARTBEAT.as_millis() < LEADER_SILENCE.as_millis());
+
+/// The most deltas that the refusal of an account names. Once those are deleted, it names the next.
+pub(crate) const REFUSED_DELTAS_MAX: usize = 256;

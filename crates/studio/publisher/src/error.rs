@@ -58,6 +58,8 @@ pub enum Error {
     Unstored { names: Vec<Name>, is_lost: bool },
     #[error("{0} was retired during the publish")]
     Withdrawn(Name),
+    #[error("{0} has become paid since the delta from it was made; run this again")]
+    BecamePaid(Name),
     #[error(transparent)]
     Registry(RegistryError),
 }

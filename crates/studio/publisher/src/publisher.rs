@@ -25,7 +25,7 @@ use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
 use crate::stored::account_of;
 use crate::upload::Upload;
-use crate::{Error, Item, Progress};
+use crate::{DeltaPremise, Error, Item, Progress};
 
 /// What a publish did, or would do.
 #[derive(Clone, Debug, Default)]
@@ -63,6 +63,7 @@ pub struct Publisher {
     pub(crate) patience: Duration,
     packing: Packing,
     pub(crate) terms: Arc<Terms>,
+    pub(crate) premises: Arc<[DeltaPremise]>,
     pub(crate) listener: Listener,
     pub(crate) lines: Lines,
     pub(crate) heard: Arc<Heard>,
@@ -139,6 +140,7 @@ impl Publisher {
             patience: PATIENCE,
             packing: Packing::Shared,
             terms: Arc::new(Terms { machine: Some(machine_mark(config)), ..Terms::default() }),
+            premises: Arc::default(),
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
             heard: Arc::default(),
@@ -172,6 +174,12 @@ impl Publisher {
     pub(crate) fn stating(self, statement: Option<Statement>) -> Self {
         let terms = Terms { statement, ..Terms::clone(&self.terms) };
         Self { terms: Arc::new(terms), batcher: Arc::default(), ..self }
+    }
+
+    /// Says what the deltas of the next publish were made under. None is then committed whose base
+    /// has become paid since.
+    pub fn with_premises(self, premises: Vec<DeltaPremise>) -> Self {
+        Self { premises: premises.into(), batcher: Arc::default(), ..self }
     }
 
     /// Lets it publish names again that are retired, or that the operator has purged. Otherwise it
@@ -432,7 +440,7 @@ impl Publisher {
     pub(crate) async fn give_up(&self, upload: Upload, error: Error) -> Error {
         let id = upload.id();
         drop(upload);
-        let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_))
+        let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_) | Error::BecamePaid(_))
             // It has lost a race for the last room, and would keep the quota overfull.
             || error.refusal().is_some_and(Refusal::is_over_bytes)
             || matches!(

@@ -168,7 +168,10 @@ impl Upload {
             let receipts = self.origins.iter().filter_map(|origin| origin.receipt_for(&job));
             let receipts = receipts.map(|vouch| vouch.receipt.clone());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
-            self.check_files_live(&job.bindings).await?;
+            tokio::try_join!(
+                self.check_files_live(&job.bindings),
+                self.publisher.check_premises(&bindings)
+            )?;
             let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
             match self.send_commit(commit).await.map_err(Error::from) {
                 Err(error) if error.is_stale() && stale < ATTEMPTS_MAX => {

@@ -9,6 +9,7 @@ use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
 
+use super::checks::Stopwatch;
 use super::lines::Place;
 use super::requests::{Asker, Desk, Unanswered};
 use super::room::Demand;
@@ -42,6 +43,7 @@ impl Desk {
         }
         let Some(names) = names_in(&change) else {
             let proposal = self.checker(asker, &ledger).change(id, change)?;
+            let _in_line = self.vet_account(asker, &proposal.action).await?;
             return match proposal.action {
                 // Anyone may repeat a revocation, so a thief could otherwise fill the log.
                 Action::Revoke(key, _) if ledger.tables.is_revoked(key) => Ok(()),
@@ -51,12 +53,12 @@ impl Desk {
                     .await??),
             };
         };
-        let since = match &change {
-            Change::Commit(commit) | Change::Publish(commit, _) => {
-                self.stopwatch.size_before(&commit.receipts)
-            }
-            _ => None,
+        let receipts = match &change {
+            Change::Commit(commit) | Change::Publish(commit, _) => &commit.receipts[..],
+            _ => &[],
         };
+        let since = self.stopwatch.size_before(receipts);
+        let issued_ms = Stopwatch::issued_ms(receipts);
         if let Change::Commit(commit) | Change::Publish(commit, _) = &change
             && let Peer::Publisher(key) = &asker.peer
         {
@@ -86,6 +88,7 @@ impl Desk {
         let _in_line = self.vet(asker, &mut proposal, since).await?;
         self.vet_secrecy(&proposal.action).await?;
         self.vet_parts(&proposal).await?;
+        self.vet_deltas(&proposal.action, issued_ms).await?;
         let order = asker.order.clone();
         let change = blocking(move || for_log(&proposal, order.as_deref())).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
@@ -216,7 +219,7 @@ fn for_log(proposal: &Proposal, order: Option<&SignedOrder>) -> Encoded {
 }
 
 /// How many names a change is about. `None` for the operator's records and an origin's start, which
-/// are small and urgent, and wait behind nothing.
+/// are small and urgent, and wait behind nothing unless they make a folder paid.
 pub(super) fn names_in(change: &Change) -> Option<usize> {
     Some(match change {
         Change::SetPublisher(_)

@@ -45,6 +45,12 @@ impl Stopwatch {
         receipts.map(|it| self.size_at(it.challenge)).min()
     }
 
+    /// When the oldest challenge of these receipts was issued.
+    pub(super) fn issued_ms(receipts: &[Signed<Receipt>]) -> Option<u64> {
+        let receipts = receipts.iter().filter_map(|receipt| receipt.peek_unverified().ok());
+        receipts.map(|receipt| receipt.challenge.issued_ms).min()
+    }
+
     fn is_fresh(self, now: Time, ledger: &Ledger, challenge: Challenge) -> bool {
         let age_ms = self.challenge(now, ledger).issued_ms.checked_sub(challenge.issued_ms);
         self.size_at(challenge) <= ledger.catalogue.size

@@ -10,6 +10,7 @@ mod followers;
 mod intake;
 mod lines;
 mod outlook;
+mod paid_bases;
 mod parts;
 mod requests;
 mod room;

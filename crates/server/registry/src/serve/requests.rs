@@ -18,6 +18,7 @@ use super::backlog::Backlog;
 use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
+use super::paid_bases::AccountsSeen;
 use super::secrecy::UnmarkedSecrets;
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
@@ -84,6 +85,7 @@ pub(super) struct Desk {
     /// The copies of one change, by its id.
     pub(super) copies: Lines<[u8; 16]>,
     pub(super) unmarked: UnmarkedSecrets,
+    pub(super) accounts_seen: AccountsSeen,
     /// The last answer about the tables, which all who ask share. It may be many megabytes.
     tables: Mutex<Option<(TablesHead, Bytes)>>,
 }
@@ -96,6 +98,7 @@ impl Desk {
             backlog: Backlog::default(),
             copies: Lines::default(),
             unmarked: Mutex::default(),
+            accounts_seen: Mutex::default(),
             tables: Mutex::default(),
         }
     }

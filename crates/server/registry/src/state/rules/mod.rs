@@ -15,6 +15,7 @@ mod first_version;
 mod groups;
 mod holds;
 pub(crate) mod overtaken;
+pub(crate) mod paid_bases;
 pub(crate) mod parts;
 mod publishes;
 mod purged_bases;
