@@ -31,6 +31,7 @@ At first the registry had no conditional delete. A `finish`, `abort` or `halt` t
 A `finish` or `abort` that was killed after its last write left no rollout, so its rerun exited 3, and the promise checker had to excuse that. Now a step that finds no rollout reads the side channel's log.
 The last rollout was finished if the channel has moved to its release since it opened, and aborted if the channel has not moved. That path moves and deletes nothing, so it cannot end the next rollout.
 At first it wrote nothing at all. But an `abort` may have died before the entry that stops a `finish` under way, so its rerun logs that entry and reads again.
+An `abort` that cannot log that entry fails. It used to ignore that, which let it succeed under a full history, but also let a `finish` go through after exit 0.
 A `finish` whose move another has just made succeeds too, and its delete keeps its guard.
 
 Succeeding whenever there is no rollout would be shorter, but would say "finished" after an abort or a rollback. A step names only the channel, so a rerun after the next `start` is a step of that rollout.

@@ -6,6 +6,7 @@ use anyhow::Result;
 use ridgeline_proof::Name;
 use ridgeline_publisher::Publisher;
 use ridgeline_publisher::rollout::{Rollout, RolloutError, Share, State};
+use ridgeline_registry_client::{Error as RegistryError, Refusal};
 use serde_json::json;
 
 use super::channel_delta::DeltaArgs;
@@ -134,6 +135,12 @@ fn report(action: &Action, channel: &Name, state: State, cost: &str) -> Report {
 fn failed(error: RolloutError) -> anyhow::Error {
     match error {
         RolloutError::NoChannel(_) | RolloutError::NoRollout(_) => Exit::NotFound.because(error),
+        RolloutError::FinishNotStopped(RegistryError::Unavailable { .. }) => {
+            Exit::Unavailable.because(error)
+        }
+        RolloutError::FinishNotStopped(RegistryError::Refused(Refusal::KeyRevoked(_))) => {
+            Exit::Revoked.because(error)
+        }
         RolloutError::Move(error) => registry::move_failed(error),
         RolloutError::Publish(error) => publish::failed(error),
         error => error.into(),

@@ -36,6 +36,11 @@ pub enum RolloutError {
         "another step has changed the rollout of {0} meanwhile, so this one did nothing; see `rollout show`"
     )]
     Overtaken(Name),
+    #[error(
+        "installs go back, but a `rollout finish` that is under way could still move the channel, \
+         so run this again: {0}"
+    )]
+    FinishNotStopped(RegistryError),
     #[error("the channel's name is too long for a rollout: {0}")]
     Name(#[from] NameError),
     #[error(transparent)]
@@ -240,7 +245,7 @@ impl Rollout {
                 let mut ending = self.ending().await?;
                 // The earlier run may have died between its two writes.
                 if matches!(ending, Some(Ending::Aborted(_))) {
-                    self.stop_finishes().await;
+                    self.stop_finishes().await?;
                     ending = self.ending().await?;
                 }
                 return match ending {
@@ -252,20 +257,19 @@ impl Rollout {
             look => look?,
         };
         let has_closed = self.close(&side).await?;
-        if has_closed {
-            self.stop_finishes().await;
-        }
+        let stopped = match has_closed {
+            true => self.stop_finishes().await,
+            false => Err(RolloutError::Overtaken(self.channel.clone())),
+        };
         if self.client.see_channel(&self.channel).await?.release.as_ref() == Some(&state.release) {
             return Err(self.not_under_way(&side, state.release));
         }
-        if has_closed { Ok(state) } else { Err(RolloutError::Overtaken(self.channel.clone())) }
+        stopped.map(|()| state)
     }
 
     /// Logs an entry that stops every finish that has looked already.
-    async fn stop_finishes(&self) {
-        if let Err(error) = self.client.keep_channel(self.channel.clone()).await {
-            tracing::debug!("a finish that is under way is not stopped: {error}");
-        }
+    async fn stop_finishes(&self) -> Result<(), RolloutError> {
+        self.client.keep_channel(self.channel.clone()).await.map_err(RolloutError::FinishNotStopped)
     }
 
     /// Moves the channel to the release, and ends the rollout. Gives how it stood.

@@ -291,3 +291,30 @@ fn an_abort_that_was_killed_and_is_run_again_stops_a_finish_that_has_looked() {
         assert_ne!(runtime.block_on(step).is_ok(), is_aborted, "after {polls} polls");
     }
 }
+
+/// A full history makes the registry refuse a publisher's second write, and not the root key's.
+#[test]
+fn an_abort_that_cannot_stop_a_finish_fails() {
+    let overlay = start();
+    overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+    overlay.line("overlay export publisher studio builder").succeeds();
+    overlay.line("publisher set studio --quota-bytes 1MB").succeeds();
+    Runtime::new().unwrap().block_on(async {
+        let studio = "studio".parse().unwrap();
+        let publisher = Publisher::connect(overlay.config(), &studio).await.unwrap();
+        let client = publisher.registry();
+        let seen = client.see_channel(&CHANNEL.parse().unwrap()).await.unwrap();
+        let absent = (0..200).map(|number| format!("/studio/{number:0900}").parse().unwrap());
+        let absent = Vec::from_iter(absent);
+        for _ in 0..8 {
+            client.delete_channels_if(&seen, &absent).await.unwrap();
+        }
+    });
+    let abort = "rollout abort /studio/stable";
+    for _ in 0..2 {
+        let said = overlay.line(&format!("{abort} --config builder/ridgeline.toml")).fails_with(1);
+        assert!(said.contains("could still move") && said.contains("history"), "{said}");
+    }
+    assert_eq!(versions(&overlay), "111");
+    overlay.line(abort).succeeds();
+}
