@@ -79,5 +79,6 @@ list of copies tells everyone what the secret build held.
 
 ## What is left
 
-- The registry cannot tell whether a secret that was published before 0.4 is a file or a folder. `channel set` can put such a file in a secret game's place, and the launcher then refuses it.
+- The registry cannot tell whether a secret that was published before 0.4 is a file or a folder. `channel set` and `rollout start` therefore read its manifest, and refuse if they cannot.
+  A refusal by the leader would also stop every secret publish of 0.3.1. A rollback with no secret is let through, since it may be urgent. If the channel once had such a file, that can put it in a game's place, and the launcher then refuses it.
 - Lengths still confirm a guess at content. Padding that hides them would cost every download.

@@ -89,6 +89,9 @@ async fn set(
     let config = context.config()?;
     let (client, _) = registry::connect_for(config, &channel).await?;
     client.check_may_change().map_err(failed)?;
+    if !allow_kind_change {
+        deltas.check_form(config, &client, &channel, &release).await?;
+    }
     if deltas.any() {
         let seen = client.see_channel(&channel).await.map_err(failed)?;
         if seen.release.as_ref() != Some(&release) {

@@ -1,17 +1,20 @@
-//! What `ridgeline channel set` does for players: it says what they will download, and can add the
-//! delta that a promotion or a rollback lacks.
+//! What `ridgeline channel set` does for players: it checks that they can use the release, says what
+//! they will download, and can add the delta that a promotion or a rollback lacks.
 
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_draft::{BaseUse, LaterDelta};
 use ridgeline_install::{Error, Estimate, Release};
 use ridgeline_proof::Name;
+use ridgeline_publisher::channel::has_pointed;
 use ridgeline_publisher::{Item, Publisher};
-use ridgeline_registry_client::{NameState, Refusal};
+use ridgeline_registry_client::{
+    Error as RegistryError, Form, NameState, PublishRecord, Refusal, RegistryClient, Secrecy,
+};
 use ridgeline_release::{ManifestError, Secret, ancestors, ancestors_name, delta_name};
 
 use super::publish_release::{draft_failed, is_served};
@@ -19,6 +22,7 @@ use super::published::Releases;
 use super::{paywall, publish, update};
 use crate::exit::Exit;
 use crate::output::progress_bar;
+use crate::registry::failed;
 
 /// How long a delta's downloads and its publish may make no progress.
 const DELTA_PATIENCE: Duration = Duration::from_secs(20);
@@ -117,6 +121,55 @@ impl DeltaArgs {
             Err(_) => anyhow!("the manifests take too long to download"),
         };
         (None, format!("\nwhat players will download is not known: {why:#}"))
+    }
+
+    /// Refuses to put a secret from before version 0.4 in the place of one of another form. The registry
+    /// cannot tell whether it is a single file, and only its manifest can.
+    pub async fn check_form(
+        &self,
+        config: &Config,
+        client: &RegistryClient,
+        channel: &Name,
+        to: &Name,
+    ) -> Result<()> {
+        let new = match client.record(to).await {
+            Err(RegistryError::Refused(Refusal::NotUpgraded | Refusal::Forbidden)) => None,
+            record => record.map_err(failed)?,
+        };
+        let is_secret = |record: &PublishRecord| record.secrecy == Secrecy::Secret;
+        let Some(new) = new.filter(|new| is_secret(new) && new.statement.is_none()) else {
+            return Ok(());
+        };
+        let present = client.see_channel(channel).await.map_err(failed)?.release;
+        let Some(from) = present.filter(|from| from != to) else { return Ok(()) };
+        // The registry refuses any secret in the place of a public name.
+        let Some(old) = client.record(&from).await.map_err(failed)?.filter(is_secret) else {
+            return Ok(());
+        };
+        let forms = async {
+            let secrets = self.secrets()?;
+            ensure!(!secrets.is_empty(), "no secret was given");
+            let key = config.publisher_keys(&to.publisher()).into_iter().flatten().next();
+            let releases = Releases::new(config, key, ESTIMATE_PATIENCE, secrets)?;
+            let was_file = match old.statement {
+                Some(statement) => statement.form == Form::File,
+                None => releases.open(&from).await?.manifest().layout().single_file,
+            };
+            Ok([was_file, releases.open(to).await?.manifest().layout().single_file])
+        };
+        match forms.await {
+            Ok([was_file, is_file]) if was_file == is_file => Ok(()),
+            Ok(_) => {
+                Err(failed(Refusal::KindChange { channel: channel.clone(), from, to: to.clone() }))
+            }
+            // A rollback must need neither a secret nor an edge.
+            Err(_) if has_pointed(client, channel, to, new.position).await.map_err(failed)? => Ok(()),
+            Err(why) => Err(why.context(format!(
+                "{to} is a secret from before version 0.4, so only its manifest tells whether it is \
+                 a single file; give its secret and that of {from} with --secret, or pass \
+                 --allow-kind-change"
+            ))),
+        }
     }
 
     fn secrets(&self) -> Result<Vec<Secret>> {

@@ -88,6 +88,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let state = match &args.action {
             Action::Start { release, percent, allow_kind_change, deltas, .. } => {
                 let present = tables.channels.get(&channel.id()).map(|row| &row.release);
+                if !allow_kind_change {
+                    deltas.check_form(config, &client, channel, release).await?;
+                }
                 if deltas.any() {
                     deltas.publish(config, release, present).await?;
                 }

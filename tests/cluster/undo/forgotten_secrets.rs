@@ -1,9 +1,10 @@
 //! A forgotten `--secret` sends nothing.
 
+use ridgeline_draft::{Bytes, Draft, Options, Part};
 use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
-use ridgeline_release::delta_name;
+use ridgeline_release::{Listing, Secret, delta_name};
 
 use super::interruptions::block_on;
 use super::start;
@@ -169,4 +170,60 @@ fn the_parts_that_a_secret_publish_left_do_not_stop_its_rerun() {
         }
         overlay.line(&format!("publish one {release} --secret secret")).succeeds();
     }
+}
+
+/// Publishes a secret of one file with no statement, as version 0.3.1 did.
+fn publish_unstated_secret(overlay: &Overlay, release: &str, single_file: bool) {
+    let listing = Listing::of_file(&overlay.path("one/game")).unwrap();
+    let secret = Some(Secret::load(&overlay.path("secret")).unwrap());
+    let options = Options { secret, single_file, ..Options::default() };
+    block_on(async {
+        let draft = Draft::make(listing, name(release), None, Vec::new(), options).await.unwrap();
+        let item = |Part { name, bytes }| match bytes {
+            Bytes::Temporary(path) => Item::path(name, path),
+            Bytes::Memory(bytes) => Item::bytes(name, bytes),
+            other => panic!("{other:?}"),
+        };
+        let mut items = Vec::from_iter(draft.parts.iter().cloned().map(item));
+        let manifest = Item::bytes(name(release), draft.published_manifest.clone());
+        items.push(manifest.of_kind(Kind::Release));
+        overlay.studio().await.publish(items).await.unwrap();
+    });
+}
+
+#[test]
+fn a_secret_file_from_before_0_4_does_not_take_a_releases_place_unasked() {
+    let overlay = after(&["publish one /studio/new --channel /studio/stable --secret secret"]);
+    publish_unstated_secret(&overlay, "/studio/file", true);
+    publish_unstated_secret(&overlay, "/studio/old", false);
+    let set = |words: &str| overlay.line(&format!("channel set /studio/stable {words}"));
+    for present in ["/studio/old --secret secret", "/studio/new"] {
+        set(present).succeeds();
+        for command in ["channel set", "rollout start --percent 1"] {
+            for (option, why) in [("", "with --secret"), (" --secret secret", "of another kind")] {
+                let words = format!("{command} /studio/stable /studio/file{option}");
+                let refused = overlay.line(&words).fails_with(1);
+                assert!(refused.contains(why), "{refused}");
+            }
+        }
+    }
+    // A rollback needs no option.
+    set("/studio/old").succeeds();
+    set("/studio/file --allow-kind-change").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue: a rollback with no secret is not checked")]
+fn a_rollback_puts_no_secret_file_from_before_0_4_in_a_releases_place() {
+    let overlay = after(&["publish one /studio/new --secret secret"]);
+    publish_unstated_secret(&overlay, "/studio/file", true);
+    let set = |words: &str| overlay.line(&format!("channel set /studio/stable {words}"));
+    set("/studio/file").succeeds();
+    set("/studio/new --allow-kind-change").succeeds();
+    set("/studio/file --secret secret").fails_with(1);
+    assert_eq!(
+        set("/studio/file").code,
+        1,
+        "known issue: a rollback with no secret is not checked"
+    );
 }

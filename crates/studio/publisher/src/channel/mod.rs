@@ -263,7 +263,7 @@ async fn earlier_runs(client: &RegistryClient, release: &Name) -> Result<Vec<Run
 }
 
 /// Whether the channel has been moved to `release` since the entry at `first` bound it.
-async fn has_pointed(
+pub async fn has_pointed(
     client: &RegistryClient,
     channel: &Name,
     release: &Name,
