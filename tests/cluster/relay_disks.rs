@@ -1,7 +1,10 @@
 //! What a relay keeps on its disk of retired names, and what it does when that disk fails it.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use ridgeline_watch::probe::{self, Health};
 
 use crate::common::{Overlay, eventually, noise};
 
@@ -40,14 +43,41 @@ fn retiring_at_once_purges_every_cache_even_of_a_relay_that_was_down() {
     }
 }
 
+#[test]
+fn an_edge_whose_catalogue_is_damaged_again_and_again_says_so() {
+    let mut overlay = start(1);
+    let names = ["/studio/a", "/studio/b"];
+    for name in names {
+        overlay.publish(name, b"bytes");
+    }
+    // It then has neither name in memory.
+    overlay.kill("edge-0").unwrap();
+    overlay.revive("edge-0");
+    let edge = overlay.node("edge-0").unwrap();
+    let path = edge.data_dir.join("catalogue/entries");
+    let sound = fs::read(&path).unwrap();
+    let damage_and_ask = |name| {
+        let entries = fs::File::options().write(true).open(&path).unwrap();
+        entries.write_all_at(&vec![0; sound.len()], 0).unwrap();
+        overlay.curl("edge-0", name, &[]);
+        eventually("it is fetched again", || fs::read(&path).is_ok_and(|now| now == sound));
+    };
+    damage_and_ask(names[0]);
+    eventually("once is forgiven", || !matches!(probe::health(edge.admin), Health::Unhealthy(_)));
+    damage_and_ask(names[1]);
+    let health = probe::health(edge.admin);
+    assert!(
+        matches!(&health, Health::Unhealthy(why) if why.contains("keep failing")),
+        "{health:?}"
+    );
+}
+
 /// These need root.
 #[cfg(feature = "program-tests")]
 mod mounted {
     use std::io::Write;
     use std::process::Command;
     use std::time::Instant;
-
-    use ridgeline_watch::probe::{self, Health};
 
     use super::*;
     use crate::common::Mount;

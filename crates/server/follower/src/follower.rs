@@ -392,6 +392,11 @@ impl Follower {
         self.0.names.refilling.load(Ordering::Acquire)
     }
 
+    /// Whether the catalogue has lately been damaged again after it was fetched anew.
+    pub fn damage_recurs(&self, now: Time) -> bool {
+        self.0.names.damage.lock().recurs(now)
+    }
+
     /// Whether the lease holds and the catalogue is as long as the latest bulletin says.
     pub fn caught_up(&self) -> bool {
         let whole = |view: Arc<View>| self.applied() >= view.acknowledged.size;

@@ -270,6 +270,9 @@ pub const SAVE_WAIT_MAX: Duration = Duration::from_secs(1);
 /// The pause after the disk refused a write.
 pub const DISK_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
+/// A catalogue that is damaged twice in this time is on a failing disk.
+pub const DAMAGE_MEMORY: Duration = Duration::from_secs(60);
+
 // One lost round must not cost the lease.
 const _: () = assert!(2 * FLIGHT_TIME_MAX.as_millis() <= LEASE.as_millis());
 const _: () = assert!(LEASE.as_millis() < COMPACTION_DELAY.as_millis());

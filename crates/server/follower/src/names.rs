@@ -9,6 +9,7 @@ use ridgeline_proof::{NameId, Role, Time};
 use tokio::sync::Notify;
 
 use crate::completeness::Completeness;
+use crate::damage::Damage;
 use crate::{Borrowed, Catalogue, CatalogueCopy};
 
 pub(crate) struct Names {
@@ -18,6 +19,7 @@ pub(crate) struct Names {
     /// A copy of the saved era, whose lock is held across a sync.
     pub era: AtomicU64,
     pub refilling: AtomicBool,
+    pub damage: Mutex<Damage>,
     /// See [`crate::Follower::keep_entries_from`].
     pub needed_from: AtomicU64,
     /// See [`crate::Follower::withdrawals_foreseen`].
@@ -40,6 +42,7 @@ impl Names {
             compaction: ArcSwapOption::from_pointee(compaction),
             era: AtomicU64::new(era),
             refilling: AtomicBool::new(false),
+            damage: Mutex::default(),
             needed_from: AtomicU64::new(if role == Role::Origin { 0 } else { u64::MAX }),
             withdrawals_foreseen: AtomicU64::new(0),
             completeness: Mutex::default(),

@@ -360,6 +360,9 @@ fn rewind(
 ) -> io::Result<()> {
     shared.names.set_applied(0);
     let catalogue = shared.names.catalogue.current();
+    if catalogue.is_damaged() {
+        shared.names.damage.lock().note(Time::now());
+    }
     let was_used = catalogue.size() > 0 || catalogue.is_damaged();
     if catalogue.size() > 0 {
         shared.names.refilling.store(true, Ordering::Release);

@@ -117,6 +117,9 @@ impl Server {
         if lag == Lag::Hung {
             return Health::Unhealthy("a read of its catalogue hangs".to_owned());
         }
+        if self.follower.damage_recurs(now) {
+            return Health::Unhealthy("reads of its catalogue keep failing".to_owned());
+        }
         if lag == Lag::Stuck {
             return Health::Unhealthy("its catalogue is behind, and does not grow".to_owned());
         }
