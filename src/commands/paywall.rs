@@ -129,6 +129,10 @@ pub async fn set_deleting_deltas(
         if deltas.is_empty() || !deltas.iter().all(may_go) {
             return Err(Error::Unexpected);
         }
+        // The account may yet fail, and the deltas are then gone all the same.
+        for delta in &deltas {
+            tracing::info!("deleting {delta}");
+        }
         operator.purge(&deltas).await?;
         deleted.extend(deltas);
     }

@@ -61,12 +61,13 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     }
 
     let mut refusals = Vec::new();
+    let mut deleted = Vec::new();
     for account in accounts.iter().filter(|_| !args.dry_run) {
         tracing::info!("signing: {}", describe_account(account).trim_end());
         // The backup may have deltas that were deleted when a folder became paid.
         match paywall::set_deleting_deltas(operator, root, account).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
-            outcome => _ = outcome.map_err(failed)?,
+            outcome => deleted.extend(outcome.map_err(failed)?),
         }
     }
     let mut redo = Redo::default();
@@ -87,6 +88,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         }
     };
     text.extend(accounts.iter().map(describe_account));
+    text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
     text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
 
@@ -104,7 +106,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     }
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
-        "accounts": accounts, "refused_accounts": refusals,
+        "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))

@@ -462,7 +462,8 @@ fn a_restore_brings_back_no_delta_that_was_deleted_as_its_base_became_paid() {
     }
     let left = overlay.names("--all");
     restore_with_origins(&mut overlay, "backup");
-    overlay.line("registry redo").succeeds();
+    let deleted = overlay.line("registry redo").succeeds()["deleted_deltas"].take();
+    assert_eq!(deleted.as_array().map(Vec::len), Some(1));
     assert_eq!(overlay.names("--all"), left);
     eventually("it is paid", || overlay.get("/studio/1/game", &[]) == Err(6));
 }
