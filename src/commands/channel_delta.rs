@@ -208,7 +208,7 @@ async fn add_delta(
     publisher.publish(vec![item]).await.map_err(|error| match error.refusal() {
         Some(Refusal::Conflict(_)) => anyhow!(
             "{name} has had one, which is retired or under a revoked key; publish {name} again \
-             with --delta-from to bring it back"
+             with --delta-from to bring it back. If --delete-deltas deleted it, ask for no delta"
         ),
         _ => publish::failed(error),
     })?;

@@ -556,6 +556,52 @@ fn a_held_delta_inside_a_folder_keeps_it_from_being_sold_also_by_an_offline_root
     assert!(!delta_shows_base(&overlay, ["/studio/full/1", "/studio/full/2"], &new, &ticket));
 }
 
+#[test]
+fn a_sale_deletes_no_delta_but_those_from_its_own_releases() {
+    let (overlay, ..) = start(1);
+    let new = write_builds(&overlay);
+    for command in [
+        "publish old /studio/dlc/1",
+        "publish new /studio/dlc/2 --delta-from /studio/dlc/1",
+        "publish old /studio/full-demo/1",
+        "publish new /studio/full-demo/2 --delta-from /studio/full-demo/1",
+        "publish old /studio/full/1 --channel /studio/stable",
+        "update /studio/stable game",
+        "publish new /studio/full/2 --channel /studio/stable --delta-from /studio/full-demo/1",
+        "publish new /studio/full/3 --channel /studio/stable",
+    ] {
+        overlay.line(command).succeeds();
+    }
+    let delta = |base: &str, release: &str| {
+        let [base, release] = [base, release].map(|path| name(&format!("/studio/{path}")));
+        delta_name(&release, Some(&base)).unwrap().to_string()
+    };
+    let unsafe_deltas = [delta("full/1", "full/2"), delta("full/2", "full/3")];
+    let names = || {
+        let rows = overlay.line("ls --all").succeeds()["names"].take();
+        Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["name"].clone()))
+    };
+    let mut kept = names();
+    let count = kept.len();
+    kept.retain(|name| !unsafe_deltas.iter().any(|delta| name == delta));
+    assert_eq!(kept.len(), count - 2);
+
+    let sell = "publisher set studio --require-ticket /studio/full --delete-deltas";
+    assert_eq!(overlay.line(sell).succeeds()["deleted_deltas"], serde_json::json!(unsafe_deltas));
+    assert_eq!(names(), kept);
+    eventually("it is paid", || by_http(&overlay, "/studio/full/1/game", "") == 403);
+    let ticket = mint(&overlay, "--names /studio/full/3");
+    for folder in ["game", "fresh"] {
+        overlay.line(&format!("update /studio/stable {folder} --ticket {ticket}")).succeeds();
+        assert!(fs::read(overlay.path(folder).join("game")).unwrap() == new);
+    }
+
+    let back = "channel set /studio/stable /studio/full/2";
+    let refused = overlay.line(&format!("{back} --delta-from /studio/full/1")).fails_with(1);
+    assert!(refused.contains("ask for no delta"), "{refused}");
+    overlay.line(back).succeeds();
+}
+
 /// The publish is held up after each of its replies in turn, while its base is put on sale.
 #[test]
 fn of_a_delta_and_the_sale_of_its_base_that_race_only_one_succeeds() {
