@@ -8,7 +8,7 @@ use ridgeline_publisher::Item;
 
 use super::{ORIGINS, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
-use crate::paid::sell;
+use crate::paid::{mint, sell};
 
 const MIB: usize = 1 << 20;
 
@@ -72,6 +72,26 @@ fn the_same_command_mends_a_delta_whose_base_has_become_free() {
     overlay.rot_everywhere(&pack);
     overlay.line(publish).succeeds();
     overlay.assert_installs("new", &pack);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a tree that held a deleted delta cannot be mended")]
+fn the_same_command_mends_a_release_whose_base_has_become_paid() {
+    let overlay = start(&[]);
+    let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
+    let mut game = fs::read(overlay.path("v2/game")).unwrap();
+    game.iter_mut().step_by(97).for_each(|byte| *byte = byte.wrapping_add(16));
+    fs::write(overlay.path("v2/game"), game).unwrap();
+    overlay.line("publish v1 /studio/full/1 --channel /studio/stable").succeeds();
+    let publish = "publish v2 /studio/full/2 --channel /studio/stable --timeout 8";
+    overlay.line(publish).succeeds();
+    sell(&overlay, 1);
+    overlay.line("publisher set studio --require-ticket /studio/full --delete-deltas").succeeds();
+    overlay.rot_everywhere(&pack);
+    let code = overlay.line(publish).code;
+    assert_eq!(code, 0, "known issue: a tree that held a deleted delta cannot be mended");
+    let ticket = mint(&overlay, "--names /studio/full");
+    assert!(overlay.get("/studio/full/2/pack", &["--ticket", &ticket]).unwrap() == pack);
 }
 
 fn mend_after_every_disk_is_lost(secret: &str) {
