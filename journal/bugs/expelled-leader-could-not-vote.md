@@ -13,6 +13,7 @@ a later one that the operator has signed. So such an expulsion also no longer ad
 **Tests.** `a_folder_from_a_backup_expels_a_leader_that_it_lacks` and `the_key_in_an_expulsion_does_not_decide_who_is_heard`.
 The first test is unchanged.
 
-**Cost.** None.
+**Cost.** If a rotation has not reached Raft's membership when the expulsion comes, the replaced key is heard until the vote is gone.
+That is what an expulsion with no rotation allows too.
 
 Found by: the full test run on two CPUs.
