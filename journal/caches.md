@@ -54,4 +54,10 @@ All that edges sent went through 1 Gbit/s with no added delay.
 - **The café went into debt.** Its launchers take no content from edges, so all their cost was waste. Counting their look-ups cut an edge's debtors from 111-300 to 4-34. The price is that a bot which only looks up
   true names is no debtor, and gets its network's share. No flood was run against that.
 - **Look-ups cost each launcher up to 100 kB,** since it asks two edges for each of the patch's names. That alone is most of a copy. The cache could pass proofs on, or the manifest could vouch for its files.
-- **Launchers leave a cache that is short of processor time.** One silence of 0.72 s is enough, and each that leaves takes its bytes through the line. Whether that happens on a quiet host has not been measured.
+- **Launchers leave a cache that is short of processor time.** One silence of 0.72 s is enough, and each that leaves takes its bytes through the line.
+
+### After launchers learned to stay
+
+A launcher now stays with a cache that edges would not beat. [Three runs of a release build](../docs/performance/updates.md#behind-one-cache) used random bytes of the same two sizes, on a machine that ran nothing else.
+With the small patch almost no content bypasses the cache, and the goal is still missed. The excess is 0.6 to 1.0 copies, or 80 to 130 kB for each launcher, which fits the look-ups above.
+With the large file, launchers still took a whole copy past the cache in one run.

@@ -61,3 +61,20 @@ The collector's batches had 4,096 trees, which can be four million files to eras
 ## A cold tier
 
 It is not built, and the program has no setting, format or code for one.
+
+## Live video and neighbours at 0.4.0
+
+One run of `lab replays live` on 0.4.0 gave a median of 1.97 s, where the manual had 1.5 s. So 0.4.0 (`2ecd5b36`) ran in turn with the commit that
+recorded the older figure (`ebfb32f7`). These are release builds on 32 Zen 3 CPUs and tmpfs, and each cell has three runs.
+
+| | `ebfb32f7` | 0.4.0 |
+|---|--:|--:|
+| A piece's first byte, median, ms | 1,983; 1,991; 1,867 | 1,969; 1,910; 1,973 |
+| The longest | 2,241; 2,262; 2,239 | 2,233; 2,238; 2,239 |
+| A small publish from 80 ms, ms | 1,946; 1,853; 1,949 | 1,957; 1,956; 1,852 |
+| `neighbour`: alone, median, ms | 16; 17; 16 | 23; 15; 17 |
+| Beside the bulk, median | 114; 209; 109 | 73; 64; 65 |
+| The longest | 583; 672; 612 | 178; 213; 247 |
+| The bulk's names a second | 31,302; 29,950; 29,685 | 17,965; 16,851; 19,542 |
+
+The neighbour's wait has about halved, and the bulk publisher has lost two fifths of its rate beside it. Live video did not change between the two.
