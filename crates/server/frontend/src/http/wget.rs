@@ -6,7 +6,7 @@
 
 use hyper::header::{self, HeaderValue};
 use hyper::{Method, Request, StatusCode};
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
 use ridgeline_proof::Name;
 
 use super::file::text;
@@ -29,7 +29,10 @@ pub(super) fn divert<B>(request: &Request<B>, file: &Name) -> Option<Result<Resp
     }
     let mut location = utf8_percent_encode(file.as_str(), ESCAPED).to_string();
     // It may hold a ticket.
-    location.extend(request.uri().query().into_iter().flat_map(|query| ["?", query]));
+    if let Some(query) = request.uri().query() {
+        location.push('?');
+        location.extend(utf8_percent_encode(query, CONTROLS));
+    }
     Some(HeaderValue::try_from(location).or(Err(StatusCode::BAD_REQUEST)).map(|location| {
         let mut response = failure(StatusCode::FOUND);
         response.headers_mut().insert(header::LOCATION, location);

@@ -91,6 +91,9 @@ fn only_wget_is_redirected_or_refused_through_a_channel() {
     let moved = edge.get("/studio/stable/50%25%20%C3%A9%23?ticket=a%2Bb", &[wget]);
     assert_eq!(moved.header("location"), "/studio/v1/50%25%20%C3%A9%23?ticket=a%2Bb");
     assert_eq!(moved.header("cache-control"), "no-store");
+    let moved = edge.get("/studio/stable/a?from=é%0d%0a", &[wget]);
+    assert_eq!(moved.header("location"), "/studio/v1/a?from=%C3%A9%0d%0a");
+    assert_eq!(edge.get("/studio/stable/a", &[wget, rest]).header("cache-control"), "no-store");
 }
 
 #[test]
