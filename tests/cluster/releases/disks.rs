@@ -313,7 +313,6 @@ fn root_gives_away_and_overwrites_no_file_that_the_installs_owner_has_planted() 
     let own = overlay.path("game/.ridgeline");
     fs::remove_file(own.join("install.lock")).unwrap();
     make(&own, &moved.map(|path| (path, file("root's"))));
-    run("chown", &["61001", text(&own.join("chain")), text(&own.join("preload-1"))]);
     let opened = moved.map(|path| fs::File::open(own.join(path)).unwrap());
     make(&overlay.path("etc"), &[("linked", file("root's")), ("pointed at", file("root's"))]);
     let staged = |path: &str| own.join("stage").join(&Hash::of(path.as_bytes()).to_string()[..32]);
@@ -322,6 +321,14 @@ fn root_gives_away_and_overwrites_no_file_that_the_installs_owner_has_planted() 
     let before = listing(&overlay.path("etc"));
 
     overlay.release("2", &[("a", file("2")), ("b", file("2"))]);
+    // The owner cannot empty root's folders, so root does not either.
+    let error = overlay.line("update /studio/stable game").fails_with(1);
+    assert!(error.contains("root works here as user 61001"), "{error}");
+    overlay.assert_installed("1");
+    for folder in ["chain", "preload-1"].map(|name| own.join(name)) {
+        assert_eq!(owned_by_root(&folder).len(), 2);
+        run("chown", &["61001", text(&folder)]);
+    }
     overlay.update();
     overlay.assert_installed("2");
     let owners = opened.map(|file| file.metadata().unwrap().uid());
@@ -340,14 +347,15 @@ fn root_follows_a_players_link_only_to_a_folder_of_the_players() {
         fs::rename(overlay.path(linked), &target).unwrap();
         std::os::unix::fs::symlink(&target, overlay.path(linked)).unwrap();
         make(&target, &[("scratch/notes", file("root's"))]);
+        fs::remove_file(overlay.path("game/data/a")).unwrap();
         run("chown", &["-R", "0:0", text(&target)]);
         let before = listing(&target);
         overlay.release(version, &[("data/a", file(version))]);
-        let error = overlay.line("update /studio/stable game").fails_with(1);
-        assert!(error.contains("root works here as user 61001"), "{error}");
-        // With nothing to repair it may pass, as it would for the owner.
-        overlay.line("verify game");
-        assert_eq!(listing(&target), before);
+        for line in ["update /studio/stable game", "verify game"] {
+            let error = overlay.line(line).fails_with(1);
+            assert!(error.contains("root works here as user 61001"), "{error}");
+            assert_eq!(listing(&target), before);
+        }
 
         run("chown", &["-R", "61001:61000", text(&target)]);
         overlay.update();
