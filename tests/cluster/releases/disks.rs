@@ -455,3 +455,15 @@ fn root_follows_no_link_from_its_own_install_to_a_users_folder() {
     run("chown", &["0", text(&overlay.path("theirs"))]);
     overlay.update();
 }
+
+#[test]
+fn root_keeps_no_state_in_a_users_folder() {
+    let overlay = one_release_behind();
+    let own = overlay.path("game/.ridgeline");
+    run("chown", &["-R", "61001", text(&own)]);
+    for line in ["update /studio/stable game", "verify game"] {
+        assert!(overlay.line(line).fails_with(1).contains("user 61001 owns"));
+    }
+    overlay.assert_installed("1");
+    assert_eq!(owned_by_root(&own), [] as [PathBuf; 0]);
+}

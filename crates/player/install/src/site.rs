@@ -66,6 +66,7 @@ impl Site {
         if own.is_symlink() {
             check_link(&own)?;
         }
+        ownership::check(&own)?;
         clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
         let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
         site.lock = Some((lock, turn));
