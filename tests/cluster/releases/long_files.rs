@@ -339,6 +339,9 @@ fn what_another_program_writes_into_the_stage_during_the_download_is_not_install
 #[test]
 #[cfg(feature = "program-tests")]
 fn packs_take_turns_though_a_scanner_has_one_open_for_a_moment() {
+    if has_passed_alone() {
+        return;
+    }
     let overlay = small();
     let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
     let release = |version, change: fn(&[u8]) -> Vec<u8>| {
@@ -477,9 +480,29 @@ fn rot_under_the_disk(overlay: &Overlay) -> Vec<u8> {
     bytes
 }
 
+/// Runs the calling test in a process of its own, unless this is that process.
+///
+/// A program that another test is starting has copies of our descriptors. A file that we have just
+/// closed then counts as in use, and is not patched in place.
+#[cfg(feature = "program-tests")]
+fn has_passed_alone() -> bool {
+    const ALONE: &str = "RIDGELINE_TEST_ALONE";
+    if std::env::var_os(ALONE).is_some() {
+        return false;
+    }
+    let mut test = Command::new(std::env::current_exe().unwrap());
+    test.args(["--exact", std::thread::current().name().unwrap()]).env(ALONE, "1");
+    let said = String::from_utf8(test.output().unwrap().stdout).unwrap();
+    assert!(said.contains("test result: ok. 1 passed"), "{said}");
+    true
+}
+
 #[test]
 #[cfg(feature = "program-tests")]
 fn an_update_mends_rot_in_a_pack_that_it_changes_though_the_times_show_nothing() {
+    if has_passed_alone() {
+        return;
+    }
     let overlay = small();
     let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
     let inode = || overlay.path("game/pack").metadata().unwrap().ino();
