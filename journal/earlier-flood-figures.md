@@ -222,3 +222,23 @@ These are rows of `ridgeline lab rows` on a Zen 3. Pairs are peace and attack. A
 | `region/spread` | The same, an eighth of the flood | 95% | 24.0; 23.3 | 97% | 0; 0 | Busy |
 
 In `flood/all-kinds` by TCP, relays of 0.3.1 kept 56% and 51%: 55.0 of 98.9 Gbit/s, and 49.5 of 97.6.
+
+## Runs of 0.4.0
+
+[The manual's](../docs/performance/flood.md) ranges come from these, all on Zen 3 machines. Each cell has the runs in order. The last three are of `2ecd5b36`, on one machine.
+Where there are four, the first is of an earlier commit on another. No download failed in peace.
+
+| Row | Gbit/s in peace | In the flood | Kept, % | Failed | Invalid |
+|---|--:|--:|--:|--:|---|
+| `target/10000-http` | 20.7; 18.4; 18.7; 22.8 | 14.5; 11.5; 13.2; 15.0 | 69.8; 62; 70; 66 | 147; 248; 613; 145 | The second |
+| `target/800-http` | 23.5; 23.4; 23.5; 23.5 | 19.8; 18.0; 18.9; 22.0 | 84; 77; 80; 94 | 16; 20; 20; 1 | The third |
+| `flood/warm-http` | 144.7; 134.6; 135.1 | 69.8; 80.0; 71.8 | 48; 59; 53 | 0; 1; 0 | |
+| `flood/crowd-http` | 118.5; 126.2; 110.7; 110.8 | 107.1; 99.7; 89.0; 103.4 | 90; 79; 80; 93 | 2,963; 2,588; 2,654; 2,301 | |
+| `flood/cold` | 8.9; 4.4; 6.0; 5.3 | 4.9; 2.7; 2.9; 4.6 | 55; 61; 47; 87 | 0 | |
+| `flood/cold-http` | 7.8; 9.0; 6.5; 6.5 | 3.0; 4.2; 2.9; 4.4 | 38; 47; 44; 67 | 0 | |
+| `flood/cold-card` | 7.3; 7.4; 6.7; 6.9 | 5.7; 4.4; 4.3; 4.2 | 78; 59; 64; 61 | 0 | |
+| `flood/three-workers` | 120.1; 119.0; 123.5 | 36.2; 24.1; 38.2 | 30; 20; 31 | 0 | |
+| `flood/three-workers-cold` | 7.9; 7.3; 8.6 | 1.8; 1.5; 2.6 | 23; 20; 30 | 0 | |
+| `flood/core -- --via tcp` | 54.9; 59.5; 58.2; 32.6 | 36.9; 39.6; 41.3; 16.8 | 67; 66; 71; 51 | 0 | The fourth |
+| `flood/all-kinds-two-cores` | 56.0; 59.0; 62.4 | 21.1; 19.3; 16.6 | 38; 33; 27 | 0 | |
+| `flood/scattered` | 61.8; 48.2; 59.4 | 15.2; 8.5; 13.9 | 25; 18; 23 | 1; 17; 3 | |
