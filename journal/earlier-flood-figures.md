@@ -242,3 +242,13 @@ Where there are four, the first is of an earlier commit on another. No download 
 | `flood/core -- --via tcp` | 54.9; 59.5; 58.2; 32.6 | 36.9; 39.6; 41.3; 16.8 | 67; 66; 71; 51 | 0 | The fourth |
 | `flood/all-kinds-two-cores` | 56.0; 59.0; 62.4 | 21.1; 19.3; 16.6 | 38; 33; 27 | 0 | |
 | `flood/scattered` | 61.8; 48.2; 59.4 | 15.2; 8.5; 13.9 | 25; 18; 23 | 1; 17; 3 | |
+
+0.3.1's older figures for two rows were higher, at 73-91% and 27-33%. So the two versions' relays ran in turn, on one more machine. Every run was valid.
+0.3.1 misses them too under today's rig, and its spread is wider than the difference.
+
+| Row | Relays | Gbit/s in peace | In the flood | Kept, % | Failed |
+|---|---|--:|--:|--:|--:|
+| `flood/warm-http` | 0.3.1 | 143.0; 133.6; 134.5 | 72.8; 42.4; 80.8 | 51; 32; 60 | 2; 10; 2 |
+| | 0.4.0 | 151.0; 135.6; 136.9 | 54.7; 56.1; 56.1 | 36; 41; 41 | 2; 7; 4 |
+| `flood/scattered` | 0.3.1 | 62.3; 57.8; 65.7 | 13.9; 19.8; 14.1 | 22; 34; 21 | 0 |
+| | 0.4.0 | 55.3; 56.4; 58.2 | 15.6; 13.0; 12.5 | 28; 23; 21 | 0 |
