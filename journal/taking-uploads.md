@@ -78,3 +78,14 @@ recorded the older figure (`ebfb32f7`). These are release builds on 32 Zen 3 CPU
 | The bulk's names a second | 31,302; 29,950; 29,685 | 17,965; 16,851; 19,542 |
 
 The neighbour's wait has about halved, and the bulk publisher has lost two fifths of its rate beside it. Live video did not change between the two.
+
+It had slowed just before, with [witnesses](witnesses.md), which add two round trips to each change. A piece takes two changes, so that predicts 0.32 s at 80 ms.
+The commit that added them ran in turn with its parent, on another such machine:
+
+| | `5fc13164` | `4a87a6b2`, with witnesses |
+|---|--:|--:|
+| A piece's first byte, median, ms | 1,670; 1,640; 1,682 | 1,966; 1,906; 1,968 |
+| The longest | 2,152; 2,099; 2,117 | 2,252; 2,247; 2,240 |
+| A small publish from 80 ms, ms | 1,428; 1,543; 1,456 | 1,953; 1,850; 1,950 |
+
+The step from 1.5 s to 1.67 is not explained. A commit that carried its channel's move would save one of the two changes.
