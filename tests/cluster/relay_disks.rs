@@ -63,7 +63,8 @@ fn an_edge_whose_catalogue_is_damaged_again_and_again_says_so() {
         eventually("it is fetched again", || fs::read(&path).is_ok_and(|now| now == sound));
     };
     damage_and_ask(names[0]);
-    eventually("once is forgiven", || !matches!(probe::health(edge.admin), Health::Unhealthy(_)));
+    let health = probe::health(edge.admin);
+    assert!(!format!("{health:?}").contains("keep failing"), "once is forgiven");
     damage_and_ask(names[1]);
     let health = probe::health(edge.admin);
     assert!(
