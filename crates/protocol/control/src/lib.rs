@@ -34,5 +34,5 @@ pub use slots::{Allowance, Turns};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 
 /// How much of the control protocol this build knows. Each level only adds, so send a peer nothing
-/// above [`Link::level`]. Version 0.3.1 is level 2, and 0.4 is level 3.
-pub const LEVEL: u8 = 3;
+/// above [`Link::level`]. Version 0.3.1 is level 2, 0.4 is level 3, and 0.5 is level 4.
+pub const LEVEL: u8 = 4;

@@ -21,7 +21,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 /// The levels that this build can speak, each with its name, highest first. A link is of the highest
 /// that both ends know.
-const ALPN: [(u8, &[u8]); 2] = [(crate::LEVEL, b"ridgeline/5"), (2, b"ridgeline/4")];
+const ALPN: [(u8, &[u8]); 3] =
+    [(crate::LEVEL, b"ridgeline/6"), (3, b"ridgeline/5"), (2, b"ridgeline/4")];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,
@@ -33,7 +34,13 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
-        let known = if lab::switch("previous-level") { &ALPN[1..] } else { &ALPN[..] };
+        let known = if lab::switch("previous-level") {
+            &ALPN[2..]
+        } else if lab::switch("level-3") {
+            &ALPN[1..]
+        } else {
+            &ALPN[..]
+        };
         let protocols: Vec<_> = known.iter().map(|(_, name)| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

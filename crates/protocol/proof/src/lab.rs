@@ -23,7 +23,7 @@
 //! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
 //! | `obey-anyone` | A stolen leader logs changes of names from any node |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
-//! | `previous-level` | A program's control links are those of the release before |
+//! | `previous-level`, `level-3` | A program's control links are those of 0.3.1; of 0.4 |
 //! | `no-holes` | An origin's file system cannot punch holes |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
 //! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |

@@ -48,13 +48,38 @@ impl Request {
         }
     }
 
-    /// Whether only a replica of version 0.4 can read it. Such a change is also refused until every
-    /// replica is of that version.
-    pub fn needs_level_3(&self) -> bool {
+    /// The lowest level of control links at which a replica can read it. A change is also refused
+    /// until every replica has that level.
+    pub fn level(&self) -> u8 {
         match self {
-            Self::Change(_, change) => ChangeKind::from(change) >= ChangeKind::Publish,
-            Self::Query(query) => QueryKind::from(query) >= QueryKind::Records,
-            Self::Checked(..) | Self::Confirmed(..) => true,
+            Self::Change(_, change) => change.level(),
+            Self::Query(query) => query.level(),
+            Self::Checked(checks, query) => {
+                checks.iter().chain([query]).map(Query::level).fold(3, u8::max)
+            }
+            Self::Confirmed(_, change) => change.level().max(3),
+        }
+    }
+}
+
+impl Change {
+    /// A variant's position tells.
+    pub(crate) fn level(&self) -> u8 {
+        match self {
+            Self::Ordered(order) => order.level().max(3),
+            _ if ChangeKind::from(self) > ChangeKind::GrantFull => 4,
+            _ if ChangeKind::from(self) >= ChangeKind::Publish => 3,
+            _ => 2,
+        }
+    }
+}
+
+impl Query {
+    fn level(&self) -> u8 {
+        match QueryKind::from(self) {
+            kind if kind > QueryKind::StartedOrigins => 4,
+            kind if kind >= QueryKind::Records => 3,
+            _ => 2,
         }
     }
 }

@@ -53,6 +53,14 @@ impl SignedOrder {
         self.0.check(&key)?;
         Ok((author, order))
     }
+
+    /// That of its change. Every level refuses an order that is unreadable, or that holds another.
+    pub(crate) fn level(&self) -> u8 {
+        match self.0.peek_unverified().map(|order| order.change) {
+            Ok(Change::Ordered(_)) | Err(_) => 0,
+            Ok(change) => change.level(),
+        }
+    }
 }
 
 impl PartialEq for SignedOrder {

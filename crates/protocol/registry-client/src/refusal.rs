@@ -224,8 +224,12 @@ pub enum Refusal {
 }
 
 impl Refusal {
-    /// Whether a program whose links are below level 3 cannot decode it. A variant's position tells.
-    pub fn needs_level_3(&self) -> bool {
-        RefusalKind::from(self) >= RefusalKind::AddOnly
+    /// The lowest level of control links at which a program can decode it. A variant's position tells.
+    pub fn level(&self) -> u8 {
+        match RefusalKind::from(self) {
+            kind if kind > RefusalKind::DeltasShowPaid => 4,
+            kind if kind >= RefusalKind::AddOnly => 3,
+            _ => 2,
+        }
     }
 }

@@ -194,12 +194,13 @@ impl Transport {
         deadline: &Mutex<Instant>,
     ) -> Result<(Reply, Link), String> {
         let idle = if way.is_none() { self.idle.lock().pop() } else { None };
+        let level = request.level();
         // An older replica may have been upgraded since, which only a new link would show.
-        let mut link = match idle.filter(|link| link.level() >= 3 || !request.needs_level_3()) {
+        let mut link = match idle.filter(|link| link.level() >= level) {
             Some(link) => link,
             None => self.open(way, dials).await?,
         };
-        if request.needs_level_3() && link.level() < 3 {
+        if link.level() < level {
             return Ok((Reply::Refused(Refusal::NotUpgraded), link));
         }
         let address = link.remote();

@@ -41,7 +41,8 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
     within(CALL_TIMEOUT, leader.speak_for(&client)).await?;
     node.metrics.count_request("detour");
     let (peer, allowance) = (client.peer().clone(), client.allowance());
-    let is_leader_older = leader.level() < 3;
+    let leaders_level = leader.level();
+    let is_leader_older = leaders_level < client.level();
     let ((mut requests, to_client), (mut replies, mut to_leader)) =
         (client.split(), leader.split());
     let to_client = Mutex::new(to_client);
@@ -49,7 +50,7 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
         loop {
             let request = intake::receive(node, &peer, &mut requests).await?;
             // The client knows only the level of its link to this replica.
-            let is_new = |request: Request| request.needs_level_3();
+            let is_new = |request: Request| request.level() > leaders_level;
             if is_leader_older && codec::decode(&request.frame).is_ok_and(is_new) {
                 let refusal = codec::encode(&Reply::Refused(Refusal::NotUpgraded));
                 pass_on(&refusal, &mut *to_client.lock().await).await?;

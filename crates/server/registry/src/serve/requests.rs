@@ -28,7 +28,7 @@ use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
 use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, vetting};
-use crate::state::{Ledger, Names};
+use crate::state::{LEVEL, Ledger, Names, link_level_for};
 
 /// Why a request has no answer.
 #[derive(Debug)]
@@ -179,8 +179,9 @@ impl Desk {
         match why {
             Unanswered::Refused(refusal) => {
                 self.node.metrics.count_refusal(&refusal);
-                if asker.level < 3 && refusal.needs_level_3() {
-                    OUTGOING.warn(format_args!("refusing a command of version 0.3: {refusal}"));
+                if asker.level < refusal.level() {
+                    OUTGOING
+                        .warn(format_args!("refusing a command of an earlier version: {refusal}"));
                     return Reply::Refused(for_older_command(refusal));
                 }
                 Reply::Refused(refusal)
@@ -225,7 +226,10 @@ impl Desk {
         }
         let needs_rules =
             matches!(request, Request::Change(..) | Request::Query(Query::Seats | Query::Moment));
-        if needs_rules && request.needs_level_3() && ledger.level() < 2 {
+        if needs_rules
+            && ledger.level() < LEVEL
+            && request.level() > link_level_for(ledger.level()).max(2)
+        {
             // The new rules are then a moment away, and the client asks again.
             let is_due = self.node.is_raise_due(&ledger);
             return Err(if is_due { NotLeading.into() } else { Refusal::NotUpgraded.into() });
@@ -433,7 +437,7 @@ fn with_plain_accounts(tables: &Tables) -> ridgeline_proof::TablesChanges {
     rows
 }
 
-/// The nearest refusal that a command of 0.3.1 can read.
+/// The nearest refusal that a command of an earlier version can read.
 fn for_older_command(refusal: Refusal) -> Refusal {
     match refusal {
         Refusal::UnderSecret { release: taken, .. }
