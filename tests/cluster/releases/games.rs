@@ -119,3 +119,16 @@ fn a_release_that_names_no_game_and_keeps_little_is_another_game_though_it_has_a
         overlay.assert_other_game(&format!("get /studio/{name}-1 -o game"), "1");
     }
 }
+
+#[test]
+fn a_followed_channel_that_goes_to_another_game_deletes_no_install() {
+    let overlay = small();
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("moss", " --game moss");
+    overlay.line("update /studio/fern game").succeeds();
+
+    overlay.line("channel set /studio/fern /studio/moss-1 --allow-kind-change").succeeds();
+    overlay.assert_other_game("update /studio/fern game", "fern");
+    overlay.line("update /studio/fern game --replace").succeeds();
+    overlay.assert_installed("moss");
+}

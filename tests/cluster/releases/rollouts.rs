@@ -101,6 +101,24 @@ fn an_install_has_one_place_however_its_folder_is_spelt_and_before_it_exists() {
     panic!("all of 40 installs got {releases:?}");
 }
 
+/// A new path stands in for a container's new host name, which only root could give.
+#[test]
+fn an_install_keeps_its_place_in_a_rollout_wherever_it_turns_up() {
+    let overlay = start();
+    overlay.line("rollout start /studio/stable /studio/2 --percent 50").succeeds();
+    let stays_behind = |folder: &String| {
+        let report = overlay.line(&format!("update /studio/stable {folder}")).succeeds();
+        report["release"] == "/studio/1"
+    };
+    let mut folder = (0..40).map(|number| format!("game-{number}")).find(stays_behind).unwrap();
+    for number in 0..12 {
+        let next = format!("moved-{number}");
+        fs::rename(overlay.path(&folder), overlay.path(&next)).unwrap();
+        assert!(stays_behind(&next), "it has drawn again at {next}");
+        folder = next;
+    }
+}
+
 #[test]
 fn nothing_that_a_rollout_needs_is_retired_and_its_channel_does_not_move_past_it() {
     let overlay = start();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
 use ridgeline_wire::{Ask, Span};
@@ -209,25 +210,33 @@ impl Client {
         self.channel_with(&mut Effort::new(&self.0), channel).await
     }
 
-    /// The same, together with a second channel that is seldom there. That costs no further round trip,
-    /// since one edge's word that it is absent counts.
-    pub async fn channel_and_optional(
+    /// What those of these channels that exist point to, all as of one moment after the call began.
+    pub async fn channels<const N: usize>(
         &self,
-        channel: &Name,
-        optional: &Name,
-    ) -> Result<(Name, Option<Name>), Error> {
-        let effort = &mut Effort::new(&self.0);
-        let brief = &mut Effort::new(&self.0);
-        // So that the two share a bulletin.
-        brief.called = effort.called;
-        brief.takes_first_denial = true;
-        let second = async {
-            match self.channel_with(brief, optional).await {
-                Err(Error::NotFound(_)) => Ok(None),
-                found => found.map(Some),
+        channels: [&Name; N],
+    ) -> Result<[Option<Name>; N], Error> {
+        let read = |channel, called| async move {
+            let effort = &mut Effort::new(&self.0);
+            // So that they share a bulletin, unless an edge needs a later one.
+            effort.called = called;
+            match Box::pin(self.channel_with(effort, channel)).await {
+                Ok(release) => Ok((Some(release), effort.channels_asked_of)),
+                Err(Error::NotFound(_)) => Ok((None, effort.channels_asked_of)),
+                Err(error) => Err(error),
             }
         };
-        tokio::try_join!(Box::pin(self.channel_with(effort, channel)), Box::pin(second))
+        let mut earlier = None;
+        loop {
+            let called = lease_clock();
+            let answers = try_join_all(channels.map(|channel| read(channel, called))).await?;
+            let releases = std::array::from_fn(|index| answers[index].0.clone());
+            let is_one_table = answers.iter().all(|(_, table)| *table == answers[0].1);
+            // Live streams can keep the table changing. What two readings agree on held between them.
+            if is_one_table || earlier.as_ref() == Some(&releases) {
+                return Ok(releases);
+            }
+            earlier = Some(releases);
+        }
     }
 
     async fn channel_with(&self, effort: &mut Effort<'_>, channel: &Name) -> Result<Name, Error> {

@@ -7,8 +7,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use ridgeline_proof::Time;
 use ridgeline_proof::limits::LEASE;
+use ridgeline_proof::{Hash, Time};
 use ridgeline_wire::{Ask, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -38,6 +38,8 @@ pub(crate) struct Effort<'a> {
     pub busy_wait_max: Option<Duration>,
     /// The edge whose answer was accepted last.
     pub answered_by: Option<usize>,
+    /// The root of the table of channels in the bulletin of the last proof or denial.
+    pub channels_asked_of: Option<Hash>,
     /// It may be queued behind all the segments that its reader has asked for.
     pub awaits_content: bool,
     stale_answers: u32,
@@ -84,6 +86,7 @@ impl<'a> Effort<'a> {
             takes_first_denial: false,
             busy_wait_max: None,
             answered_by: None,
+            channels_asked_of: None,
             awaits_content: false,
             stale_answers: 0,
             pause: Pause::default(),

@@ -219,6 +219,9 @@ impl Effort<'_> {
                 }
                 _ => {}
             }
+            if matches!(answer, Ok(_) | Err(Fault::Refused(Refusal::NotFound))) {
+                self.channels_asked_of = Some(bulletin.bulletin().tables.channels.root);
+            }
             let fault = match answer.and_then(|bytes| check(&bytes, &bulletin)) {
                 Ok(proven) => {
                     self.answered_by = Some(link.edge);

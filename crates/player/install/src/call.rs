@@ -32,11 +32,12 @@ use crate::record::{Record, Shipped};
 use crate::release::Release;
 use crate::replaced::Store;
 use crate::resemblance::resembles;
+use crate::rollout::Draw;
 use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
-use crate::{layers, notice, preflight, request, rollout, running, supply, untouched};
+use crate::{layers, notice, preflight, request, running, supply, untouched};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Mode {
@@ -99,8 +100,8 @@ pub(crate) struct Call {
     pub release: Name,
     /// The channel that led to the release, if one did.
     pub channel: Option<Name>,
-    /// Whether the release is that of a rollout on the channel.
-    pub is_ahead: bool,
+    /// The install's place in that channel's rollout, if it has yet to store that.
+    pub draw: Option<Draw>,
     pub mode: Mode,
     pub trust: Trust,
 }
@@ -165,6 +166,9 @@ struct State {
 
 impl Call {
     pub async fn run(mut self, watcher: Watcher) -> Result<Outcome, Error> {
+        if let Some(site) = &self.site {
+            self.store_draw(site).await;
+        }
         let mut fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
         fetcher.is_background = self.options.is_background;
         let opened = fetcher.open(&self.release).await;
@@ -417,9 +421,17 @@ impl Call {
     }
 
     async fn open_site(&self, watcher: &Watcher) -> Result<Arc<Site>, Error> {
-        match &self.site {
-            Some(site) => Ok(site.clone()),
-            None => request::lock_new(&self.options.folder, watcher).await,
+        if let Some(site) = &self.site {
+            return Ok(site.clone());
+        }
+        let site = request::lock_new(&self.options.folder, watcher).await?;
+        self.store_draw(&site).await;
+        Ok(site)
+    }
+
+    async fn store_draw(&self, site: &Arc<Site>) {
+        if let Some(draw) = self.draw.clone().filter(|_| self.mode != Mode::DryRun) {
+            blocking(site, move |site| draw.store(&site.root)).await;
         }
     }
 
@@ -632,17 +644,11 @@ impl Call {
         if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
             notice::owe(&work.site.root, &self.release)?;
         }
-        if self.is_ahead {
-            rollout::set_mark(&work.site.root, true)?;
-        }
         let signers = signer.map_or_else(|| before.record.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
         let next = Record { release, signers, game, parts, is_passing, ..Record::default() };
         let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));
-        if self.channel.is_some() && !self.is_ahead {
-            committed.warnings.extend(rollout::set_mark(&work.site.root, false).err());
-        }
         if is_passing {
             committed.warnings.extend(work.site.leave().err());
         }

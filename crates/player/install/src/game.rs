@@ -77,7 +77,9 @@ impl Game {
         let is_followed = channel.is_some_and(|channel| self.channels.contains(channel));
         let relation = match installed {
             None => Relation::SameGame,
-            Some(_) if is_followed => Relation::SameGame,
+            Some(installed) if is_followed => {
+                self.relation_by_label(fetcher, installed, id).await?
+            }
             // Anyone can name another publisher's game or releases.
             Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
             Some(installed) => {
@@ -87,6 +89,22 @@ impl Game {
             }
         };
         Ok(Kinship { id, relation })
+    }
+
+    /// A channel that the install follows may change everything but the label.
+    async fn relation_by_label(
+        &self,
+        fetcher: &Fetcher,
+        installed: &Name,
+        theirs: Option<Hash>,
+    ) -> Result<Relation, Error> {
+        let Some(theirs) = theirs else { return Ok(Relation::SameGame) };
+        let ours = match self.id {
+            None => id_of(fetcher, installed).await?,
+            recorded => recorded,
+        };
+        let is_same = ours.is_none_or(|ours| ours == theirs);
+        Ok(if is_same { Relation::SameGame } else { Relation::OtherGame })
     }
 
     /// The families of `installed`, and of what the followed channels point to now.

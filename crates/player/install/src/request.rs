@@ -87,7 +87,7 @@ impl Request {
             None
         };
         let carry_out = async {
-            let (Assigned { release: found, is_ahead }, channel) = self.find_release().await?;
+            let (Assigned { release: found, draw }, channel) = self.find_release().await?;
             *release = Some(found.clone());
             if self.mode.commits() {
                 notice::send_earlier(&self.options.client, folder).await;
@@ -98,7 +98,7 @@ impl Request {
                 site: site.clone(),
                 release: found,
                 channel,
-                is_ahead,
+                draw,
                 mode: self.mode,
                 trust,
             };
@@ -117,7 +117,7 @@ impl Request {
     /// The release, and the channel that led to it.
     async fn find_release(&self) -> Result<(Assigned, Option<Name>), Error> {
         let folder = &self.options.folder;
-        let named = |release| Assigned { release, is_ahead: false };
+        let named = |release| Assigned { release, draw: None };
         Ok(match &self.target {
             Target::Channel(channel) => {
                 (release_for(&self.options, channel).await?, Some(channel.clone()))

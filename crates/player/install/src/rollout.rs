@@ -3,75 +3,87 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::blocking;
+use ridgeline_client::{Client, Error as ClientError};
+use ridgeline_durable::{blocking, state_file};
 use ridgeline_proof::{Name, codec};
 use ridgeline_release::STATE_FOLDER;
-use ridgeline_release::rollout::{Channels, Share};
+use ridgeline_release::rollout::{ChannelState, Channels, Staged};
+use serde::{Deserialize, Serialize};
 
 use crate::call::Options;
-use crate::error::{Error, at};
-use crate::fetch::optional;
+use crate::error::Error;
 use crate::record::Record;
 use crate::site::replace_file;
 
 /// The release that is meant for an install.
 pub(crate) struct Assigned {
     pub release: Name,
-    /// It is a rollout's, and not yet the channel's.
-    pub is_ahead: bool,
+    /// The install's place in the channel's rollout, if it has yet to store that.
+    pub draw: Option<Draw>,
+}
+
+/// The id with which an install first met the rollout of a release. A container has another host name
+/// at each start, and would otherwise draw again until it was within the share.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Draw {
+    release: Name,
+    id: Vec<u8>,
+}
+
+impl Draw {
+    const FORMAT: u8 = 1;
+
+    fn path(folder: &Path) -> PathBuf {
+        folder.join(STATE_FOLDER).join("rollout")
+    }
+
+    /// The id that is stored for `release`. A damaged one is drawn again. Blocks.
+    fn stored_id(folder: &Path, release: &Name) -> Option<Vec<u8>> {
+        let draw: Self = state_file::read(&Self::path(folder), Self::FORMAT).ok()??;
+        (draw.release == *release).then_some(draw.id)
+    }
+
+    /// The install must be locked. Blocks.
+    pub fn store(&self, folder: &Path) {
+        // An update with nothing to do must succeed on a full disk too, and the next call tries again.
+        let _ = replace_file(&Self::path(folder), &state_file::encode(Self::FORMAT, self));
+    }
 }
 
 pub(crate) async fn release_for(options: &Options, channel: &Name) -> Result<Assigned, Error> {
-    let client = &options.client;
-    let of_channel = |release| Ok(Assigned { release, is_ahead: false });
-    let Ok(sides) = Channels::of(channel) else {
-        return of_channel(client.channel(channel).await?);
+    let state = read_state(&options.client, channel).await?;
+    let Some(Staged { release, share }) = state.rollout else {
+        return Ok(Assigned { release: state.target, draw: None });
     };
-    let (mut present, mut next) = client.channel_and_optional(channel, &sides.release).await?;
     let folder = options.folder.clone();
-    if next.is_none() && blocking(move || is_marked(&folder)).await {
-        // One edge's word takes no install back. And a finish moves the channel before it ends the rollout,
-        // so the channel is read last.
-        next = optional(client.channel(&sides.release).await.map_err(Error::from))?;
-        present = client.channel(channel).await?;
-    }
-    let Some(next) = next.filter(|next| *next != present) else { return of_channel(present) };
-
-    let folder = options.folder.clone();
-    let (installed, id) = blocking(move || (installed_release(&folder), default_id(&folder))).await;
-    if installed?.as_ref() != Some(&next) {
-        // The share may be a later rollout's by now, so the release is read with it.
-        let both = client.channel_and_optional(&sides.share, &sides.release).await;
-        let marker =
-            optional(both.map_err(Error::from))?.filter(|(_, now)| now.as_ref() == Some(&next));
-        let share = marker.and_then(|(marker, _)| Share::of_marker(&marker));
-        let id = options.rollout_id.as_ref().map_or(&id[..], String::as_bytes);
-        if !share.is_some_and(|share| share.includes(id, &next)) {
-            return of_channel(present);
-        }
-    }
-    Ok(Assigned { release: next, is_ahead: true })
+    let given_id = options.rollout_id.clone().map(String::into_bytes);
+    blocking(move || {
+        let mut draw = None;
+        let id = match given_id.or_else(|| Draw::stored_id(&folder, &release)) {
+            Some(id) => id,
+            None => {
+                let id = default_id(&folder);
+                draw = Some(Draw { release: release.clone(), id: id.clone() });
+                id
+            }
+        };
+        let has_it = installed_release(&folder)?.as_ref() == Some(&release);
+        let is_in = has_it || share.is_some_and(|share| share.includes(&id, &release));
+        Ok(Assigned { release: if is_in { release } else { state.target }, draw })
+    })
+    .await
 }
 
-/// An empty file that says that the install may have a rollout's release. It spares every other update a
-/// second reading of its record.
-fn mark_of(folder: &Path) -> PathBuf {
-    folder.join(STATE_FOLDER).join("in-rollout")
-}
-
-pub(crate) fn is_marked(folder: &Path) -> bool {
-    mark_of(folder).exists()
-}
-
-/// Call it before a commit that `is_ahead`, and after any other that follows a channel. Blocks.
-pub(crate) fn set_mark(folder: &Path, is_ahead: bool) -> Result<(), Error> {
-    let mark = mark_of(folder);
-    let done = match (is_ahead, mark.exists()) {
-        (true, false) => return replace_file(&mark, b""),
-        (false, true) => fs::remove_file(&mark),
-        _ => Ok(()),
+async fn read_state(client: &Client, channel: &Name) -> Result<ChannelState, ClientError> {
+    let Ok(names) = Channels::of(channel) else {
+        return Ok(ChannelState { target: client.channel(channel).await?, rollout: None });
     };
-    done.map_err(at(&mark))
+    // There is seldom a rollout, and each row that is absent takes a second edge's word.
+    let rows = match client.channels([channel, &names.release]).await? {
+        [target, None] => [target, None, None],
+        _ => client.channels(names.rows()).await?,
+    };
+    ChannelState::of_rows(rows).ok_or_else(|| ClientError::NotFound(channel.clone()))
 }
 
 fn installed_release(folder: &Path) -> Result<Option<Name>, Error> {

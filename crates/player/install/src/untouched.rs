@@ -14,7 +14,6 @@ use crate::call::Call;
 use crate::found::Found;
 use crate::outcome::Outcome;
 use crate::record::{self, Record, Row, Shipped};
-use crate::rollout;
 use crate::survey::inspect;
 
 /// The outcome, if the last commit installed `release` for the same call, and nothing has happened since.
@@ -25,7 +24,6 @@ pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
     let bytes = fs::read(site.record_path()).ok()?;
     let mut record: Record<Vec<(&str, Row)>> = state_file::decode(&bytes, record::FORMAT).ok()?;
     let is_same_call = record.release.as_ref() == Some(&call.release)
-        && rollout::is_marked(&site.root) == call.is_ahead
         && record.signers == [release.binding().key]
         && record.game.channels.first() == call.channel.as_ref();
     // Only the manifest says which parts are due, and which files that are shipped once are missing.

@@ -1,24 +1,36 @@
-//! A staged rollout, which is two more channels beside the one that it is for.
+//! A channel's state: its target, its staged rollout and that rollout's share.
 //!
-//! | Channel | Points to | Exists |
+//! The table of channels holds it in up to three rows, which edges prove and log like any others.
+//!
+//! | Row | Points to | Exists |
 //! |---|---|---|
+//! | `CHANNEL` | The target | While the channel does |
 //! | `CHANNEL.ridgeline-rollout` | The new release | From the start until the finish or the abort |
-//! | `CHANNEL.ridgeline-share` | An empty file, whose name ends in the share | Unless it is halted |
+//! | `CHANNEL.ridgeline-share` | A marker: a name that ends in the share, and need not be published | Unless it is halted |
 //!
-//! So each step is as fresh as a channel's move, is logged and undone as one, and keeps the release from
-//! being retired.
+//! Each row means something only beside those above it. So they are read at one moment, as a
+//! [`ChannelState`], and written in one change.
 
 use std::fmt;
 use std::str::FromStr;
 
 use ridgeline_proof::{Hash, Name, NameError, codec};
+use serde::{Deserialize, Serialize};
+
+/// What the names of a channel's second and third row add to its own.
+const RELEASE_SUFFIX: &str = ".ridgeline-rollout";
+const SHARE_SUFFIX: &str = ".ridgeline-share";
 
 /// A share of all installs, in hundredths of a percent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u16")]
 pub struct Share(u16);
 
 impl Share {
     const ALL: u16 = 10_000;
+
+    /// Every install.
+    pub const WHOLE: Self = Self(Self::ALL);
 
     /// As a percentage.
     pub fn percent(self) -> f64 {
@@ -35,8 +47,19 @@ impl Share {
 
     /// The share that [`Channels::share`] stands for while it points to `marker`.
     pub fn of_marker(marker: &Name) -> Option<Self> {
-        let hundredths = marker.as_str().rsplit_once("/.ridgeline/share-")?.1.parse().ok()?;
-        Some(Self(hundredths)).filter(|share| share.0 <= Self::ALL)
+        let hundredths: u16 = marker.as_str().rsplit_once("/.ridgeline/share-")?.1.parse().ok()?;
+        hundredths.try_into().ok()
+    }
+}
+
+impl TryFrom<u16> for Share {
+    type Error = &'static str;
+
+    fn try_from(hundredths: u16) -> Result<Self, Self::Error> {
+        if hundredths > Self::ALL {
+            return Err("a share is at most 100%");
+        }
+        Ok(Self(hundredths))
     }
 }
 
@@ -60,9 +83,60 @@ impl fmt::Display for Share {
     }
 }
 
+/// A release that is being rolled out.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Staged {
+    /// The release.
+    pub release: Name,
+    /// `None` while it is halted.
+    pub share: Option<Share>,
+}
+
+/// All that decides which release a channel gives an install.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelState {
+    /// What the channel points to.
+    pub target: Name,
+    /// Its rollout, which is of another release.
+    pub rollout: Option<Staged>,
+}
+
+/// What the rows that [`Channels::rows`] names point to, if they exist.
+pub type Rows = [Option<Name>; 3];
+
+impl ChannelState {
+    /// `None` if there is no channel. Version 0.4 wrote one row at a time, and what it left of half a
+    /// rollout counts for nothing.
+    pub fn of_rows([target, release, marker]: Rows) -> Option<Self> {
+        let target = target?;
+        let share = marker.as_ref().and_then(Share::of_marker);
+        let release = release.filter(|release| *release != target);
+        Some(Self { target, rollout: release.map(|release| Staged { release, share }) })
+    }
+
+    /// The same target, with no rollout.
+    pub fn without_rollout(&self) -> Self {
+        Self { target: self.target.clone(), rollout: None }
+    }
+}
+
+/// The channel whose state the row of this name is a part of.
+pub fn channel_of(row: &Name) -> Name {
+    let without = |suffix| row.as_str().strip_suffix(suffix)?.parse().ok();
+    without(RELEASE_SUFFIX).or_else(|| without(SHARE_SUFFIX)).unwrap_or_else(|| row.clone())
+}
+
+/// The rows that mean nothing more once this one has changed.
+pub fn rows_below(row: &Name) -> Vec<Name> {
+    let Ok(names) = Channels::of(&channel_of(row)) else { return Vec::new() };
+    names.rows().into_iter().skip_while(|name| *name != row).skip(1).cloned().collect()
+}
+
 /// The names that a rollout on one channel uses.
 #[derive(Clone, Debug)]
 pub struct Channels {
+    /// The channel itself.
+    pub channel: Name,
     /// The channel that points to the new release.
     pub release: Name,
     /// The channel that points to a marker.
@@ -76,13 +150,19 @@ impl Channels {
         let markers = format!("{channel}.ridgeline-shares/.ridgeline/share-");
         format!("{markers}{}", Share::ALL).parse::<Name>()?;
         Ok(Self {
-            release: format!("{channel}.ridgeline-rollout").parse()?,
-            share: format!("{channel}.ridgeline-share").parse()?,
+            channel: channel.clone(),
+            release: format!("{channel}{RELEASE_SUFFIX}").parse()?,
+            share: format!("{channel}{SHARE_SUFFIX}").parse()?,
             markers,
         })
     }
 
-    /// The name of the empty file that stands for `share`.
+    /// The names of the three rows, from the top.
+    pub fn rows(&self) -> [&Name; 3] {
+        [&self.channel, &self.release, &self.share]
+    }
+
+    /// The name that stands for `share`.
     pub fn marker(&self, share: Share) -> Name {
         format!("{}{}", self.markers, share.0).parse().expect("the longest was checked")
     }

@@ -1,5 +1,6 @@
 //! The client against mock edges on loopback.
 
+mod channels;
 mod discovery;
 mod dishonest;
 mod edge;
