@@ -66,3 +66,13 @@ int flock(int file, int how) {
     }
     return syscall(SYS_flock, file, how);
 }
+
+/* If NO_FOLDER_SYNCS is set, the disk cannot sync a folder. */
+int fsync(int file) {
+    struct stat found;
+    if (getenv("NO_FOLDER_SYNCS") && fstat(file, &found) == 0 && S_ISDIR(found.st_mode)) {
+        errno = EINVAL;
+        return -1;
+    }
+    return syscall(SYS_fsync, file);
+}

@@ -292,3 +292,11 @@ fn a_disk_without_locks_is_updated_by_one_call_at_a_time() {
     outcome.succeeds();
     overlay.assert_installed("1");
 }
+
+#[test]
+fn a_disk_that_cannot_sync_a_folder_takes_an_install() {
+    let overlay = small();
+    overlay.release("1", &[("data/a", file("1"))]);
+    Outcome::of(&mut overlay.faulty_update("NO_FOLDER_SYNCS", "1")).succeeds();
+    overlay.assert_installed("1");
+}

@@ -12,6 +12,8 @@ mod every_step;
 mod faults;
 mod games;
 mod long_files;
+#[cfg(feature = "program-tests")]
+mod lost_writes;
 mod many_files;
 mod overlaps;
 pub mod parts;
@@ -27,6 +29,7 @@ mod spare_preloads;
 #[cfg(feature = "program-tests")]
 mod spellings;
 mod stored;
+mod way_back;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};

@@ -2,11 +2,11 @@
 
 use std::ffi::OsStr;
 use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ridgeline_durable::{blocking, folder_of, if_present, sync_folder};
+use ridgeline_durable::{blocking, folder_of, forget_cached, if_present, sync_folder_if_able};
 use ridgeline_proof::{Hash, Time};
 use same_file::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -67,7 +67,8 @@ impl Part {
             // On a disk that has no locks, there is no telling.
             let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
             if !is_taken && part.is_in_place()? {
-                return part.inherit(Stage::Gathering).map(|()| part);
+                part.inherit(Stage::Gathering)?;
+                return part.settle().map(|()| part);
             }
             if Time::now() - began > LOCK_WAIT_MAX {
                 return Err(io::Error::other("another download is writing it"));
@@ -84,7 +85,22 @@ impl Part {
     /// Cuts it to `length` bytes, and puts those on the disk.
     pub async fn sync(self: &Arc<Self>, length: u64) -> io::Result<()> {
         let part = self.clone();
-        blocking(move || part.file().set_len(length).and_then(|()| part.file().sync_all())).await
+        blocking(move || part.file().set_len(length).and_then(|()| part.sync_or_delete())).await
+    }
+
+    /// A second sync would succeed without writing the bytes that the first has lost.
+    fn sync_or_delete(&self) -> io::Result<()> {
+        self.file().sync_all().inspect_err(|_| self.abandon(false))
+    }
+
+    /// Makes what an earlier attempt has left read as the disk has it.
+    fn settle(&self) -> io::Result<()> {
+        let file = self.file();
+        if file.metadata()?.len() > 0 && file.sync_all().is_err() {
+            file.set_len(0)?;
+        }
+        forget_cached(file);
+        Ok(())
     }
 
     /// Makes it the target, also after a power cut, once it is synced. This short step blocks, since
@@ -95,13 +111,7 @@ impl Part {
         }
         self.inherit(Stage::Complete)?;
         fs::rename(&self.path, &self.target)?;
-        sync_folder(folder_of(&self.target)).or_else(|error| match error.kind() {
-            // The folder may only be written to, or its disk cannot sync one.
-            ErrorKind::PermissionDenied | ErrorKind::InvalidInput | ErrorKind::Unsupported => {
-                Ok(())
-            }
-            _ => Err(error),
-        })
+        sync_folder_if_able(folder_of(&self.target))
     }
 
     /// Deletes it after a failure, unless it holds something and another attempt `can_resume`.

@@ -98,7 +98,12 @@ enum Stop {
 /// A reader of what `part` lacks of `file`, or holds damaged.
 async fn resume_from(part: Arc<Part>, file: File) -> Result<Reader, Stop> {
     let bound = file.bound.clone();
-    let mut kept = blocking(move || Kept::survey(part.file(), &bound)).await?;
+    let survey = move || match Kept::survey(part.file(), &bound) {
+        // A disk that has lost a write may refuse to read there.
+        Err(_) => part.file().set_len(0).map(|()| Vec::new()).inspect_err(|_| part.abandon(false)),
+        kept => kept,
+    };
+    let mut kept = blocking(survey).await?;
     let unfinished = kept.pop_if(|last| !last.is_whole_tree(&file.bound));
     kept.retain(|tree| tree.is_whole_tree(&file.bound));
     if let Some(last) = unfinished.filter(|last| last.segments.end < file.bound.segments()) {

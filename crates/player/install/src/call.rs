@@ -25,7 +25,7 @@ use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
-use crate::prepare::{Prepared, sync_disks_for};
+use crate::prepare::Prepared;
 use crate::progress::{Progress, Step, Watcher};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped};
@@ -35,6 +35,7 @@ use crate::resemblance::resembles;
 use crate::rollout::Draw;
 use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
+use crate::syncing::{settle_stage, sync_disks_for};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
 use crate::{layers, notice, preflight, request, running, supply, untouched};
@@ -559,6 +560,9 @@ impl Call {
         if may_have_been_killed && self.mode.commits() {
             site.tidy();
             replaced.rescue_staged(site, &disk)?;
+        }
+        if self.mode.commits() {
+            settle_stage(site)?;
         }
         let choose = if self.mode.commits() { Layout::choose_to_fit } else { Layout::choose };
         let mut layout = choose(work, &disk, &changes)?;

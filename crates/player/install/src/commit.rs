@@ -19,15 +19,17 @@ use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::limits::CLOCK_TICK;
-use crate::prepare::{Prepared, build_whole, sync, sync_one};
+use crate::prepare::{Prepared, build_whole};
 use crate::progress::Meter;
 use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
 use crate::site::Site;
 use crate::spelling::{self, ShortNames};
 use crate::stage::{Method, Sound};
 use crate::survey::digest;
+use crate::syncing::{sync_folders, sync_one};
 use crate::threads::Ask;
 use crate::undo::Undo;
+use crate::way_back::Done;
 use crate::work::Work;
 
 /// The new release is installed.
@@ -64,7 +66,8 @@ pub(crate) fn apply(
             stamp.distrust();
         }
     }
-    let record = Record { rows, is_unfinished: !changes.actions.is_empty(), ..next };
+    let is_unfinished = before.record.is_unfinished || !changes.actions.is_empty();
+    let record = Record { rows, is_unfinished, ..next };
     let begun = record.write_unless(&before.record, &site.root);
 
     let (undo, displaced, short_names) = Default::default();
@@ -78,7 +81,6 @@ pub(crate) fn apply(
         placed_trees: BTreeSet::new(),
     };
     if let Err(cause) = begun.and_then(|()| commit.carry_out(before, &changes, confirm)) {
-        commit.keep_changed_files(&changes);
         let restore_record = || match Record::read(&site.root) {
             Ok(record) if record == *before.record => Ok(()),
             _ => before.record.write(&site.root),
@@ -136,13 +138,15 @@ impl Commit<'_> {
             there?;
         }
 
-        if cfg!(unix) {
-            let kept = BTreeSet::from_iter(changes.paths(manifest).map(parent)).into_iter();
-            let kept = kept.filter(|it| it.is_empty() || manifest.get(it) == Some(&Node::Folder));
-            let homes = self.displaced.iter().map(|path| folder_of(path).to_owned());
-            let folders = BTreeSet::from_iter(kept.map(|path| site.root.join(path)).chain(homes));
-            sync(site, &Vec::from_iter(&folders))?;
+        let mut changed = BTreeSet::from_iter(changes.paths(manifest).map(parent));
+        if before.record.is_unfinished {
+            // Nothing says which folders the earlier commit changed, or whether it synced them.
+            changed.extend(before.record.rows.keys().map(|path| parent(path)));
         }
+        changed.retain(|path| path.is_empty() || manifest.get(path) == Some(&Node::Folder));
+        let homes = self.displaced.iter().map(|path| folder_of(path).to_owned());
+        let folders = changed.iter().map(|path| site.root.join(path)).chain(homes);
+        sync_folders(site, &folders.collect())?;
         confirm.ask()?;
         if !before.has_other_manifest {
             // An update to another release may have left one.
@@ -177,7 +181,8 @@ impl Commit<'_> {
         {
             let full = work.site.root.join(top);
             check_way(&work.site, top).map_err(at(&full))?;
-            if full.symlink_metadata().is_err() && self.undo.rename(&tree, &full).is_ok() {
+            if full.symlink_metadata().is_err() && fs::rename(&tree, &full).is_ok() {
+                self.note_tree(number);
                 self.placed_trees.insert(top);
             }
         }
@@ -186,6 +191,25 @@ impl Commit<'_> {
         }
         self.note_placed(entry, prepared.file(number).map(|file| file.stamp));
         Ok(true)
+    }
+
+    /// The way back takes a tree apart, since the game may save into it.
+    fn note_tree(&mut self, top: usize) {
+        let Self { work, prepared, .. } = *self;
+        let entries = work.manifest.entries();
+        let prefix = format!("{}/", entries[top].path);
+        let first = entries.partition_point(|entry| entry.path < prefix);
+        let count = entries[first..].partition_point(|entry| entry.path.starts_with(&prefix));
+        for number in [top].into_iter().chain(first..first + count) {
+            let Entry { path, node } = &entries[number];
+            let full = work.site.root.join(path);
+            if let Some(file) = prepared.file(number) {
+                let shipped = Shipped::of(node, Some(file.stamp));
+                self.undo.note(&full, Done::Placed { from: file.path.clone(), shipped });
+            } else if *node == Node::Folder {
+                self.undo.note(&full, Done::MadeFolder);
+            }
+        }
     }
 
     /// Places a file of which only a part is staged. If the old one has been opened, linked or changed
@@ -199,7 +223,7 @@ impl Commit<'_> {
         if let Some(log) = prepared.log(part.entry)
             && let Some(mut file) = open_unchanged(&full, fate)
         {
-            self.undo.patch(log, &mut file).map_err(|cause| match cause.kind() {
+            self.undo.patch(&full, log, &mut file).map_err(|cause| match cause.kind() {
                 io::ErrorKind::InvalidData => Error::Changed { path: full.clone(), cause },
                 _ => at(&full)(cause),
             })?;
@@ -217,25 +241,6 @@ impl Commit<'_> {
         };
         cleared.map_err(at(&full))?;
         self.put(entry, Some((&built, stamp)))
-    }
-
-    /// Keeps each placed file that someone has changed since, which the way back would move into the stage.
-    /// A failure must not block that way, since the release may be a thief's.
-    fn keep_changed_files(&self, changes: &Changes) {
-        let site = &self.work.site;
-        for file in changes.placed().filter_map(|entry| self.prepared.file(entry)) {
-            let (path, _) = self.work.file(file.entry);
-            let full = site.root.join(path);
-            let placed = self.record.rows.get(path).filter(|row| row.incoming.is_none());
-            if let Some(shipped) = placed.and_then(Row::shipped)
-                && let Ok(found) = full.symlink_metadata()
-                && found.is_file()
-                && !is_still(shipped, &full, &found)
-                && let Ok(home) = site.home_for(path)
-            {
-                let _ = fs::hard_link(&full, &home).or_else(|_| fs::copy(&full, &home).map(drop));
-            }
-        }
     }
 
     /// On a disk that takes two names for one, placing or removing a path can take another away.
@@ -283,12 +288,22 @@ impl Commit<'_> {
             (Some(_), _) => return self.undo.remove(&full, volume),
             (None, _) => {}
         }
-        let home = site.home_for(path)?;
-        // With FUSE, a file that has gone under one spelling may still be found under another.
-        if if_present(self.undo.move_all(&full, &home))?.is_some() {
-            self.displaced.push(home);
-        }
+        self.displace(path)
+    }
+
+    fn displace(&mut self, path: &str) -> io::Result<()> {
+        let site = &self.work.site;
+        let full = site.root.join(path);
+        self.displaced.extend(site.vacate(path, &full, |home| self.undo.move_all(&full, home))?);
         Ok(())
+    }
+
+    /// Renames a file or link of ours to `path`. The game may have saved there since it was cleared.
+    fn rename_to(&mut self, path: &str, from: &Path, shipped: Shipped) -> io::Result<()> {
+        if !self.undo.is_replacing() {
+            self.displace(path)?;
+        }
+        self.undo.place(from, &self.work.site.root.join(path), shipped)
     }
 
     /// A file comes from `staged`, which had that stamp when it was checked.
@@ -303,12 +318,12 @@ impl Commit<'_> {
             Node::Link(target) => {
                 let link = self.undo.spare_name(site.volume(path)).map_err(at(&full))?;
                 make_link(target, &link, leads_to_folder(manifest, path))
-                    .and_then(|()| self.undo.rename(&link, &full))
+                    .and_then(|()| self.rename_to(path, &link, Shipped::of(node, None)))
                     .map_err(at(&full))?;
             }
             Node::File { .. } => {
                 let (staged, checked) = staged.expect("each file that is placed is staged");
-                stamp = Some(self.put_file(node, staged, checked, &full)?);
+                stamp = Some(self.put_file(entry, staged, checked, &full)?);
             }
         }
         self.note_placed(entry, stamp);
@@ -318,7 +333,7 @@ impl Commit<'_> {
     /// Gives the file's stamp at `full`. Fails if it has been written to since it was `checked`.
     fn put_file(
         &mut self,
-        node: &Node,
+        Entry { path, node }: &Entry,
         staged: &Path,
         checked: Stamp,
         full: &Path,
@@ -329,7 +344,7 @@ impl Commit<'_> {
         if !is_still(&Shipped::of(node, Some(checked)), staged, &found) {
             return Err(Error::changed(staged));
         }
-        self.undo.rename(staged, full).map_err(at(full))?;
+        self.rename_to(path, staged, Shipped::of(node, Some(before))).map_err(at(full))?;
         let after = Stamp::of(full, &full.symlink_metadata().map_err(at(full))?);
         if !before.shows_no_write_until(&after) {
             return Err(Error::changed(full));
@@ -363,7 +378,7 @@ impl Commit<'_> {
 }
 
 /// Fails if `path` would be reached through a link that is not the player's.
-fn check_way(site: &Site, path: &str) -> io::Result<()> {
+pub(crate) fn check_way(site: &Site, path: &str) -> io::Result<()> {
     let mut folders = path.match_indices('/').map(|(at, _)| &path[..at]);
     match folders.find(|it| site.root.join(it).is_symlink() && !site.is_players_link(it)) {
         Some(link) => Err(io::Error::other(format!("{link} is a link, and should be a folder"))),
@@ -382,7 +397,7 @@ fn open_unchanged(path: &Path, fate: &Fate) -> Option<Exclusive> {
 }
 
 /// Whether what was `found` at `path` is what the survey saw.
-fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
+pub(crate) fn is_still(shipped: &Shipped, path: &Path, found: &Metadata) -> bool {
     match shipped {
         Shipped::File(_, None) => false,
         // A backup or a hard link changes a stamp too.

@@ -1,7 +1,7 @@
 //! Opens a file that no other program has open or mapped, and that has no other name.
 //!
 //! Only such a file may be changed in place, and only replacing such a file frees its room. Linux and
-//! Windows can say so. On other systems no file counts as one.
+//! Windows can say so of their own disks. Elsewhere no file counts as one.
 
 use std::fs::File;
 use std::io;
@@ -9,6 +9,26 @@ use std::path::Path;
 use std::time::Instant;
 
 use crate::limits::OPENER_WAIT_MAX;
+use crate::volume::Volume;
+
+/// Whether the system knows of every program that has the file at `path` open.
+#[cfg(target_os = "linux")]
+pub(crate) fn are_openers_seen(path: &Path, volume: &Volume) -> bool {
+    use ridgeline_durable::{FileSystem, folder_of};
+    match File::open(folder_of(path)).map(|folder| FileSystem::of(&folder)) {
+        Ok(FileSystem::Local) => true,
+        // The kernel may take each spelling for another file.
+        Ok(FileSystem::FuseOnDevice) => !volume.ignores_case(),
+        Ok(FileSystem::Other) | Err(_) => false,
+    }
+}
+
+/// A file server need not tell Windows of its own programs.
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn are_openers_seen(path: &Path, _: &Volume) -> bool {
+    let is_remote = |real: &Path| real.to_string_lossy().starts_with(r"\\?\UNC\");
+    cfg!(windows) && path.canonicalize().is_ok_and(|real| !is_remote(&real))
+}
 
 /// Until it is dropped, a program that opens the file waits on Linux, and is refused on Windows.
 /// So this process must not open it again either.
@@ -57,6 +77,7 @@ pub(crate) mod system {
     use std::sync::Arc;
     use std::thread;
 
+    use ridgeline_durable::FileSystem;
     use ridgeline_durable::file_lease::{self, Barring};
     pub use ridgeline_durable::file_lease::{is_undisturbed, release};
 
@@ -68,6 +89,9 @@ pub(crate) mod system {
         let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
         let file = File::options().read(true).write(true).custom_flags(flags).open(path).ok()?;
         file.metadata().ok().filter(|found| found.is_file() && found.nlink() == 1)?;
+        if FileSystem::of(&file) == FileSystem::Other {
+            return None;
+        }
         file_lease::take(&file, Barring::Everyone).ok()?;
         Some(file)
     }

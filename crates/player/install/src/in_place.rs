@@ -8,7 +8,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::{folder_of, state_file, sync_folder};
+use ridgeline_durable::{folder_of, forget_cached, state_file, sync_folder_if_able};
 use ridgeline_proof::Hash;
 use ridgeline_release::Content;
 use serde::{Deserialize, Serialize};
@@ -16,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::limits::SECTION_BYTES;
+use crate::record::Stamp;
 use crate::sections::{self, SectionHash, read_range, write_at};
 use crate::site::{Site, create_anew};
 use crate::stage::overwritten;
+use crate::syncing::sync_one;
 
 const FORMAT: u8 = 1;
 const NOTE: &str = "undo";
@@ -205,14 +207,19 @@ impl UndoLog {
         }
         // It has been opened or linked since, so a copy takes its place.
         let spare = site.volume(self.path()).scratch()?.join(OLD);
+        let stamp_now = || path.symlink_metadata().map(|found| Stamp::of(&path, &found));
+        let before = stamp_now()?;
         let mut copy = create_anew(&spare)?;
         io::copy(&mut File::open(&path)?, &mut copy)?;
         old.each(|offset, bytes| write_at(&copy, offset, bytes))?;
         copy.set_len(old.length)?;
         copy.sync_all()?;
         drop(copy);
+        if path.is_symlink() || !before.shows_no_write_until(&stamp_now()?) {
+            return Err(io::Error::other("it has been changed meanwhile"));
+        }
         fs::rename(spare, &path)?;
-        sync_folder(folder_of(&path))
+        sync_folder_if_able(folder_of(&path))
     }
 
     /// After a kill or a power cut, takes the patch back if it is half done. A file that the player has
@@ -220,11 +227,12 @@ impl UndoLog {
     pub fn recover(&self, site: &Site) -> Result<(), Error> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
         let path = site.root.join(self.path());
-        let recovered = match self.reached(&path) {
-            // The killed call may not have synced it.
-            Ok(Reached::AnEnd) => crate::prepare::sync_one(&path),
+        // The earlier call may not have synced it, or its sync may have failed.
+        let synced = sync_one(&path);
+        forget_cached(&File::open(&path).map_err(at(&path))?);
+        let recovered = match synced.and_then(|()| self.reached(&path)) {
             Ok(Reached::Halfway) => self.write_old_sections(site),
-            Ok(Reached::Unknown) => Ok(()),
+            Ok(Reached::AnEnd | Reached::Unknown) => Ok(()),
             // The log was not complete, so the patch had not begun, or had ended.
             Err(error) if matches!(error.kind(), NotFound | UnexpectedEof) => Ok(()),
             Err(error) => Err(error),

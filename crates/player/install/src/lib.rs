@@ -80,11 +80,13 @@ mod spelling;
 mod stage;
 mod supply;
 mod survey;
+mod syncing;
 mod threads;
 mod undo;
 mod untouched;
 mod volume;
 mod wanted;
+mod way_back;
 mod window;
 mod work;
 

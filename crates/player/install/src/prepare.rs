@@ -1,13 +1,11 @@
 //! Does the slow part of a commit ahead, so that the release's key can be checked just before the first change.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io;
-use std::path::{Path, PathBuf};
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use rayon::prelude::*;
-use ridgeline_durable::{folder_of, sync_folder};
+use ridgeline_durable::folder_of;
 use ridgeline_release::{Content, placed};
 use tempfile::TempPath;
 
@@ -19,8 +17,8 @@ use crate::local::Local;
 use crate::progress::Meter;
 use crate::record::Stamp;
 use crate::sections;
-use crate::site::Site;
 use crate::stage::{Copies, Earlier, Method, Sound, Stage, StagedFile, Trees};
+use crate::syncing::{sync_folders, sync_staged};
 use crate::work::Work;
 
 /// Staged files that are sound and on the disk, with what undoes those that go in place. A commit needs one.
@@ -64,10 +62,8 @@ impl Prepared {
         }
         let trees = stage.trees.clone();
         let paths = files.iter().map(|file| &file.path).chain(&spent);
-        sync(site, &Vec::from_iter(paths))?;
-        for folder in BTreeSet::from_iter(spent.iter().map(|path| folder_of(path))) {
-            sync_folder(folder).map_err(at(folder))?;
-        }
+        sync_staged(site, &Vec::from_iter(paths))?;
+        sync_folders(site, &spent.iter().map(|path| folder_of(path).to_owned()).collect())?;
         Ok(Self { files, logs, spent, local, trees })
     }
 
@@ -133,36 +129,4 @@ pub(crate) fn build_whole(
         Some((hashes, stamp)) if sections::digest(&hashes) == new.digest => Ok((built, stamp)),
         _ => Err(Error::changed(&old_path)),
     }
-}
-
-/// Syncs the install's disks whole, if that is the quickest way for so many files. Says whether it is.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-pub(crate) fn sync_disks_for(site: &Site, files: usize) -> Result<bool, Error> {
-    #[cfg(target_os = "linux")]
-    if files > crate::limits::SEPARATE_SYNCS_MAX {
-        let sync = |top: &Path| File::open(top).and_then(|top| Ok(rustix::fs::syncfs(top)?));
-        let tops = site.volumes().map(|volume| folder_of(volume.own()));
-        tops.filter(|top| top.is_dir()).try_for_each(|top| sync(top).map_err(at(top)))?;
-        return Ok(true);
-    }
-    Ok(false)
-}
-
-/// Syncs files of the install, and on Unix folders too.
-pub(crate) fn sync(site: &Site, paths: &[&PathBuf]) -> Result<(), Error> {
-    if sync_disks_for(site, paths.len())? {
-        return Ok(());
-    }
-    // If all begin first, they share the writes to the disk's journal.
-    #[cfg(target_os = "linux")]
-    paths
-        .par_iter()
-        .filter_map(|path| File::open(path).ok())
-        .for_each(|file| crate::stage::begin_sync(&file));
-    paths.par_iter().try_for_each(|path| sync_one(path).map_err(at(path)))
-}
-
-/// Windows syncs only what is open for writing, and Unix opens a folder only for reading.
-pub(crate) fn sync_one(path: &Path) -> io::Result<()> {
-    File::options().read(true).write(cfg!(windows)).open(path)?.sync_all()
 }

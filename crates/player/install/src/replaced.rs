@@ -9,7 +9,7 @@ use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Component, Path, PathBuf};
 
-use ridgeline_durable::{folder_of, if_present, state_file, sync_folder};
+use ridgeline_durable::{folder_of, if_present, state_file, sync_folder_if_able};
 use ridgeline_proof::Hash;
 use ridgeline_release::{
     Chunk, ChunkReader, Content, Manifest, Places, STATE_FOLDER, placed, total_length,
@@ -174,7 +174,7 @@ impl Store {
         let path = self.path("chunks");
         let write = || {
             fs::create_dir_all(&self.folder)?;
-            sync_folder(folder_of(&self.folder))?;
+            sync_folder_if_able(folder_of(&self.folder))?;
             write_chunks(&path, &batch.chunks, sources)
         };
         let root = folder_of(folder_of(&self.folder));

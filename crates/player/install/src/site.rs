@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use ridgeline_client::Turn;
-use ridgeline_durable::{folder_of, if_present, sync_folder};
+use ridgeline_durable::{folder_of, if_present, sync_folder_if_able};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{LOCAL_FOLDER, STATE_FOLDER};
 use walkdir::{DirEntry, WalkDir};
@@ -274,6 +274,25 @@ impl Site {
         Ok(to)
     }
 
+    /// Has `move_to` displace what is at `full`, the install's `path`, until nothing is there. Says where to.
+    pub fn vacate(
+        &self,
+        path: &str,
+        full: &Path,
+        mut move_to: impl FnMut(&Path) -> io::Result<()>,
+    ) -> io::Result<Vec<PathBuf>> {
+        let mut homes = Vec::new();
+        while if_present(full.symlink_metadata())?.is_some() {
+            let home = self.home_for(path)?;
+            // With FUSE, a file that has gone under one spelling may still be found under another.
+            if if_present(move_to(&home))?.is_none() {
+                break;
+            }
+            homes.push(home);
+        }
+        Ok(homes)
+    }
+
     /// Deletes replaced files, and what trials have left.
     pub fn tidy(&self) {
         self.volumes().for_each(Volume::tidy);
@@ -339,5 +358,5 @@ pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<(), Error> {
     if replaced.is_err() {
         let _ = fs::remove_file(&unfinished);
     }
-    replaced.and_then(|()| sync_folder(folder_of(path))).map_err(at(path))
+    replaced.and_then(|()| sync_folder_if_able(folder_of(path))).map_err(at(path))
 }

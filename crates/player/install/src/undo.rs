@@ -1,82 +1,38 @@
-//! Changes to an install that can be taken back, so that a commit that fails leaves the old release.
+//! Changes to an install that can be [taken back](crate::way_back), so that a commit that fails leaves
+//! the old release.
 //!
 //! The list is kept in memory only. After a kill, the next update goes forward instead.
 
 use std::collections::HashMap;
-use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Seek};
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use ridgeline_release::{Content, Places, placed};
 
-use crate::error::{Error, at};
+use crate::error::Error;
 use crate::exclusive::Exclusive;
 use crate::in_place::UndoLog;
 use crate::layers;
+use crate::record::Shipped;
 use crate::replaced::write_chunks;
-use crate::site::{Site, create_anew};
+use crate::site::Site;
 use crate::stage::dropped;
-use crate::volume::{Volume, clear_unless, set_executable};
+use crate::volume::{Volume, set_executable};
+use crate::way_back::{self, Difference, Done, remove_if_empty};
 
-enum Done<'a> {
-    Renamed {
-        from: PathBuf,
-        to: PathBuf,
-    },
-    /// `old` is another name of what `path` is, or was until a rename replaced it.
-    Linked {
-        path: PathBuf,
-        old: PathBuf,
-    },
-    /// `old` is what `path` was. To take that back it is copied to `spare`, perhaps in the room of `stage`.
-    Held {
-        path: PathBuf,
-        old: File,
-        spare: PathBuf,
-        stage: PathBuf,
-    },
-    /// The patch has at least begun.
-    Patched(&'a UndoLog),
-    /// The old file is gone.
-    Converted(Box<Difference<'a>>),
-    MadeFolder(PathBuf),
-    RemovedFolder(PathBuf),
-    SetMode(PathBuf, Permissions),
-}
-
-/// What makes a file's old content from its new.
-struct Difference<'a> {
-    path: PathBuf,
-    old: &'a Content,
-    new: &'a Content,
-    permissions: Permissions,
-    /// Holds the chunks that only `old` has.
-    saved: PathBuf,
-}
-
-impl Difference<'_> {
-    /// Puts the old file in the new one's place.
-    fn rebuild(self) -> io::Result<()> {
-        let Self { path, old, new, permissions, saved } = self;
-        let spare = saved.with_extension("rebuilt");
-        let dropped = dropped(old, new);
-        let sources = Places::new([(path.clone(), placed(&new.chunks)), (saved, placed(&dropped))]);
-        if write_chunks(&spare, &old.chunks, &sources)? != Some(old.digest) {
-            return Err(io::Error::other("it has been changed meanwhile"));
-        }
-        if spare.metadata()?.permissions() != permissions {
-            fs::set_permissions(&spare, permissions)?;
-        }
-        fs::rename(spare, path)
-    }
+/// The way back to a file that is about to be replaced.
+enum Replaced<'a> {
+    Whole(Done<'a>),
+    Difference(Box<Difference<'a>>),
 }
 
 /// Makes changes, and remembers them.
 #[derive(Default)]
 pub(crate) struct Undo<'a> {
-    done: Vec<Done<'a>>,
-    /// What undoes the next rename, after [`Undo::will_rebuild`].
-    difference: Option<Box<Difference<'a>>>,
+    done: Vec<(PathBuf, Done<'a>)>,
+    /// What the next [`Undo::place`] replaces.
+    replaced: Option<Replaced<'a>>,
     /// How many of the changes are [`Done::Held`].
     held: usize,
     /// The scratch folder of each volume, by its own folder.
@@ -84,8 +40,13 @@ pub(crate) struct Undo<'a> {
 }
 
 impl<'a> Undo<'a> {
-    pub fn patch(&mut self, log: &'a UndoLog, file: &mut Exclusive) -> io::Result<()> {
-        self.done.push(Done::Patched(log));
+    /// Remembers a change that has been made at `path`.
+    pub fn note(&mut self, path: &Path, done: Done<'a>) {
+        self.done.push((path.into(), done));
+    }
+
+    pub fn patch(&mut self, path: &Path, log: &'a UndoLog, file: &mut Exclusive) -> io::Result<()> {
+        self.note(path, Done::Patched(log));
         log.apply(file)
     }
 
@@ -102,104 +63,115 @@ impl<'a> Undo<'a> {
             return Err(io::Error::other("it changed while it was being read; update again"));
         }
         let permissions = path.metadata()?.permissions();
-        self.difference =
-            Some(Box::new(Difference { path: path.into(), old, new, permissions, saved }));
+        let difference = Difference { old, new, permissions, saved };
+        self.replaced = Some(Replaced::Difference(Box::new(difference)));
         Ok(())
     }
 
-    pub fn rename(&mut self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(from, to)?;
-        self.done.push(match self.difference.take() {
-            Some(difference) => Done::Converted(difference),
-            None => Done::Renamed { from: from.into(), to: to.into() },
-        });
+    /// Whether it is prepared for a rename over a file.
+    pub fn is_replacing(&self) -> bool {
+        self.replaced.is_some()
+    }
+
+    /// Renames a file or link of ours to `path`.
+    pub fn place(&mut self, from: &Path, path: &Path, mut shipped: Shipped) -> io::Result<()> {
+        fs::rename(from, path)?;
+        if let Shipped::File(_, Some(stamp)) = &mut shipped {
+            *stamp = stamp.renewed(path);
+        }
+        match self.replaced.take() {
+            Some(Replaced::Difference(difference)) => {
+                self.note(path, Done::Converted(difference, shipped));
+                return Ok(());
+            }
+            Some(Replaced::Whole(kept)) => self.note(path, kept),
+            None => {}
+        }
+        self.note(path, Done::Placed { from: from.into(), shipped });
         Ok(())
+    }
+
+    fn set_aside(&mut self, path: &Path, aside: &Path) -> io::Result<()> {
+        fs::rename(path, aside).map(|()| self.note(path, Done::SetAside(aside.into())))
     }
 
     /// Renames a folder entry by entry where it cannot be whole, as one of a container's image cannot.
     pub fn move_all(&mut self, from: &Path, to: &Path) -> io::Result<()> {
-        match self.rename(from, to) {
+        match self.set_aside(from, to) {
             Err(error)
                 if error.kind() == ErrorKind::CrossesDevices
                     && from.symlink_metadata()?.is_dir() => {}
             renamed => return renamed,
         }
-        self.make_folder(to)?;
+        fs::create_dir(to)?;
         for entry in fs::read_dir(from)?.collect::<io::Result<Vec<_>>>()? {
             self.move_all(&entry.path(), &to.join(entry.file_name()))?;
         }
         fs::set_permissions(to, from.metadata()?.permissions())?;
-        fs::remove_dir(from)?;
-        self.done.push(Done::RemovedFolder(from.into()));
-        Ok(())
+        fs::remove_dir(from).map(|()| self.note(from, Done::RemovedFolder))
     }
 
-    /// Keeps the way back to a file that [`layers`] would copy, and says whether it is one.
-    fn hold(&mut self, path: &Path, volume: &Volume) -> io::Result<bool> {
+    /// The way back to a file, if it is one that [`layers`] would copy.
+    fn hold(&mut self, path: &Path, volume: &Volume) -> io::Result<Option<Done<'a>>> {
         if !layers::is_layered(volume.own()) {
-            return Ok(false);
+            return Ok(None);
         }
         let found = path.symlink_metadata()?;
         if !found.is_file() || !layers::is_held(found.len(), self.held) {
-            return Ok(false);
+            return Ok(None);
         }
         let spare = self.spare_name(volume)?;
         // Undoing would have no room for a copy. A file of the writable layer is linked without one.
         if found.len() > fs4::available_space(volume.own())? && fs::hard_link(path, &spare).is_ok()
         {
-            self.done.push(Done::Linked { path: path.into(), old: spare });
-            return Ok(true);
+            return Ok(Some(Done::SetAside(spare)));
         }
         let old = File::open(path)?;
-        self.done.push(Done::Held { path: path.into(), old, spare, stage: volume.stage() });
         self.held += 1;
-        Ok(true)
+        Ok(Some(Done::Held { old, spare, stage: volume.stage() }))
     }
 
     /// Takes a file or a link away. It is deleted when the volume is tidied. Windows allows this
     /// for a running program, which it would not let us delete or replace.
     pub fn remove(&mut self, path: &Path, volume: &Volume) -> io::Result<()> {
-        if self.hold(path, volume)? {
-            return fs::remove_file(path);
+        if let Some(held) = self.hold(path, volume)? {
+            return fs::remove_file(path).map(|()| self.note(path, held));
         }
         let aside = self.spare_name(volume)?;
-        self.rename(path, &aside)
+        self.set_aside(path, &aside)
     }
 
     /// Prepares for a rename over `path`. With hard links the path never goes missing, so a kill
     /// cannot leave the player without a launcher.
     pub fn will_replace(&mut self, path: &Path, volume: &Volume) -> io::Result<()> {
-        if self.hold(path, volume)? {
+        self.replaced = self.hold(path, volume)?.map(Replaced::Whole);
+        if self.is_replacing() {
             return Ok(());
         }
         let old = self.spare_name(volume)?;
         if cfg!(unix) && fs::hard_link(path, &old).is_ok() {
-            self.done.push(Done::Linked { path: path.into(), old });
+            self.replaced = Some(Replaced::Whole(Done::SetAside(old)));
             return Ok(());
         }
-        self.rename(path, &old)
+        self.set_aside(path, &old)
     }
 
     pub fn make_folder(&mut self, path: &Path) -> io::Result<()> {
-        fs::create_dir(path).map(|()| self.done.push(Done::MadeFolder(path.into())))
+        fs::create_dir(path).map(|()| self.note(path, Done::MadeFolder))
     }
 
-    /// Returns whether it is gone. A folder stays if it holds anything, or is a mount point.
+    /// As [`remove_if_empty`].
     pub fn remove_folder(&mut self, path: &Path) -> io::Result<bool> {
-        use ErrorKind::{DirectoryNotEmpty, ResourceBusy};
-        match fs::remove_dir(path) {
-            Err(error) if matches!(error.kind(), DirectoryNotEmpty | ResourceBusy) => Ok(false),
-            Err(error) => Err(error),
-            Ok(()) => {
-                self.done.push(Done::RemovedFolder(path.into()));
-                Ok(true)
-            }
+        let is_gone = remove_if_empty(path)?;
+        if is_gone {
+            self.note(path, Done::RemovedFolder);
         }
+        Ok(is_gone)
     }
 
     pub fn set_executable(&mut self, path: &Path, run: bool) -> io::Result<()> {
         let before = path.symlink_metadata()?.permissions();
-        set_executable(path, run).map(|()| self.done.push(Done::SetMode(path.into(), before)))
+        set_executable(path, run).map(|()| self.note(path, Done::SetMode(before)))
     }
 
     /// A path in the volume's scratch folder that nothing has, until the next change.
@@ -210,50 +182,8 @@ impl<'a> Undo<'a> {
         Ok(self.scratch[volume.own()].join(self.done.len().to_string()))
     }
 
-    /// Takes every change back, the latest first. New files return to the stage.
+    /// As [`way_back::take_back`].
     pub fn take_back(self, site: &Site) -> Result<(), Error> {
-        // A patch that must stay is in no other change's way.
-        let mut unpatched = Ok(());
-        self.done.into_iter().rev().try_for_each(|done| match done {
-            Done::Renamed { from: path, to: moved } | Done::Linked { path, old: moved } => {
-                fs::rename(moved, &path).map_err(at(&path))
-            }
-            // The change that it was held for has not been made.
-            Done::Held { path, .. } if path.exists() => Ok(()),
-            Done::Held { path, old, spare, stage } => {
-                let copied = copy(&old, &spare).or_else(|error| {
-                    if error.kind() != ErrorKind::StorageFull {
-                        return Err(error);
-                    }
-                    for staged in fs::read_dir(stage)? {
-                        clear_unless(&staged?.path(), |_| false)?;
-                    }
-                    copy(&old, &spare)
-                });
-                copied.and_then(|()| fs::rename(spare, &path)).map_err(at(&path))
-            }
-            Done::Patched(log) => {
-                if let Err(error) = log.take_back(site) {
-                    unpatched = Err(at(&site.root.join(log.path()))(error));
-                }
-                Ok(())
-            }
-            Done::Converted(difference) => {
-                let path = difference.path.clone();
-                difference.rebuild().map_err(at(&path))
-            }
-            Done::MadeFolder(path) => fs::remove_dir(&path).map_err(at(&path)),
-            Done::RemovedFolder(path) => fs::create_dir(&path).map_err(at(&path)),
-            Done::SetMode(path, mode) => fs::set_permissions(&path, mode).map_err(at(&path)),
-        })?;
-        unpatched
+        way_back::take_back(site, self.done)
     }
-}
-
-fn copy(mut from: &File, to: &Path) -> io::Result<()> {
-    let mut file = create_anew(to)?;
-    from.rewind()?;
-    io::copy(&mut from, &mut file)?;
-    file.set_permissions(from.metadata()?.permissions())?;
-    file.sync_all()
 }

@@ -7,6 +7,8 @@
 mod cached_file;
 #[cfg(target_os = "linux")]
 pub mod file_lease;
+#[cfg(target_os = "linux")]
+mod file_system;
 mod panics;
 mod reads;
 #[cfg(target_os = "linux")]
@@ -24,6 +26,8 @@ use tempfile::NamedTempFile;
 
 #[cfg(unix)]
 pub use crate::cached_file::CachedFile;
+#[cfg(target_os = "linux")]
+pub use crate::file_system::FileSystem;
 pub use crate::panics::{catch_panic, panic_is_caught};
 pub use crate::reads::{longest_read, timed_read};
 #[cfg(target_os = "linux")]
@@ -80,6 +84,26 @@ pub fn folder_of(path: &Path) -> &Path {
 /// Makes the names in a folder durable. Only Unix can open a folder to do so.
 pub fn sync_folder(folder: &Path) -> io::Result<()> {
     if cfg!(unix) { File::open(folder)?.sync_all() } else { Ok(()) }
+}
+
+/// As [`sync_folder`], for a player's disk. That may be unable to sync a folder, or the folder may only be written to.
+pub fn sync_folder_if_able(folder: &Path) -> io::Result<()> {
+    use ErrorKind::{InvalidInput, PermissionDenied, Unsupported};
+    match sync_folder(folder) {
+        Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput | Unsupported) => {
+            Ok(())
+        }
+        synced => synced,
+    }
+}
+
+/// Has the next reads of a file that was just synced come from the disk. Linux keeps bytes that it has
+/// failed to write in its cache, and tells only one sync of that.
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+pub fn forget_cached(file: &File) {
+    // It fails only for what has no cache.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Turns "there is no such file" into `None`.

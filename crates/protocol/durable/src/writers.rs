@@ -6,14 +6,11 @@ use std::path::Path;
 /// be told: Linux tells only the file's owner and root, and knows nothing of other hosts' writers.
 #[cfg(target_os = "linux")]
 pub fn has_writer(path: &Path) -> Option<bool> {
+    use crate::FileSystem;
     use crate::file_lease::{self, Barring};
 
-    /// The magic numbers of ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
-    const LOCAL: [u32; 7] =
-        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, 0x794c_7630];
-
     let file = std::fs::File::open(path).ok()?;
-    if !LOCAL.contains(&(rustix::fs::fstatfs(&file).ok()?.f_type as u32)) {
+    if FileSystem::of(&file) != FileSystem::Local {
         return None;
     }
     match file_lease::take(&file, Barring::Writers) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
 
-use ridgeline_durable::{if_present, sync_folder};
+use ridgeline_durable::{if_present, sync_folder_if_able};
 use ridgeline_proof::{Hash, KeyId, Name};
 use ridgeline_release::{Manifest, Node, STATE_FOLDER};
 use serde::Deserialize;
@@ -104,7 +104,7 @@ pub(super) fn remove(own: &Path) -> Result<(), Error> {
     for name in FILES {
         if_present(fs::remove_file(own.join(name))).map_err(at(&own.join(name)))?;
     }
-    sync_folder(own).map_err(at(own))
+    sync_folder_if_able(own).map_err(at(own))
 }
 
 fn signers(own: &Path, release: Option<&Name>) -> Result<Vec<KeyId>, Error> {

@@ -14,7 +14,7 @@ use super::Trees;
 use super::method::{Method, Room};
 use crate::changes::{Action, Changes, Fate};
 use crate::error::{Error, at};
-use crate::exclusive::Exclusive;
+use crate::exclusive::{Exclusive, are_openers_seen};
 use crate::found::{Disk, Found};
 use crate::limits::{CLOSING_WAIT_MAX, LONG_FILE_BYTES, OPENERS_CHECKED_EVERY};
 use crate::site::free_space;
@@ -147,6 +147,9 @@ impl<'a> Layout<'a> {
             return Some(whole);
         }
         let full = work.site.root.join(path);
+        if !are_openers_seen(&full, work.site.volume(path)) {
+            return Some(whole);
+        }
         let is_ours_alone = Exclusive::open(&full).is_some();
         let frees_room = is_ours_alone && !may_share_blocks(&full);
         let is_in_use =

@@ -27,17 +27,16 @@ pub(crate) use self::file::{Sink, StagedFile};
 use self::layout::Job;
 pub(crate) use self::layout::{Layout, is_data};
 pub(crate) use self::method::{Method, Room, dropped, overwritten};
-#[cfg(target_os = "linux")]
-pub(crate) use self::system::begin_sync;
+pub(crate) use self::system::{begin_sync, check_written};
 pub(crate) use self::trees::Trees;
 use crate::error::{Error, at};
 use crate::limits::{CLOCK_TICK, LONG_FILE_BYTES, SECTION_BYTES};
 use crate::local::Local;
-use crate::prepare::sync_disks_for;
 use crate::progress::{Meter, Step};
 use crate::record::Stamp;
 use crate::sections::{self, SectionHash};
 use crate::site::create_anew;
+use crate::syncing::sync_disks_for;
 use crate::wanted::Wanted;
 use crate::work::Work;
 
