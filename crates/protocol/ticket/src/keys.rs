@@ -81,16 +81,15 @@ impl Keys {
         Self(parse(text, Path::new("the account")).unwrap_or_default())
     }
 
-    /// The text of a file of keys, for a publisher's account. A set loses the keys that check no ticket,
-    /// and the certificates, which are most of its length.
+    /// The keys of a file as a key set, for a publisher's account. Anyone can read that, so it is made
+    /// from the parsed keys, and has none of the file's own text.
     pub fn text_for_account(path: &Path) -> Result<String, KeyError> {
-        let text = read_text(path)?;
-        parse(&text, path)?;
-        let Ok(json) = serde_json::from_str(&text) else { return Ok(text) };
-        let mut keys = listed_keys(json);
-        keys.retain(|jwk| from_jwk(jwk.clone()).is_ok());
-        for fields in keys.iter_mut().filter_map(Value::as_object_mut) {
-            fields.remove("x5c");
+        let mut keys = Vec::new();
+        for Key { id, algorithm, key } in read(path)? {
+            let mut jwk = Jwk::from_decoding_key(&key, algorithm)
+                .map_err(|cause| KeyError::Unusable(path.into(), cause.to_string()))?;
+            jwk.common.key_id = id;
+            keys.push(jwk);
         }
         Ok(json!({ "keys": keys }).to_string())
     }
@@ -127,7 +126,7 @@ fn parse(text: &str, path: &Path) -> Result<Vec<Key>, KeyError> {
         let json = serde_json::from_str(text).map_err(|e| KeyError::Syntax(path.into(), e))?;
         let listed = listed_keys(json);
         // `d` is the private part of every kind of key pair, and `k` a shared secret (RFC 7518).
-        if listed.iter().any(|jwk| jwk.get("d").or(jwk.get("k")).is_some()) {
+        if listed.iter().any(|jwk| !jwk["d"].is_null() || !jwk["k"].is_null()) {
             return Err(KeyError::NotPublic(path.into()));
         }
         listed.into_iter().map(from_jwk).collect()
@@ -292,14 +291,39 @@ mod tests {
     }
 
     #[test]
-    fn every_key_in_a_pem_file_is_read() {
+    fn an_account_gets_only_what_was_parsed_of_a_key() {
+        let x = BASE64.encode([9; 32]);
+        let block = pem(&[9; 32]);
+        let jwk = json!({"kty": "OKP", "crv": "Ed25519", "x": x, "kid": "one", "alg": "EdDSA"});
+        let mut noted = jwk.clone();
+        noted["seed"] = "private".into();
+        noted["d"] = Value::Null;
+        for (text, expected) in [
+            (
+                format!("priv:\n  5e:c2\n{block}more"),
+                json!({"kty": "OKP", "crv": "Ed25519", "x": x}),
+            ),
+            (json!({"keys": [noted]}).to_string(), jwk),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            fs::write(&file, text).unwrap();
+            let stored = Keys::text_for_account(file.path()).unwrap();
+            assert_eq!(stored, json!({"keys": [expected]}).to_string());
+            assert_eq!(Keys::of_account(&stored).candidates(Algorithm::EdDSA, None).count(), 1);
+        }
+    }
+
+    fn pem(key: &[u8; 32]) -> String {
         /// What comes before an Ed25519 key in its `SubjectPublicKeyInfo` (RFC 8410).
         const PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+        let body = BASE64_STANDARD.encode([PREFIX, key].concat());
+        format!("-----BEGIN PUBLIC KEY-----\n{body}\n-----END PUBLIC KEY-----\n")
+    }
+
+    #[test]
+    fn every_key_in_a_pem_file_is_read() {
         let keys = [SecretKey::generate().public(), SecretKey::generate().public()];
-        let blocks = keys.map(|key| {
-            let body = BASE64_STANDARD.encode([PREFIX, &key.0].concat());
-            format!("-----BEGIN PUBLIC KEY-----\n{body}\n-----END PUBLIC KEY-----\n")
-        });
+        let blocks = keys.map(|key| pem(&key.0));
         let read = read_text(&blocks.join("# The next key\n")).unwrap();
         let bytes = read.iter().map(|it| it.key.try_get_as_bytes().unwrap());
         assert!(bytes.eq(keys.iter().map(|key| &key.0[..])));
