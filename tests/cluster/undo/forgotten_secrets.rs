@@ -227,3 +227,16 @@ fn a_rollback_puts_no_secret_file_from_before_0_4_in_a_releases_place() {
         "known issue: a rollback with no secret is not checked"
     );
 }
+
+#[test]
+fn after_an_aborted_secret_rollout() {
+    let overlay = after(&[
+        "publish one /studio/1 --channel /studio/stable",
+        "publish one /studio/2 --secret secret",
+        "rollout start /studio/stable /studio/2 --percent 5 --allow-kind-change",
+    ]);
+    overlay.line("rollout abort /studio/stable").succeeds();
+    assert_refused(&overlay, "publish one /studio/3 --channel /studio/stable");
+    overlay.line("publish one /studio/3 --channel /studio/stable --public").succeeds();
+    overlay.line("publish one /studio/4 --channel /studio/stable").succeeds();
+}

@@ -13,7 +13,7 @@ use std::io;
 
 use ridgeline_proof::{Binding, Kind, Name};
 use ridgeline_registry_client::{Declaration, Form, Life, PublishRecord, Refusal, Secrecy};
-use ridgeline_release::{block_name, secret_mark_name};
+use ridgeline_release::{block_name, rollout, secret_mark_name};
 
 use self::decisions::{Shape, is_change_of_kind, secret_before, secret_beside};
 use self::past::Indexed;
@@ -141,13 +141,21 @@ pub(crate) fn vet_disclosure(
     secret.map_or(Ok(()), |secret| Err(Refusal::FollowsSecret(secret).into()))
 }
 
-/// A secret that a channel has pointed to since its `target` was published. After a rollback, the next
-/// build is likely to be secret too.
+/// A secret that a channel, or a rollout on it, has pointed to since its `target` was published. After a
+/// rollback or an abort, the next build is likely to be secret too.
 fn secret_on_channel(names: &Names, channel: &Name, target: &Name) -> io::Result<Option<Name>> {
     let published = match names.record(target)? {
         Some(record) if !is_secret(&record) => record.position,
         _ => return Ok(Some(target.clone())),
     };
+    match (secret_since(names, channel, published)?, rollout::Channels::of(channel)) {
+        (None, Ok(rollout)) => secret_since(names, &rollout.release, published),
+        (secret, _) => Ok(secret),
+    }
+}
+
+/// A secret that `channel` has moved to after the position `published`.
+fn secret_since(names: &Names, channel: &Name, published: u64) -> io::Result<Option<Name>> {
     // Most channels have made one move since.
     let mut moves = names.last_moves(channel, 2)?;
     if moves.last().is_some_and(|(position, _)| *position > published) {
