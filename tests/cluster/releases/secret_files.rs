@@ -182,6 +182,21 @@ fn a_wrong_secret_tells_no_edge_about_a_path() {
 }
 
 #[test]
+fn a_path_that_is_joined_to_a_channel_reaches_no_edge() {
+    let (overlay, config, were_sent) = tapped();
+    overlay.line("channel set /studio/beta /studio/1").succeeds();
+    let client = Client::new(config).unwrap();
+    let secret = Secret::load(&overlay.path("one")).unwrap();
+    let name = "/studio/beta/levels/atlantis/map".parse().unwrap();
+    let found = Runtime::new().unwrap().block_on(SecretFile::find(&client, &name, &secret));
+    assert_eq!(
+        were_sent(&["/studio/1", "/studio/beta/levels", name.as_str()]),
+        [true, false, false]
+    );
+    assert_eq!(found.unwrap_err().status(), Status::BadArgument);
+}
+
+#[test]
 #[should_panic(expected = "known issue: an edge hears the hash of a joined path")]
 fn a_path_that_is_joined_to_an_absent_release_reaches_no_edge() {
     let (overlay, config, were_sent) = tapped();

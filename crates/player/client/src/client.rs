@@ -239,6 +239,13 @@ impl Client {
         }
     }
 
+    /// Reads a channel as [`Client::open_optional`] opens a name.
+    pub async fn channel_optional(&self, channel: &Name) -> Result<Name, Error> {
+        let effort = &mut Effort::new(&self.0);
+        effort.denial = Claim::HarmlessDenial;
+        self.channel_with(effort, channel).await
+    }
+
     async fn channel_with(&self, effort: &mut Effort<'_>, channel: &Name) -> Result<Name, Error> {
         let found = effort.inquire(Question::Channel(channel), effort.called, |bytes, bulletin| {
             let proof: RowProof<ChannelRow> = codec::decode(bytes)?;

@@ -28,11 +28,11 @@ pub enum Error {
     /// The name is a single file.
     #[error("{0} is a single file, not a release")]
     NotARelease(Name),
-    /// A name was given that lies under a secret release.
+    /// A name was given that lies under a secret release, or under a channel of releases.
     #[error(
-        "{release} is a secret release, so give it and a path in it apart: `{release} --path \
-         {path:?}`, or a call that takes both. For a name that an earlier version published under \
-         it, give that whole name and the path \".\""
+        "{release} is a secret release or a channel, so give it and a path in it apart: `{release} \
+         --path {path:?}`, or a call that takes both. For a name that an earlier version published \
+         under it, give that whole name and the path \".\""
     )]
     JoinedPath {
         /// The release.

@@ -113,7 +113,7 @@ impl Finder {
     }
 
     /// The address of a name that was given with no path. With a secret, it refuses one that lies under
-    /// a secret release, before any edge hears of it.
+    /// a secret release or a channel of releases, before any edge hears of it.
     ///
     /// `RELEASE/path` could mean that release's file, or another that an earlier version published under
     /// this name. And while edges do not serve the release, nothing shows where its name ends, so a
@@ -121,13 +121,31 @@ impl Finder {
     pub async fn address_of(&self, name: &Name) -> Result<Address, Error> {
         if !self.secrets.is_empty() {
             for folder in Vec::from_iter(name.folders()).into_iter().rev() {
-                if self.is_secret_release(&folder).await? {
+                let (is_release, is_channel) = tokio::try_join!(
+                    Box::pin(self.is_secret_release(&folder)),
+                    Box::pin(self.is_channel_of_releases(&folder))
+                )?;
+                if is_release || is_channel {
                     let path = name.as_str()[folder.as_str().len() + 1..].to_owned();
                     return Err(Error::JoinedPath { release: folder, path });
                 }
             }
         }
         Ok(Address { name: name.clone(), path: None })
+    }
+
+    /// No name is published under such a channel. Its release may be public now, and have been secret
+    /// before a rollback.
+    async fn is_channel_of_releases(&self, folder: &Name) -> Result<bool, Error> {
+        let target = match self.client.channel_optional(folder).await {
+            Err(NotFound(_)) => return Ok(false),
+            target => target?,
+        };
+        // The names under this one are its releases.
+        if target.is_under(folder) {
+            return Ok(false);
+        }
+        Ok(self.client.open(&target).await?.binding().kind == Kind::Release)
     }
 
     /// Fails if `folder` is revoked, since it may be one.
