@@ -19,6 +19,7 @@ mod ls;
 #[cfg(unix)]
 mod node;
 mod overlay;
+mod paid_folders;
 mod parts;
 mod paywall;
 mod pool;

@@ -14,8 +14,11 @@ use ridgeline_release::release_of_delta;
 use ridgeline_ticket::Keys;
 use ridgeline_watch::{in_parallel, probe};
 
+use super::paid_folders;
+use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::excerpt;
+use crate::registry;
 
 #[derive(clap::Args)]
 pub struct PaywallArgs {
@@ -46,8 +49,24 @@ pub fn parse_folder(text: &str) -> Result<String, String> {
 }
 
 impl PaywallArgs {
+    /// Checks that the folders which it names hold what they are meant to. `tables` are not known where
+    /// the root key is offline.
+    pub fn check(
+        &self,
+        new: Option<&Paywall>,
+        tables: Option<&Tables>,
+        context: &Context,
+    ) -> Result<()> {
+        let folders = &self.require_ticket;
+        let Some((new, tables)) = new.zip(tables).filter(|_| !folders.is_empty()) else {
+            return folders.iter().try_for_each(|folder| paid_folders::check_spaces(folder));
+        };
+        let operator = registry::as_operator(context.config()?)?;
+        context.block_on(paid_folders::check(folders, new, tables, &operator))
+    }
+
     /// The rules that follow from the `old` ones, which are not known where the root key is offline.
-    pub fn apply(self, publisher: &Label, old: Option<Paywall>) -> Result<Option<Paywall>> {
+    pub fn apply(&self, publisher: &Label, old: Option<Paywall>) -> Result<Option<Paywall>> {
         let usage = |text: String| Err(Exit::Usage.because(anyhow!(text)));
         for folder in self.require_ticket.iter().chain(&self.no_ticket) {
             if folder.split('/').nth(1) != Some(publisher.as_str()) {
@@ -66,11 +85,11 @@ impl PaywallArgs {
         if let Some(file) = &self.ticket_keys {
             paywall.keys = Keys::text_for_account(file)?;
         }
-        paywall.folders.extend(self.require_ticket);
+        paywall.folders.extend(self.require_ticket.clone());
         paywall.folders.retain(|folder| !self.no_ticket.contains(folder));
         paywall.folders.sort();
         paywall.folders.dedup();
-        paywall.opened = self.no_ticket;
+        paywall.opened = self.no_ticket.clone();
         if paywall.keys.is_empty() && !paywall.folders.is_empty() {
             return usage(
                 "--require-ticket needs --ticket-keys, or no ticket could open it".into(),

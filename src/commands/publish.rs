@@ -306,7 +306,10 @@ async fn send(
             statement.delta_bases = summary.delta_bases();
             (parts, Some(summary), Some(draft))
         }
-        None => (vec![Item::path(args.name.clone(), &args.path)], None, None),
+        None => {
+            let item = args.checks.item(&publisher, &args.path, &args.name, &args.release).await?;
+            (vec![item], None, None)
+        }
     };
     let publisher = publisher.with_statement(statement).with_progress(
         move |Progress { stage, done, total }| {

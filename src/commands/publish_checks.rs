@@ -7,30 +7,15 @@ use std::sync::Arc;
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Kind, Name};
-use ridgeline_publisher::{Build, BuildError, Error, Intent, LooseFiles, Publisher, Rules};
+use ridgeline_publisher::{
+    Build, BuildError, Error, Intent, Item, KeySearch, LooseFiles, Opened, Publisher, Rules,
+};
 use ridgeline_registry_client::{Form, Outlook};
 
+use super::paid_folders::check_channel;
 use super::publish::failed;
 use super::publish_release::ReleaseArgs;
 use crate::exit::Exit;
-
-/// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
-const CHECKSUM_EXTENSIONS: [&str; 14] = [
-    "sha",
-    "sha2",
-    "sha3",
-    "sha256",
-    "sha256sum",
-    "sha256sums",
-    "b3",
-    "b3sum",
-    "blake2",
-    "blake3",
-    "hash",
-    "sum",
-    "checksum",
-    "digest",
-];
 
 // Each `allow` lets through a build that a check refuses, and has no gain to measure. They are off
 // because such a build is usually a mistake, which reaches every player. Turn one on after reading
@@ -99,12 +84,33 @@ impl CheckArgs {
             Intent { name, kind, files, channel, allow_kind_change: self.allow_kind_change };
         let outlook =
             publisher.clone().with_statement(statement).foresee(&intent).await.map_err(failed)?;
+        if let Some(channel) = &intent.channel {
+            check_channel(&outlook.tables, channel, &intent.name, publisher.registry()).await?;
+        }
         self.check_no_keys(publisher, path, sources, release).await?;
         Ok((build, outlook))
     }
 
+    /// What files are searched for.
+    pub fn key_search(&self, release: &ReleaseArgs) -> Result<KeySearch> {
+        Ok(KeySearch { secrets: release.secrets()?, allow_hex_files: self.allow_hex_files })
+    }
+
+    /// Opens a single file, and searches the very bytes that are to be published.
+    pub async fn item(
+        &self,
+        publisher: &Publisher,
+        path: &Path,
+        name: &Name,
+        release: &ReleaseArgs,
+    ) -> Result<Item> {
+        let search = self.key_search(release)?;
+        let (publisher, path, name) = (publisher.clone(), path.to_owned(), name.clone());
+        blocking(move || publisher.check(name, Opened::at(&path)?, &search)).await.map_err(failed)
+    }
+
     /// `sources` are the files at or under `path`, with their lengths.
-    pub async fn check_no_keys(
+    async fn check_no_keys(
         &self,
         publisher: &Publisher,
         path: &Path,
@@ -113,19 +119,13 @@ impl CheckArgs {
     ) -> Result<()> {
         let (checker, secrets) = (publisher.clone(), release.secrets()?);
         let hex_files = match blocking(move || checker.check_no_keys(sources, &secrets)).await {
-            Err(error @ Error::PrivateKey(_)) if path.is_dir() => {
-                bail!("{error}; move it away, or leave it out with --exclude")
-            }
+            Err(error @ Error::PrivateKey(_)) if path.is_dir() => bail!(with_advice(&error)),
             checked => checked.map_err(failed)?,
         };
-        if let Some(path) = hex_files.iter().find(|it| !self.allow_hex_files && !is_checksum(it)) {
-            bail!(
-                "{} holds only 64 hex digits, as a secret's file may; move it away, or if it is \
-                 no secret, give --allow-hex-files",
-                path.display()
-            );
+        match hex_files.into_iter().next() {
+            Some(path) if !self.allow_hex_files => bail!(with_advice(&Error::HexDigits(path))),
+            _ => Ok(()),
         }
-        Ok(())
     }
 
     /// Lists a folder of loose files, which nobody installs as a whole.
@@ -152,9 +152,14 @@ impl CheckArgs {
     }
 }
 
-fn is_checksum(path: &Path) -> bool {
-    let extension = path.extension().unwrap_or_default();
-    CHECKSUM_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
+/// Why a file of a folder is not published, and what to do about it.
+pub fn with_advice(error: &Error) -> String {
+    let advice = match error {
+        Error::PrivateKey(_) => "; move it away, or leave it out with --exclude",
+        Error::HexDigits(_) => "; move it away, or if it is no secret, give --allow-hex-files",
+        _ => "",
+    };
+    format!("{error}{advice}")
 }
 
 fn look_at(path: &Path) -> Result<Metadata> {

@@ -1,24 +1,25 @@
 //! `ridgeline publish --each` and `--follow`, for files that are no release.
 
-use std::collections::{BTreeSet, HashSet};
-use std::fs::File;
+mod sender;
+
+use std::collections::HashSet;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use indicatif::DecimalBytes;
-use ridgeline_durable::{blocking, if_present};
 use ridgeline_proof::Name;
 use ridgeline_publisher::live::{Followed, LiveError};
-use ridgeline_publisher::{Each, Error, Form, Item, LooseFiles, Publisher};
+use ridgeline_publisher::{Form, LooseFiles, Publisher};
 use serde_json::json;
 
+use self::sender::{Sender, Tally};
 use super::publish::failed;
 use super::publish_checks::CheckArgs;
 use super::publish_release::ReleaseArgs;
+use super::writers::STILL_TIME;
 use crate::exit::Exit;
 use crate::output::{Report, excerpt};
-use crate::registry;
 
 /// The least pause between two looks at a folder that is followed.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
@@ -37,11 +38,30 @@ pub struct Loose<'a> {
 impl Loose<'_> {
     /// Publishes those that are there.
     pub async fn publish(&self) -> Result<Report> {
-        let LooseFiles { paths: mut files, mut faults } = self.checks.list_loose(self.path).await?;
-        let unfinished = self.take_unfinished(&mut files).await;
-        let Each { new, new_bytes, standing, retired, failures } =
-            self.send(&mut files, &mut faults).await?;
-        faults.extend(failures.iter().map(Error::to_string));
+        let LooseFiles { paths, faults } = self.checks.list_loose(self.path).await?;
+        let mut sender = Sender::new(self)?;
+        let mut tally = Tally { faults, ..Tally::default() };
+        let mut files = Vec::from_iter(paths.into_keys());
+        let mut has_explained = false;
+        loop {
+            let waiting = sender.send(&files, &mut tally).await?;
+            let Some(longest) = waiting.iter().map(|(_, left)| *left).max() else { break };
+            if longest > STILL_TIME && !has_explained {
+                tracing::warn!(
+                    "watching {} files for {longest:.0?}, since this file system does not tell \
+                     whether they are finished; see --unchanged-for",
+                    waiting.len()
+                );
+                has_explained = true;
+            }
+            tokio::time::sleep(longest.min(STILL_TIME)).await;
+            files = waiting.into_iter().map(|(file, _)| file).collect();
+        }
+        self.report(tally)
+    }
+
+    fn report(&self, tally: Tally) -> Result<Report> {
+        let Tally { new, new_bytes, standing, retired, unfinished, faults } = tally;
         let folder = self.folder;
         let mut text =
             format!("published {new} files ({}) under {folder}", DecimalBytes(new_bytes));
@@ -67,94 +87,31 @@ impl Loose<'_> {
     /// Publishes them as they appear. It outlasts outages, and ends only if it cannot go on.
     pub async fn follow(&self) -> Result<Report> {
         let mut listed = self.checks.list_loose(self.path).await?;
-        let mut tried = HashSet::new();
+        let mut sender = Sender::new(self)?;
         let mut reported = HashSet::new();
         loop {
-            let LooseFiles { paths: mut files, mut faults } = listed;
-            files.retain(|file| !tried.contains(file));
-            self.take_unfinished(&mut files).await;
-            let sent = self.send(&mut files, &mut faults).await;
-            for fault in faults.iter().filter(|fault| !reported.contains(*fault)) {
+            let LooseFiles { paths, faults } = listed;
+            let mut tally = Tally { faults, ..Tally::default() };
+            let files = sender.unsettled(&paths);
+            let sent = sender.send(&files, &mut tally).await;
+            for fault in tally.faults.iter().filter(|fault| !reported.contains(*fault)) {
                 tracing::warn!("{fault}");
             }
-            reported = HashSet::from_iter(faults);
+            reported = HashSet::from_iter(tally.faults);
             match sent {
-                Ok(Each { new, failures, .. }) => {
-                    tracing::debug!("published {new} files");
-                    failures.iter().for_each(|error| tracing::warn!("{error}"));
-                    // A file that was busy or unreadable may yet be published.
-                    if failures
-                        .iter()
-                        .all(|error| !matches!(error, Error::Changed(_) | Error::Read { .. }))
-                    {
-                        tried.extend(files);
-                    }
-                }
+                Ok(_) => tracing::debug!("published {} files", tally.new),
                 Err(error) if Exit::of(&error) == Exit::Unavailable => tracing::warn!("{error:#}"),
                 Err(error) => return Err(error),
             }
-            // A large folder is listed less often.
-            tokio::time::sleep(FOLLOW_PAUSE * (1 + tried.len() as u32 / 20_000)).await;
-            listed = match self.checks.list_loose(self.path).await {
-                Ok(listed) => {
-                    tried.retain(|file| listed.paths.contains(file));
-                    listed
-                }
-                Err(error) => {
-                    tracing::warn!("{error:#}");
-                    LooseFiles::default()
+            listed = loop {
+                // A large folder is listed less often.
+                tokio::time::sleep(FOLLOW_PAUSE * (1 + paths.len() as u32 / 20_000)).await;
+                match self.checks.list_loose(self.path).await {
+                    Ok(listed) => break listed,
+                    Err(error) => tracing::warn!("{error:#}"),
                 }
             };
         }
-    }
-
-    /// Says how many it took out.
-    async fn take_unfinished(&self, files: &mut BTreeSet<String>) -> usize {
-        let paths = Vec::from_iter(files.iter().map(|file| self.path.join(file)));
-        let unchanged_for = self.unchanged_for;
-        let unfinished = blocking(move || super::writers::unfinished(&paths, unchanged_for)).await;
-        files.retain(|file| !unfinished.contains(&self.path.join(file)));
-        unfinished.len()
-    }
-
-    /// Takes out the files that it cannot name or open, and adds why to `faults`.
-    async fn send(&self, files: &mut BTreeSet<String>, faults: &mut Vec<String>) -> Result<Each> {
-        let Self { publisher, path, folder, checks, release, .. } = *self;
-        let mut items = Vec::new();
-        let mut sources = Vec::new();
-        let mut checked_folders = HashSet::new();
-        for file in std::mem::take(files) {
-            let name = match folder.join(&file) {
-                Ok(name) => name,
-                Err(why) => {
-                    faults.push(format!("{file:?} cannot be part of a name: {why}"));
-                    continue;
-                }
-            };
-            let source = path.join(&file);
-            let length = match if_present(File::open(&source).and_then(|it| it.metadata())) {
-                Ok(Some(metadata)) => metadata.len(),
-                Ok(None) => continue,
-                Err(why) => {
-                    faults.push(format!("cannot read {file:?}: {why}"));
-                    continue;
-                }
-            };
-            // Whether a file follows a secret one depends on its folder.
-            if checked_folders.insert(source.parent().map(Path::to_owned)) {
-                let declared = (&release.statement(&name, Form::File)).into();
-                publisher
-                    .registry()
-                    .check_secrecy(&declared, false)
-                    .await
-                    .map_err(registry::failed)?;
-            }
-            items.push(Item::path(name, &source));
-            sources.push((source, length));
-            files.insert(file);
-        }
-        checks.check_no_keys(publisher, path, sources, release).await?;
-        publisher.publish_each(items).await.map_err(failed)
     }
 }
 

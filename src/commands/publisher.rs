@@ -145,7 +145,9 @@ fn set(
         .map(|tables| tables.publishers.get(&name).ok_or_else(unknown))
         .transpose()?;
     let old_paywall = old.and_then(|old| old.paywall.as_deref());
-    let paywall = paywall.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
+    let asked = paywall;
+    let paywall = asked.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
+    asked.check(paywall.as_ref(), tables.as_ref(), context)?;
     let changes_paywall = paywall.as_ref() != old_paywall;
     let raises_quota = old.is_some_and(|old| {
         quota_bytes > Some(old.quota_bytes) || quota_names > Some(old.quota_names)

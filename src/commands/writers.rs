@@ -1,98 +1,178 @@
 //! Tells files that are still being written from finished ones, since a name keeps its first content.
 
-use std::cell::LazyCell;
-use std::collections::HashSet;
-use std::fs;
 #[cfg(unix)]
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+mod processes;
+mod system;
 
-use ridgeline_durable::has_writer;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use ridgeline_publisher::Opened;
+use ridgeline_release::Stamp;
+
+use self::system::{Writer, writer_of};
 
 /// A file that nobody has open for writing is finished once it has not changed for this long.
-const STILL_TIME: Duration = Duration::from_secs(2);
+pub const STILL_TIME: Duration = Duration::from_secs(2);
 
-/// Those that a process has open for writing, or that change within [`STILL_TIME`]. Blocks for up to that
-/// long. A file that may have an unseen writer must have been `unchanged_for` so long.
-pub fn unfinished(files: &[PathBuf], unchanged_for: Duration) -> HashSet<PathBuf> {
-    unfinished_by(has_writer, files, unchanged_for)
+/// What is to be done with a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// Publish it.
+    Finished,
+    /// Look again after this long. That is short, or else a later run would know no more than this one.
+    Wait(Duration),
+    /// Leave it to a later run.
+    Unfinished,
 }
 
-fn unfinished_by(
-    has_writer: fn(&Path) -> Option<bool>,
-    files: &[PathBuf],
-    unchanged_for: Duration,
-) -> HashSet<PathBuf> {
-    let age = |changed: SystemTime| changed.elapsed().unwrap_or_default();
-    let before = Vec::from_iter(files.iter().map(|file| look(file)));
-    if let Some((newest, _)) = before.iter().flatten().max() {
-        std::thread::sleep(STILL_TIME.saturating_sub(age(*newest)));
-    }
-    let is_seen_open = LazyCell::new(|| open_for_writing(files));
-    let mut unfinished = HashSet::new();
-    for (file, before) in files.iter().zip(before) {
-        let is_recent = before.is_some_and(|(changed, _)| age(changed) < unchanged_for);
-        let may_be_open = has_writer(file).unwrap_or_else(|| is_recent || is_seen_open(file));
-        if may_be_open || look(file) != before {
-            unfinished.insert(file.clone());
+/// What one look at a file shows.
+#[derive(Clone, Copy, Debug)]
+struct Look {
+    writer: Writer,
+    /// The time since its last change, if this host's clock dated that.
+    age: Option<Duration>,
+    /// For how long this process has seen it as it is.
+    watched: Duration,
+    /// Whether this process has seen it otherwise.
+    has_changed: bool,
+}
+
+impl Look {
+    /// A file that may have an unseen writer must have been `unchanged_for` so long.
+    fn verdict(self, unchanged_for: Duration) -> Verdict {
+        let needed = match self.writer {
+            Writer::Present => return Verdict::Unfinished,
+            Writer::Absent | Writer::MayHaveMapped => STILL_TIME,
+            Writer::Unknown => STILL_TIME.max(unchanged_for),
+        };
+        match needed.saturating_sub(self.watched.max(self.age.unwrap_or_default())) {
+            Duration::ZERO => Verdict::Finished,
+            _ if self.has_changed => Verdict::Unfinished,
+            left if left <= STILL_TIME || self.age.is_none() => Verdict::Wait(left),
+            _ => Verdict::Unfinished,
         }
     }
-    unfinished
 }
 
-fn look(file: &Path) -> Option<(SystemTime, u64)> {
-    let metadata = fs::metadata(file).ok()?;
-    Some((metadata.modified().ok()?, metadata.len()))
+struct Sighting {
+    stamp: Stamp,
+    since: Instant,
+    has_changed: bool,
 }
 
+/// Watches the files that are not yet finished.
+#[derive(Default)]
+pub struct Watch(HashMap<PathBuf, Sighting>);
+
+impl Watch {
+    /// Gives a verdict on each. Blocks.
+    pub fn judge(&mut self, files: &[&Opened], unchanged_for: Duration) -> Vec<Verdict> {
+        let has_seen_writer = seen_writers(files);
+        let mut verdicts = Vec::new();
+        for &file in files {
+            let look = self.look(file);
+            let mut verdict = look.verdict(unchanged_for);
+            if verdict == Verdict::Finished {
+                let is_open = look.writer != Writer::Absent && has_seen_writer(file);
+                if is_open || !file.is_unchanged().unwrap_or(false) {
+                    verdict = Verdict::Unfinished;
+                }
+            }
+            verdicts.push(verdict);
+        }
+        verdicts
+    }
+
+    /// Forgets all but these files.
+    pub fn keep_only(&mut self, files: impl Iterator<Item = PathBuf>) {
+        self.0 = files.filter_map(|file| self.0.remove_entry(&file)).collect();
+    }
+
+    fn look(&mut self, file: &Opened) -> Look {
+        let now =
+            |has_changed| Sighting { stamp: file.stamp(), since: Instant::now(), has_changed };
+        let seen = self.0.entry(file.path().to_owned()).or_insert_with(|| now(false));
+        if !seen.stamp.is_like(&file.stamp()) {
+            *seen = now(true);
+        }
+        Look {
+            writer: writer_of(file.file(), file.path()),
+            age: age(file),
+            watched: seen.since.elapsed(),
+            has_changed: seen.has_changed,
+        }
+    }
+}
+
+/// It goes by the inode's time, which no writer can set. A file server's clock may be anywhere.
 #[cfg(unix)]
-fn identity(file: &Path) -> Option<(u64, u64)> {
-    fs::metadata(file).ok().map(|metadata| (metadata.dev(), metadata.ino()))
+fn age(file: &Opened) -> Option<Duration> {
+    use std::os::unix::fs::MetadataExt;
+
+    if !system::is_on_local_disk(file.file()) {
+        return None;
+    }
+    let found = file.file().metadata().ok()?;
+    let changed = Duration::new(found.ctime().try_into().ok()?, found.ctime_nsec() as u32);
+    (std::time::UNIX_EPOCH + changed).elapsed().ok()
 }
 
-/// Tells which of `files` a process has open for writing. Unless this is root, it sees only its own user's processes.
-#[cfg(unix)]
-fn open_for_writing(files: &[PathBuf]) -> impl Fn(&Path) -> bool {
-    const OWNER_MAY_WRITE: u32 = 0o200;
-    let list = |folder: PathBuf| {
-        fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path())
-    };
-    let descriptors = list("/proc".into()).flat_map(|process| list(process.join("fd")));
-    // Other files are not touched, since their disks may hang.
-    let names: HashSet<_> = files.iter().map(|file| file.file_name()).collect();
-    let writes_one = |link: &PathBuf| {
-        fs::symlink_metadata(link).is_ok_and(|link| link.mode() & OWNER_MAY_WRITE != 0)
-            && fs::read_link(link).is_ok_and(|file| names.contains(&file.file_name()))
-    };
-    let open: HashSet<_> =
-        descriptors.filter(writes_one).filter_map(|link| identity(&link)).collect();
-    move |file| identity(file).is_some_and(|identity| open.contains(&identity))
-}
-
-/// On Windows, [`has_writer`] always knows.
 #[cfg(windows)]
-fn open_for_writing(_: &[PathBuf]) -> impl Fn(&Path) -> bool {
+fn age(_: &Opened) -> Option<Duration> {
+    None
+}
+
+#[cfg(unix)]
+fn seen_writers(files: &[&Opened]) -> impl Fn(&Opened) -> bool {
+    let written = std::cell::LazyCell::new(|| processes::Written::search(files));
+    move |file| written.contains(file)
+}
+
+/// On Windows, [`writer_of`] always knows.
+#[cfg(windows)]
+fn seen_writers(_: &[&Opened]) -> impl Fn(&Opened) -> bool {
     |_| false
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn a_file_whose_writers_are_not_all_known_must_be_old_and_not_seen_open() {
+    fn a_file_is_finished_once_this_hosts_clock_has_seen_it_rest() {
+        use Verdict::{Finished, Unfinished, Wait};
+        let seconds = Duration::from_secs;
+        for (writer, age, watched, has_changed, expected) in [
+            (Writer::Present, Some(900), 900, false, Unfinished),
+            (Writer::Absent, Some(2), 0, false, Finished),
+            (Writer::Absent, Some(1), 0, false, Wait(seconds(1))),
+            (Writer::Absent, Some(1), 0, true, Unfinished),
+            (Writer::Absent, None, 2, true, Finished),
+            (Writer::Unknown, Some(60), 0, false, Unfinished),
+            (Writer::Unknown, Some(600), 0, false, Finished),
+            (Writer::Unknown, None, 60, false, Wait(seconds(540))),
+            (Writer::Unknown, None, 60, true, Unfinished),
+            (Writer::Unknown, None, 600, true, Finished),
+        ] {
+            let look =
+                Look { writer, age: age.map(seconds), watched: seconds(watched), has_changed };
+            assert_eq!(look.verdict(seconds(600)), expected, "{look:?}");
+        }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_that_is_dated_back_is_not_old_and_an_open_one_is_seen() {
         let folder = tempfile::tempdir().unwrap();
-        let files = ["recent", "open", "old"].map(|name| folder.path().join(name));
-        let create = |path: &Path, minutes| {
-            let file = fs::File::create(path).unwrap();
-            file.set_modified(SystemTime::now() - Duration::from_mins(minutes)).unwrap();
-            file
-        };
-        create(&files[0], 1);
-        let _open = create(&files[1], 20);
-        create(&files[2], 20);
-        let unfinished = unfinished_by(|_| None, &files, Duration::from_mins(10));
-        assert_eq!(files.map(|file| unfinished.contains(&file)), [true, true, false]);
+        let paths = ["open", "closed"].map(|name| folder.path().join(name));
+        let writer = std::fs::File::create(&paths[0]).unwrap();
+        writer.set_modified(std::time::UNIX_EPOCH).unwrap();
+        std::fs::write(&paths[1], "").unwrap();
+        let files = paths.map(|path| Opened::at(&path).unwrap());
+        let files = files.each_ref();
+        assert!(age(files[0]).unwrap_or_default() < Duration::from_hours(1));
+        assert_eq!(files.map(seen_writers(&files)), [true, false]);
     }
 }

@@ -1,5 +1,7 @@
 //! Folders that need a ticket.
 
+mod folders;
+
 use std::fs;
 use std::future::poll_fn;
 use std::io::{Read, Write};

@@ -14,6 +14,7 @@ mod link;
 mod loss;
 mod memory;
 mod peers;
+mod replays;
 mod video;
 
 use std::process::Command;

@@ -1,5 +1,7 @@
 //! `ridgeline ingest`, with curl as the game server.
 
+mod refusals;
+
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::process::{Child, Command, Stdio};

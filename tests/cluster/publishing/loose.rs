@@ -1,5 +1,8 @@
 //! Loose files and live streams, and what a publish asks of the registry.
 
+mod files;
+mod streams;
+
 use std::{fs, thread};
 
 use ridgeline_proof::testing::{label, name};

@@ -1,7 +1,7 @@
 //! Hashing a file on every core.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read};
 use std::path::Path;
 
 use blake3::hazmat::HasherExt;
@@ -10,23 +10,42 @@ use ridgeline_proof::{Digester, Hash, PayloadHash};
 
 use crate::limits::HASHED_PIECE_BYTES;
 
+/// Reads a file from a place of its own, so that many threads can share one handle.
+pub struct ReadAt<'a> {
+    /// What it reads.
+    pub file: &'a File,
+    /// Where the next read begins.
+    pub offset: u64,
+}
+
+impl Read for ReadAt<'_> {
+    fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
+        #[cfg(unix)]
+        let count = std::os::unix::fs::FileExt::read_at(self.file, into, self.offset)?;
+        #[cfg(windows)]
+        let count = std::os::windows::fs::FileExt::seek_read(self.file, into, self.offset)?;
+        self.offset += count as u64;
+        Ok(count)
+    }
+}
+
 /// The digest of the first `length` bytes of a file, which must have so many. Blocks.
 pub fn file_digest(path: &Path, length: u64) -> io::Result<Hash> {
+    open_file_digest(&File::open(path)?, length)
+}
+
+/// The same for a file that is open.
+pub fn open_file_digest(file: &File, length: u64) -> io::Result<Hash> {
     if length <= HASHED_PIECE_BYTES {
         let mut bytes = vec![0; length as usize];
-        File::open(path)?.read_exact(&mut bytes)?;
+        ReadAt { file, offset: 0 }.read_exact(&mut bytes)?;
         return Ok(Hash::of(&bytes));
     }
     // Each piece is a subtree of BLAKE3's own tree, as a segment is.
-    let hash_piece = |(file, buffer): &mut (Option<File>, Vec<u8>), number: usize| {
-        let file = match file {
-            Some(file) => file,
-            None => file.insert(File::open(path)?),
-        };
+    let hash_piece = |buffer: &mut Vec<u8>, number: usize| {
         let start = number as u64 * HASHED_PIECE_BYTES;
         buffer.resize(HASHED_PIECE_BYTES.min(length - start) as usize, 0);
-        file.seek(SeekFrom::Start(start))?;
-        file.read_exact(buffer)?;
+        ReadAt { file, offset: start }.read_exact(buffer)?;
         let hash = blake3::Hasher::new().set_input_offset(start).update(buffer).finalize_non_root();
         Ok(PayloadHash(hash))
     };

@@ -31,7 +31,7 @@ use chunk::pieces;
 pub use chunk::{Chunk, ChunkHash, ChunkId, Content, placed, split, total_length};
 pub use cutting::cut_file;
 pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
-pub use digest::file_digest;
+pub use digest::{ReadAt, file_digest, open_file_digest};
 pub use encoding::Header;
 pub use layout::{
     Block, Layout, Part, Slot, ancestors_name, block_name, delta_name, game_name, is_delta_name,

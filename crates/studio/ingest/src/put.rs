@@ -3,8 +3,6 @@
 use std::fmt::Display;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::AsRawFd;
-use std::path::PathBuf;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -13,7 +11,7 @@ use hyper::{Method, Request, Response, StatusCode, header};
 use percent_encoding::percent_decode_str;
 use ridgeline_durable::blocking;
 use ridgeline_proof::Name;
-use ridgeline_publisher::{Error, Item, Published};
+use ridgeline_publisher::{Error, KeySearch, Opened, Published};
 use ridgeline_registry_client::Refusal;
 use ridgeline_release::STATE_FOLDER;
 use ridgeline_ticket::upload::{self, Denied};
@@ -37,12 +35,7 @@ impl From<Error> for Failure {
             | (_, Some(Refusal::OverQuota { .. } | Refusal::HistoryFull { .. })) => {
                 StatusCode::INSUFFICIENT_STORAGE
             }
-            (Error::PrivateKey(_), _) => {
-                return failure(
-                    StatusCode::UNPROCESSABLE_ENTITY,
-                    "the body holds a Ridgeline private key",
-                );
-            }
+            (Error::PrivateKey(_) | Error::HexDigits(_), _) => StatusCode::UNPROCESSABLE_ENTITY,
             (Error::TooLarge { .. }, _) => StatusCode::PAYLOAD_TOO_LARGE,
             (_, Some(_)) => StatusCode::CONFLICT,
             (_, None) => StatusCode::INTERNAL_SERVER_ERROR,
@@ -93,12 +86,10 @@ impl Gateway {
     async fn put(&self, request: Request<Incoming>, busy: &Busy) -> Result<Published, Failure> {
         let name = self.admit(&request)?;
         let _busy = busy.lock().await;
-        let (file, length) = self.receive(request.into_body()).await?;
+        let file = Opened::unlinked(self.receive(request.into_body()).await?, name.as_str())?;
         let publisher = self.publisher.clone();
-        let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
-        let source = (path.clone(), length);
-        blocking(move || publisher.check_no_keys(vec![source], &[])).await?;
-        Ok(self.publisher.publish(vec![Item::path(name, path)]).await?)
+        let item = blocking(move || publisher.check(name, file, &KeySearch::default())).await?;
+        Ok(self.publisher.publish(vec![item]).await?)
     }
 
     /// Gives the name to publish. No byte of the body is read before this.
@@ -164,8 +155,8 @@ impl Gateway {
         Ok(name)
     }
 
-    /// Gives a file with the whole body, and its length. It has no name, so a gateway that is killed leaves nothing.
-    async fn receive(&self, mut body: Incoming) -> Result<(File, u64), Failure> {
+    /// Gives a file with the whole body. It has no name, so a gateway that is killed leaves nothing.
+    async fn receive(&self, mut body: Incoming) -> Result<File, Failure> {
         let mut file = blocking(tempfile::tempfile).await?;
         let mut length = 0;
         let began = Instant::now();
@@ -178,7 +169,7 @@ impl Gateway {
             let frame = timeout_at(due.min(Instant::now()) + BODY_STALL_MAX, body.frame()).await;
             let frame = frame
                 .map_err(|_| failure(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"))?;
-            let Some(frame) = frame else { return Ok((file, length)) };
+            let Some(frame) = frame else { return Ok(file) };
             let frame = frame.map_err(|why| failure(StatusCode::BAD_REQUEST, why))?;
             let Ok(bytes) = frame.into_data() else { continue };
             length += bytes.len() as u64;

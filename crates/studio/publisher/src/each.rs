@@ -1,8 +1,10 @@
 //! Publishes many loose files, of which none depends on another.
 
 use futures_util::{StreamExt, stream};
+use ridgeline_durable::blocking;
 use ridgeline_registry_client::{NameState, Refusal};
 
+use crate::item::Source;
 use crate::limits::BATCH_NAMES_MAX;
 use crate::{Error, Item, Publisher};
 
@@ -15,7 +17,7 @@ pub struct Each {
     pub new_bytes: u64,
     /// The files that were published already, with the same bytes.
     pub standing: usize,
-    /// The files that it left out, since their names have been retired or have expired.
+    /// The files that it left out, since they were published and have been retired or have expired.
     pub retired: usize,
     /// Why each of the rest could not be published.
     pub failures: Vec<Error>,
@@ -25,7 +27,7 @@ impl Publisher {
     /// Publishes each item by itself, many at a time. One that is at fault keeps no other from being
     /// published. Any other failure ends the call, and a second call then goes on from there.
     pub async fn publish_each(&self, mut items: Vec<Item>) -> Result<Each, Error> {
-        let mut each = Each { retired: self.drop_retired(&mut items).await?, ..Each::default() };
+        let mut each = self.drop_retired(&mut items).await?;
         let calls = stream::iter(items).map(|item| self.publish(vec![item]));
         let mut outcomes = calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize);
         while let Some(outcome) = outcomes.next().await {
@@ -42,15 +44,27 @@ impl Publisher {
         Ok(each)
     }
 
-    /// Takes out the items whose names are retired, and says how many they were.
-    pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<usize, Error> {
+    /// Takes out the items whose names are retired. One that had other bytes there is a failure.
+    pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<Each, Error> {
+        let mut each = Each::default();
         if self.terms.may_revive_purged {
-            return Ok(0);
+            return Ok(each);
         }
         let names = Vec::from_iter(items.iter().map(|item| item.name.clone()));
-        let mut states = self.registry().look_up(&names).await?.into_iter();
-        items.retain(|_| !matches!(states.next(), Some(NameState::Retired(_))));
-        Ok(names.len() - items.len())
+        let states = self.registry().look_up(&names).await?;
+        for (item, state) in std::mem::take(items).into_iter().zip(states) {
+            let NameState::Retired(old) = state else {
+                items.push(item);
+                continue;
+            };
+            let conflict = Refusal::Conflict(old.name.clone());
+            match blocking(move || Source::new(item)?.has_bytes_of(&old)).await {
+                Ok(true) => each.retired += 1,
+                Ok(false) => each.failures.push(conflict.into()),
+                Err(error) => each.failures.push(error),
+            }
+        }
+        Ok(each)
     }
 }
 

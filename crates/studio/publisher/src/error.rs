@@ -40,6 +40,8 @@ pub enum Error {
     NoRecord(usize),
     #[error("{0} holds a Ridgeline private key, which anyone could then download")]
     PrivateKey(PathBuf),
+    #[error("{0} holds only 64 hex digits, as a secret's file may")]
+    HexDigits(PathBuf),
     #[error("cannot keep hashes in a temporary file: {0}")]
     Spill(io::Error),
     #[error("{name} has {length} bytes, and a file may have at most {FILE_BYTES_MAX}")]
@@ -91,6 +93,11 @@ impl Error {
             }
             other => matches!(other, Self::Unstored { .. }),
         }
+    }
+
+    /// Whether a source is not there, as when it has just been renamed or deleted.
+    pub fn is_for_absent_file(&self) -> bool {
+        matches!(self, Self::Read { cause, .. } if cause.kind() == io::ErrorKind::NotFound)
     }
 
     /// A copy for each call of a batch that failed with it, unless some might succeed alone. The

@@ -11,11 +11,12 @@ use ridgeline_proof::limits::FILE_BYTES_MAX;
 use ridgeline_proof::{Binding, Hash, Kind, Name, PayloadHash, segment_count};
 use ridgeline_release::{Stamp, file_digest};
 
-use crate::Error;
+use crate::{Error, Opened};
 
 #[derive(Clone, Debug)]
 enum Content {
     Path(PathBuf),
+    Open(Opened),
     Memory(Bytes),
     /// The bytes of this name, which origins have.
     Stored(Arc<Binding>),
@@ -47,6 +48,11 @@ impl Item {
     /// A regular file, which is read more than once and must not change meanwhile.
     pub fn path(name: Name, path: impl Into<PathBuf>) -> Self {
         Self::new(name, Content::Path(path.into()))
+    }
+
+    /// A file that must still be as it was when it was opened.
+    pub(crate) fn open(name: Name, file: Opened) -> Self {
+        Self::new(name, Content::Open(file))
     }
 
     /// Bytes in memory.
@@ -130,7 +136,11 @@ impl Source {
     /// of the hashing, which would publish a mix of two versions, and a file that is still growing.
     pub(crate) fn check_unchanged(&self) -> Result<(), Error> {
         self.item.proviso.iter().try_for_each(|Proviso(check)| check())?;
-        if !self.stamp.is_like(&stamp(&self.item.content)?) || self.is_rewritten()? {
+        let looks_the_same = match &self.item.content {
+            Content::Open(file) => file.is_unchanged()?,
+            content => self.stamp.is_like(&stamp(content)?),
+        };
+        if !looks_the_same || self.is_rewritten()? {
             return Err(self.changed());
         }
         Ok(())
@@ -139,10 +149,25 @@ impl Source {
     /// Times can be put back, so a file is hashed again, unless its digest was known beforehand.
     fn is_rewritten(&self) -> Result<bool, Error> {
         match (&self.item.content, self.item.digest, self.hashed.get()) {
-            (Content::Path(path), None, Some(hashed)) => {
-                Ok(file_digest(path, self.length).map_err(unreadable(path))? != *hashed)
+            (Content::Path(_), None, Some(hashed)) | (Content::Open(_), _, Some(hashed)) => {
+                Ok(self.digest()? != *hashed)
             }
             _ => Ok(false),
+        }
+    }
+
+    /// Whether it has the bytes that `binding` is for. Blocks.
+    pub(crate) fn has_bytes_of(&self, binding: &Binding) -> Result<bool, Error> {
+        let is_alike = (self.item.kind, self.length) == (binding.kind, binding.length);
+        Ok(is_alike && self.digest()? == binding.digest)
+    }
+
+    fn digest(&self) -> Result<Hash, Error> {
+        match &self.item.content {
+            Content::Path(path) => file_digest(path, self.length).map_err(unreadable(path)),
+            Content::Open(file) => file.digest(),
+            Content::Memory(bytes) => Ok(Hash::of(bytes)),
+            Content::Stored(original) => Ok(original.digest),
         }
     }
 
@@ -155,6 +180,7 @@ impl Source {
         let from: Box<dyn Read> = match &self.item.content {
             Content::Memory(bytes) => Box::new(&bytes[offset as usize..]),
             Content::Path(path) => Box::new(open_at(path, offset).map_err(unreadable(path))?),
+            Content::Open(file) => Box::new(file.read_from(offset)),
             Content::Stored(_) => return Err(self.changed()),
         };
         Ok(Reader { source: self, from })
@@ -174,9 +200,9 @@ pub(crate) struct Reader<'a> {
 impl Reader<'_> {
     pub(crate) fn fill(&mut self, into: &mut [u8]) -> Result<(), Error> {
         self.from.read_exact(into).map_err(|cause| match &self.source.item.content {
-            Content::Path(path) if cause.kind() != io::ErrorKind::UnexpectedEof => {
-                unreadable(path)(cause)
-            }
+            _ if cause.kind() == io::ErrorKind::UnexpectedEof => self.source.changed(),
+            Content::Path(path) => unreadable(path)(cause),
+            Content::Open(file) => unreadable(file.path())(cause),
             _ => self.source.changed(),
         })
     }
@@ -186,6 +212,7 @@ fn stamp(content: &Content) -> Result<Stamp, Error> {
     match content {
         Content::Memory(bytes) => Ok(Stamp::of_length(bytes.len() as u64)),
         Content::Stored(original) => Ok(Stamp::of_length(original.length)),
+        Content::Open(file) => Ok(file.stamp()),
         Content::Path(path) => {
             let file = fs::metadata(path).and_then(regular).map_err(unreadable(path))?;
             Ok(Stamp::of(&file))
@@ -194,7 +221,7 @@ fn stamp(content: &Content) -> Result<Stamp, Error> {
 }
 
 /// A pipe or a device cannot be read twice, and opening one may block for ever.
-fn regular(file: Metadata) -> io::Result<Metadata> {
+pub(crate) fn regular(file: Metadata) -> io::Result<Metadata> {
     file.is_file().then_some(file).ok_or_else(|| io::Error::other("it is not a regular file"))
 }
 

@@ -6,6 +6,7 @@
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use ridgeline_config::Config;
 use ridgeline_durable::{folder_of, if_present};
@@ -27,26 +28,32 @@ pub enum Grounds {
 }
 
 /// The file, beside the publisher's keys. A machine with no key folder keeps none.
-#[derive(Clone, Debug)]
-pub(crate) struct Ledger(Option<PathBuf>);
+#[derive(Clone, Default)]
+pub(crate) struct Ledger {
+    path: Option<PathBuf>,
+    /// What it had when [`Ledger::lacking`] first read it.
+    earlier: Arc<OnceLock<Vouched>>,
+}
 
 impl Ledger {
     pub(crate) fn of(config: &Config, publisher: &Label) -> Self {
-        config.key_folder().map_or(Self(None), |keys| Self::in_folder(&keys.folder_of(publisher)))
+        config
+            .key_folder()
+            .map_or(Self::default(), |keys| Self::in_folder(&keys.folder_of(publisher)))
     }
 
     fn in_folder(folder: &Path) -> Self {
-        Self(Some(folder.join("signed")))
+        Self { path: Some(folder.join("signed")), ..Self::default() }
     }
 
     /// Whether this machine has nowhere to keep a record.
     pub(crate) fn is_absent(&self) -> bool {
-        self.0.is_none()
+        self.path.is_none()
     }
 
     /// For messages about a failure to read or write.
     pub(crate) fn path(&self) -> &Path {
-        self.0.as_deref().unwrap_or(Path::new(""))
+        self.path.as_deref().unwrap_or(Path::new(""))
     }
 
     /// Adds bindings whose sources this machine has. Blocks.
@@ -56,7 +63,7 @@ impl Ledger {
 
     /// Adds bindings durably. Any number of processes may do so at once. Blocks.
     pub(crate) fn record_on(&self, grounds: Grounds, bindings: &[Binding]) -> io::Result<()> {
-        let Some(path) = &self.0 else { return Ok(()) };
+        let Some(path) = &self.path else { return Ok(()) };
         // With the key in the environment, nothing else makes the folder.
         fs::create_dir_all(folder_of(path))?;
         let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
@@ -73,10 +80,17 @@ impl Ledger {
         file.sync_all()
     }
 
+    /// Those that no earlier run has recorded as this machine's own. Blocks.
+    pub(crate) fn lacking(&self, mut bindings: Vec<Binding>) -> Vec<Binding> {
+        let earlier = || self.earlier.get_or_init(|| self.read().unwrap_or(Vouched(Vec::new())));
+        bindings.retain(|binding| earlier().grounds(binding) != Some(Grounds::Own));
+        bindings
+    }
+
     /// Reads the whole record. Blocks.
     pub(crate) fn read(&self) -> io::Result<Vouched> {
         let bytes =
-            self.0.as_ref().map_or(Ok(None), |it| if_present(fs::read(it)))?.unwrap_or_default();
+            self.path.as_ref().map_or(Ok(None), |it| if_present(fs::read(it)))?.unwrap_or_default();
         let mut cells = match bytes.as_chunks().0 {
             [] => Vec::new(),
             [TAG, cells @ ..] => cells.to_vec(),

@@ -1,10 +1,10 @@
 //! Lists a folder of files that are published one by one. Unlike a build, it need not be sound as a whole.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use ridgeline_release::{DraftError, LOCAL_FOLDER, STATE_FOLDER, portable};
+use ridgeline_release::{DraftError, LOCAL_FOLDER, STATE_FOLDER, Stamp, portable};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::BuildError;
@@ -13,8 +13,8 @@ use crate::build::exclusions;
 /// The regular files under a folder.
 #[derive(Debug, Default)]
 pub struct LooseFiles {
-    /// Their relative paths.
-    pub paths: BTreeSet<String>,
+    /// Their relative paths, and how each looked.
+    pub paths: BTreeMap<String, Stamp>,
     /// Why other files and folders could not be listed.
     pub faults: Vec<String>,
 }
@@ -34,7 +34,7 @@ impl LooseFiles {
             match found {
                 Ok(found) if !found.file_type().is_file() => {}
                 Ok(found) => match portable(relative(folder, &found)) {
-                    Some(path) => _ = files.paths.insert(path),
+                    Some(path) => _ = files.paths.insert(path, stamp(&found)),
                     None => files.faults.push(format!("{:?} is not UTF-8", found.path())),
                 },
                 Err(error) if error.depth() == 0 => {
@@ -48,6 +48,11 @@ impl LooseFiles {
         }
         Ok(files)
     }
+}
+
+/// If it cannot be read, opening the file will say why.
+fn stamp(found: &DirEntry) -> Stamp {
+    found.path().symlink_metadata().map(|it| Stamp::of(&it)).unwrap_or_default()
 }
 
 fn relative<'a>(folder: &Path, found: &'a DirEntry) -> &'a Path {

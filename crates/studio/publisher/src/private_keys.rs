@@ -1,47 +1,103 @@
 //! Finds Ridgeline's own private keys by what is in a file, whatever it is called.
 
-use std::fs::File;
 use std::io::Read;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use ridgeline_config::KEY_LINE_PREFIX;
+use ridgeline_proof::{Hash, Name};
 use ridgeline_release::Secret;
 
 use crate::item::unreadable;
 use crate::limits::KEY_FILE_BYTES_MAX;
-use crate::{Error, Publisher};
+use crate::{Error, Item, Opened, Publisher};
 
 /// How `ticket key` begins: an Ed25519 key as PKCS #8, in PEM with the white space removed.
 const TICKET_KEY: &str = "-----BEGINPRIVATEKEY-----MC4CAQAwBQYDK2VwBCIEI";
 
+/// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
+const CHECKSUM_EXTENSIONS: [&str; 14] = [
+    "sha",
+    "sha2",
+    "sha3",
+    "sha256",
+    "sha256sum",
+    "sha256sums",
+    "b3",
+    "b3sum",
+    "blake2",
+    "blake3",
+    "hash",
+    "sum",
+    "checksum",
+    "digest",
+];
+
+/// What a search for private keys looks for, besides Ridgeline's key files.
+#[derive(Clone, Default)]
+pub struct KeySearch {
+    /// Their digits are found anywhere in a file.
+    pub secrets: Vec<Secret>,
+    /// Lets a file through that holds only 64 hex digits, though that may be another secret.
+    pub allow_hex_files: bool,
+}
+
 impl Publisher {
-    /// Fails if one of these files, given with their lengths, cannot be opened or holds a private
-    /// key: the operator's, a node's, a publisher's, a ticket key, a secret's file, or the digits of
-    /// one of `secrets`. Gives those that hold only 64 hex digits, which may be another secret. Blocks.
+    /// Makes an item of `file`, unless it holds a private key: the operator's, a node's, a publisher's, a
+    /// ticket key or a secret. The item can be published only with the bytes that were searched. Blocks.
+    pub fn check(&self, name: Name, file: Opened, search: &KeySearch) -> Result<Item, Error> {
+        if file.stamp().length > KEY_FILE_BYTES_MAX {
+            return Ok(Item::open(name, file));
+        }
+        let bytes = self.search_for_keys(&file, search)?;
+        Ok(Item::open(name, file).expecting(Hash::of(&bytes)))
+    }
+
+    /// Fails if one of these files, given with their lengths, cannot be opened or holds a private key, as
+    /// [`Publisher::check`] does. Gives those that hold only 64 hex digits, and are no checksums. Blocks.
     pub fn check_no_keys(
         &self,
         files: Vec<(PathBuf, u64)>,
         secrets: &[Secret],
     ) -> Result<Vec<PathBuf>, Error> {
-        let own = hex::encode(self.identity.secret().seed());
-        let known: Vec<_> = secrets.iter().map(Secret::digits).chain([own]).collect();
+        let search = KeySearch { secrets: secrets.to_vec(), allow_hex_files: false };
         let check = |(path, length): (PathBuf, u64)| {
-            let wanted = if length > KEY_FILE_BYTES_MAX { 0 } else { length };
-            let mut bytes = Vec::with_capacity(wanted as usize);
-            File::open(&path)
-                .and_then(|file| file.take(wanted).read_to_end(&mut bytes))
-                .map_err(unreadable(&path))?;
-            let text = visible(&bytes);
-            if holds_key(&text, &known) {
-                return Err(Error::PrivateKey(path));
+            let file = Opened::at(&path)?;
+            if length > KEY_FILE_BYTES_MAX {
+                return Ok(None);
             }
-            Ok(is_key_digits(text.trim()).then_some(path))
+            match self.search_for_keys(&file, &search) {
+                Err(Error::HexDigits(path)) => Ok(Some(path)),
+                searched => searched.map(|_| None),
+            }
         };
         let found: Vec<_> =
             files.into_par_iter().map(check).filter_map(Result::transpose).collect();
         found.into_iter().collect()
     }
+
+    /// Gives the bytes that it searched.
+    fn search_for_keys(&self, file: &Opened, search: &KeySearch) -> Result<Vec<u8>, Error> {
+        let path = file.path();
+        let length = file.stamp().length.min(KEY_FILE_BYTES_MAX);
+        let mut bytes = Vec::with_capacity(length as usize);
+        file.read_from(0).take(length).read_to_end(&mut bytes).map_err(unreadable(path))?;
+        let own = hex::encode(self.identity.secret().seed());
+        let known = Vec::from_iter(search.secrets.iter().map(Secret::digits).chain([own]));
+        let text = visible(&bytes);
+        if holds_key(&text, &known) {
+            return Err(Error::PrivateKey(path.into()));
+        }
+        if is_key_digits(text.trim()) && !search.allow_hex_files && !is_checksum(path) {
+            return Err(Error::HexDigits(path.into()));
+        }
+        Ok(bytes)
+    }
+}
+
+fn is_checksum(path: &Path) -> bool {
+    let extension = path.extension().unwrap_or_default();
+    CHECKSUM_EXTENSIONS.iter().any(|known| extension.eq_ignore_ascii_case(known))
 }
 
 /// Only visible ASCII and line ends are looked at, so a key is found after an editor or a shell has

@@ -277,28 +277,31 @@ impl Publisher {
         let group = self.learn_hashes(&sources).await?;
         let (Self { identity, packing, listener, .. }, hashed) = (self.clone(), sources.clone());
         let build = move || plan::build(&hashed, identity.secret(), packing, &*listener);
-        let Plan { bindings: ours, mut trees, .. } = blocking(build).await?;
+        let plan = blocking(build).await?;
+        let ours = &plan.bindings;
         let names: Vec<_> = ours.iter().map(|binding| binding.name.clone()).collect();
         let Outlook { tables, balance, states, .. } = self.outlook(Vec::new(), &names).await?;
         if by_group(self.account(&tables)?, &names, |name| name).len() > 1 {
             return Err(Refusal::SeveralGroups.into());
         }
-        self.check_revival(&ours, &states).await?;
+        self.check_revival(ours, &states).await?;
 
         // The registry gives a held name its old trees back, unless their key is revoked.
         let repacked = ours.iter().zip(&states).filter(|(ours, state)| {
             matches!(state, NameState::Retired(old) if !old.same_trees(ours) && !tables.is_revoked(old.key))
         });
-        let held = self.held_among(repacked.map(|it| it.0.name.clone()).collect(), &ours).await?;
+        let held = self.held_among(repacked.map(|it| it.0.name.clone()).collect(), ours).await?;
+        let live = Vec::from_iter(states.iter().map(|it| matches!(it, NameState::Bound(_))));
+        let keep = |(ours, state)| kept_binding(ours, state, &tables, &held);
+        let earlier = ours.iter().zip(states).map(keep).collect::<Result<Vec<_>, _>>()?;
+        let Plan { bindings: ours, mut trees, .. } = self.repack(plan, &sources, &earlier).await?;
 
         let (mut bindings, mut new, mut is_new) = (Vec::new(), Vec::new(), Vec::new());
         let (mut added, mut kept, mut standing) = (Usage::default(), Vec::new(), Vec::new());
-        for (ours, state) in ours.into_iter().zip(states) {
-            let is_live = matches!(state, NameState::Bound(_));
+        for ((ours, earlier), is_live) in ours.into_iter().zip(earlier).zip(live) {
             if !is_live {
                 added = added + Usage::of(&ours);
             }
-            let earlier = kept_binding(&ours, state, &tables, &held)?;
             let is_standing = is_live && earlier.is_some();
             is_new.push(!is_standing);
             match is_standing {

@@ -294,6 +294,8 @@ impl Publisher {
     /// Records names whose sources a publish has found bound already. A read-only key folder does
     /// not stop it, since the sources can vouch for them too.
     pub(crate) async fn adopt(&self, bindings: Vec<Binding>) {
+        let ledger = self.ledger.clone();
+        let bindings = blocking(move || ledger.lacking(bindings)).await;
         if let Err(error) = self.vouch_for(Grounds::Own, bindings).await {
             tracing::warn!("{error}, so these names stay out of the record");
         }

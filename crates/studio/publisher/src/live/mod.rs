@@ -4,27 +4,30 @@
 //! a name of its own, and the playlist's name is a channel. That moves only when the version and all of
 //! its pieces are acknowledged.
 
+mod leftover;
+mod location;
 mod playlist;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use futures_util::future::try_join_all;
-use ridgeline_durable::{blocking, if_present};
+use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, Name};
 use ridgeline_registry_client::{Form, Sighting, Statement};
+use ridgeline_release::Stamp;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::location::Location;
 use self::playlist::Playlist;
 pub use self::playlist::Unfit;
 use crate::channel::{MoveError, move_channel_seen, start_of};
 use crate::item::unreadable;
-use crate::limits::{PLAYLIST_BYTES_MAX, PLAYLIST_PAUSE, RETRY_PAUSE};
-use crate::{Error, Item, Publisher};
+use crate::limits::{OPEN_PIECES_MAX, PLAYLIST_BYTES_MAX, PLAYLIST_PAUSE, RETRY_PAUSE};
+use crate::{Error, Item, KeySearch, Publisher};
 
 /// Why a stream is no longer followed.
 #[derive(Debug, thiserror::Error)]
@@ -34,6 +37,11 @@ pub enum LiveError {
     Playlist { path: PathBuf, why: Unfit },
     #[error("{0} is not there, or its last line is not whole; is the encoder running?")]
     Absent(PathBuf),
+    #[error(
+        "{path} seems to be left from an earlier stream, since {why}; is the encoder running? If it \
+         is the stream that you mean, `touch` it while this command waits"
+    )]
+    Leftover { path: PathBuf, why: String },
     #[error("{path:?} cannot be a name: {why}")]
     Name { path: String, why: String },
     #[error(transparent)]
@@ -64,14 +72,14 @@ impl Publisher {
     /// Publishes the stream of the playlist at `path` under `folder`, until the playlist says that it
     /// has ended. It may list the playlists of several qualities. Outages are waited out.
     pub async fn follow(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
-        let file = path.file_name().unwrap_or_default().to_string_lossy();
-        let mut top = Stream::new(self, path.to_owned(), join(folder, &file)?);
+        let at = |variant| Location { top: path.to_owned(), variant };
+        let mut top = Stream::open(self, at(None), join(folder, &at(None).in_folder())?).await?;
         let mut followed = BTreeSet::new();
         let mut running = JoinSet::<Result<usize, LiveError>>::new();
         let mut pieces = 0;
         while !(running.is_empty() && top.has_no_more().await?) {
             top.look_ahead().await;
-            let (bytes, playlist) = tokio::select! {
+            let version = tokio::select! {
                 version = top.next_version() => version?,
                 Some(ended) = running.join_next() => {
                     pieces += ended.expect("following a playlist does not panic")?;
@@ -79,11 +87,10 @@ impl Publisher {
                 }
             };
             let mut added = Vec::new();
-            for variant in &playlist.variants {
+            for variant in &version.playlist.variants {
                 if followed.insert(variant.clone()) {
-                    let stream =
-                        Stream::new(self, path.with_file_name(variant), join(folder, variant)?);
-                    added.push(Stream { is_variant: true, ..stream });
+                    let channel = join(folder, variant)?;
+                    added.push(Stream::open(self, at(Some(variant.clone())), channel).await?);
                 }
             }
             // Viewers who find the top playlist must find the others.
@@ -91,21 +98,29 @@ impl Publisher {
             for variant in added {
                 running.spawn(variant.finish());
             }
-            top.try_version(bytes, playlist).await?;
+            top.try_version(version).await?;
         }
         Ok(Followed { channel: top.channel, pieces: pieces + top.pieces })
     }
 }
 
-/// The length and the time of change that pieces had just before they were published.
-type Stamps = BTreeMap<String, (u64, Option<SystemTime>)>;
+/// How pieces looked just before they were published.
+type Stamps = BTreeMap<String, Stamp>;
+
+/// A playlist as it was at one moment.
+struct Version {
+    bytes: Vec<u8>,
+    playlist: Playlist,
+    stamp: Stamp,
+}
 
 /// One playlist.
 struct Stream {
     publisher: Publisher,
-    path: PathBuf,
+    location: Location,
     channel: Name,
-    is_variant: bool,
+    /// How the file looked at the start.
+    found: Option<Stamp>,
     /// The channel as it was after the last move.
     seen: Option<Sighting>,
     /// The version that the channel points to.
@@ -116,18 +131,23 @@ struct Stream {
 }
 
 impl Stream {
-    fn new(publisher: &Publisher, path: PathBuf, channel: Name) -> Self {
-        let publisher = publisher.clone();
-        Self {
-            publisher,
-            path,
+    async fn open(
+        publisher: &Publisher,
+        location: Location,
+        channel: Name,
+    ) -> Result<Self, LiveError> {
+        let mut stream = Self {
+            publisher: publisher.clone(),
+            location,
             channel,
-            is_variant: false,
+            found: None,
             seen: None,
             last: None,
             stamps: Stamps::new(),
             pieces: 0,
-        }
+        };
+        stream.found = Some(stream.read().await?.1);
+        Ok(stream)
     }
 
     /// Gives the number of pieces.
@@ -151,32 +171,41 @@ impl Stream {
         Ok(match &self.last {
             None => false,
             Some((_, playlist)) if playlist.variants.is_empty() => playlist.is_ended,
-            Some((last, _)) => last.starts_with(&self.read().await?),
+            Some((last, _)) => last.starts_with(&self.read().await?.0),
         })
     }
 
     /// Publishes the next version. After an outage that is the latest one.
     async fn advance(&mut self) -> Result<(), LiveError> {
         loop {
-            let (bytes, playlist) = self.next_version().await?;
-            if self.try_version(bytes, playlist).await? {
+            let version = self.next_version().await?;
+            if self.try_version(version).await? {
                 return Ok(());
             }
         }
     }
 
     /// Says whether it is published. If not, the playlist should be read again.
-    async fn try_version(&mut self, bytes: Vec<u8>, playlist: Playlist) -> Result<bool, LiveError> {
-        let error = match self.publish(&bytes, &playlist).await {
-            Ok(()) => {
-                self.last = Some((bytes, playlist));
+    async fn try_version(&mut self, version: Version) -> Result<bool, LiveError> {
+        let attempt = async {
+            if self.last.is_none() && !self.may_begin_with(&version).await? {
+                return Ok(false);
+            }
+            self.found = None;
+            self.publish(&version.bytes, &version.playlist).await.map(|()| true)
+        };
+        let error = match attempt.await {
+            Ok(true) => {
+                self.last = Some((version.bytes, version.playlist));
                 return Ok(true);
             }
+            Ok(false) => return Ok(false),
             Err(LiveError::Publish(error)) => error,
             Err(error) => return Err(error),
         };
         // The encoder deletes the pieces that it no longer lists.
-        let is_outdated = matches!(error, Error::Read { .. }) && self.read().await? != bytes;
+        let is_outdated =
+            matches!(error, Error::Read { .. }) && self.read().await?.0 != version.bytes;
         if !error.is_temporary() && !is_outdated {
             return Err(error.into());
         }
@@ -186,47 +215,72 @@ impl Stream {
     }
 
     /// Waits until the file has a whole playlist other than the last one.
-    async fn next_version(&self) -> Result<(Vec<u8>, Playlist), LiveError> {
+    async fn next_version(&self) -> Result<Version, LiveError> {
         let began = Instant::now();
-        let mut earlier = self.read().await?;
+        let (mut earlier, _) = self.read().await?;
         loop {
             sleep(PLAYLIST_PAUSE).await;
-            let bytes = self.read().await?;
+            let (bytes, stamp) = self.read().await?;
             if bytes == earlier
                 && self.last.as_ref().is_none_or(|(last, _)| !last.starts_with(&bytes))
-                && let Some(playlist) = Playlist::parse(&bytes).map_err(|why| self.unfit(why))?
+                && let Some(playlist) = self.parse(&bytes)?
             {
-                if self.is_variant && !playlist.variants.is_empty() {
+                if self.location.variant.is_some() && !playlist.variants.is_empty() {
                     return Err(self.unfit(Unfit::Nested));
                 }
-                return Ok((bytes, playlist));
+                return Ok(Version { bytes, playlist, stamp });
             }
             if self.last.is_none() && began.elapsed() >= self.publisher.patience {
-                return Err(LiveError::Absent(self.path.clone()));
+                return Err(LiveError::Absent(self.location.path()));
             }
             earlier = bytes;
         }
     }
 
     /// A file that is not there yet reads as an empty one.
-    async fn read(&self) -> Result<Vec<u8>, LiveError> {
-        let path = self.path.clone();
+    async fn read(&self) -> Result<(Vec<u8>, Stamp), LiveError> {
+        let location = self.location.clone();
         let read = blocking(move || {
+            let file = location.open()?;
             let mut bytes = Vec::new();
-            if let Some(file) = if_present(File::open(&path))? {
-                file.take(PLAYLIST_BYTES_MAX + 1).read_to_end(&mut bytes)?;
-            }
-            Ok(bytes)
+            let mut reader = file.read_from(0).take(PLAYLIST_BYTES_MAX + 1);
+            reader.read_to_end(&mut bytes).map_err(unreadable(file.path()))?;
+            Ok::<_, Error>((bytes, file.stamp()))
         });
-        let bytes = read.await.map_err(unreadable(&self.path))?;
+        let (bytes, stamp) = match read.await {
+            Err(error) if error.is_for_absent_file() => Default::default(),
+            read => read?,
+        };
         if bytes.len() as u64 > PLAYLIST_BYTES_MAX {
-            return Err(self.unfit(Playlist::parse(&bytes).err().unwrap_or(Unfit::TooLong)));
+            self.parse(&bytes)?;
+            return Err(self.unfit(Unfit::TooLong));
         }
-        Ok(bytes)
+        Ok((bytes, stamp))
+    }
+
+    fn parse(&self, bytes: &[u8]) -> Result<Option<Playlist>, LiveError> {
+        Playlist::parse(bytes, folder_of(&self.channel)).map_err(|why| self.unfit(why))
+    }
+
+    /// Refuses a playlist that gives its own files only addresses at which they would not be served.
+    async fn check_addresses(&self, playlist: &Playlist) -> Result<(), LiveError> {
+        if !playlist.video.is_empty() || !playlist.variants.is_empty() {
+            return Ok(());
+        }
+        let location = self.location.clone();
+        let mut elsewhere = playlist.elsewhere.clone().into_iter();
+        match blocking(move || elsewhere.find(|(_, file)| location.open_piece(file).is_ok())).await
+        {
+            Some((address, _)) => {
+                let folder = folder_of(&self.channel).to_owned();
+                Err(self.unfit(Unfit::Misdirected { address, folder }))
+            }
+            None => Ok(()),
+        }
     }
 
     fn unfit(&self, why: Unfit) -> LiveError {
-        LiveError::Playlist { path: self.path.clone(), why }
+        LiveError::Playlist { path: self.location.path(), why }
     }
 
     async fn publish(&mut self, bytes: &[u8], playlist: &Playlist) -> Result<(), LiveError> {
@@ -252,13 +306,26 @@ impl Stream {
             is_confirmed_public: given.is_some_and(|given| given.is_confirmed_public),
             ..Statement::new(version.clone(), Form::File)
         };
-        let (mut pieces, stamps) = self.new_pieces(playlist).await?;
         if self.last.is_none() {
+            self.check_addresses(playlist).await?;
             registry.check_secrecy(&(&statement).into(), false).await.map_err(Error::from)?;
-            // After a restart, the playlist may list pieces that have expired.
-            self.publisher.drop_retired(&mut pieces).await?;
         }
         let for_pieces = self.publisher.clone().stating(None);
+        let (pieces, stamps) = loop {
+            let (mut pieces, stamps) = self.new_pieces(playlist).await?;
+            let is_all = pieces.len() < OPEN_PIECES_MAX;
+            // After a restart, the playlist may list pieces that have expired.
+            if self.last.is_none()
+                && let Some(failure) = for_pieces.drop_retired(&mut pieces).await?.failures.pop()
+            {
+                return Err(failure.into());
+            }
+            if is_all {
+                break (pieces, stamps);
+            }
+            self.pieces += for_pieces.publish(pieces).await?.new_names;
+            self.stamps = stamps;
+        };
         let for_version = self.publisher.clone().with_statement(statement);
         let item = Item::bytes(version.clone(), bytes.to_vec());
         let (published, _) =
@@ -270,36 +337,44 @@ impl Stream {
     }
 
     /// Those that the last version did not list, and those that have been written since. The registry
-    /// refuses the latter if their bytes differ. Gives the stamps of all.
+    /// refuses the latter if their bytes differ. Gives at most [`OPEN_PIECES_MAX`], and the stamps of those
+    /// and of the published ones.
     async fn new_pieces(&self, playlist: &Playlist) -> Result<(Vec<Item>, Stamps), LiveError> {
         let known = self.stamps.clone();
-        let listed = BTreeSet::from_iter(playlist.pieces.iter().cloned());
-        let folder = self.channel.as_str().rsplit_once('/').map_or("", |(folder, _)| folder);
-        let folder = folder.to_owned();
-        let beside = self.path.clone();
+        let listed = BTreeSet::from_iter(playlist.video.iter().chain(&playlist.extras).cloned());
+        let channel = self.channel.clone();
+        let location = self.location.clone();
         let publisher = self.publisher.clone();
         let find = move || {
             let mut items = Vec::new();
-            let mut files = Vec::new();
             let mut stamps = Stamps::new();
             for piece in listed {
-                let path = beside.with_file_name(&piece);
-                let before = known.get(&piece).copied();
-                let stamp = match path.metadata() {
-                    Ok(found) => (found.len(), found.modified().ok()),
-                    Err(error) => before.ok_or(error).map_err(unreadable(&path))?,
-                };
-                if before != Some(stamp) {
-                    items.push(Item::path(parse(&format!("{folder}/{piece}"))?, &path));
-                    files.push((path, stamp.0));
+                let now = location.path().with_file_name(&piece).metadata();
+                let is_current =
+                    |then: &&Stamp| now.iter().all(|now| then.is_like(&Stamp::of(now)));
+                if let Some(then) = known.get(&piece).filter(is_current) {
+                    stamps.insert(piece, *then);
+                } else if items.len() < OPEN_PIECES_MAX {
+                    let file = location.open_piece(&piece)?;
+                    let name = beside(&channel, &piece)?;
+                    stamps.insert(piece, file.stamp());
+                    items.push(publisher.check(name, file, &KeySearch::default())?);
                 }
-                stamps.insert(piece, stamp);
             }
-            publisher.check_no_keys(files, &[])?;
             Ok((items, stamps))
         };
         blocking(find).await
     }
+}
+
+/// With no last slash.
+fn folder_of(name: &Name) -> &str {
+    name.as_str().rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+/// The name of a file that the playlist `channel` lists.
+fn beside(channel: &Name, path: &str) -> Result<Name, LiveError> {
+    parse(&format!("{}/{path}", folder_of(channel)))
 }
 
 fn join(folder: &Name, path: &str) -> Result<Name, LiveError> {

@@ -1,0 +1,111 @@
+//! `publish --follow` publishes all of this stream, and nothing else.
+
+use std::fs::File;
+use std::os::unix::fs::symlink;
+use std::time::{Duration, SystemTime};
+
+use super::start;
+use crate::common::{Outcome, Overlay, run, text};
+
+const END: &str = "#EXT-X-ENDLIST\n";
+
+/// Writes the playlist `out/index.m3u8`, and gives its text.
+fn list(overlay: &Overlay, pieces: &[&str], end: &str) -> String {
+    let pieces = String::from_iter(pieces.iter().map(|piece| format!("#EXTINF:2,\n{piece}\n")));
+    let playlist = format!("#EXTM3U\n{pieces}{end}");
+    overlay.write("out/index.m3u8", &playlist);
+    playlist
+}
+
+fn follow_as(overlay: &Overlay, folder: &str) -> Outcome {
+    overlay.line(&format!("publish --follow out/index.m3u8 {folder} --timeout 5"))
+}
+
+fn date_back(overlay: &Overlay) {
+    let playlist = File::open(overlay.path("out/index.m3u8")).unwrap();
+    playlist.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+}
+
+#[test]
+fn no_link_or_pipe_is_published_as_a_piece() {
+    let overlay = start(&[]);
+    overlay.write("home/passwords", "not for viewers");
+    overlay.write("out/digits.ts", "5a".repeat(32));
+    symlink(overlay.path("home/passwords"), overlay.path("out/link.ts")).unwrap();
+    symlink(overlay.path("home"), overlay.path("out/hd")).unwrap();
+    run("mkfifo", &[text(&overlay.path("out/pipe.ts"))]);
+    for piece in ["link.ts", "hd/passwords", "pipe.ts", "digits.ts"] {
+        list(&overlay, &[piece], END);
+        assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains(piece));
+    }
+    assert_eq!(overlay.listed("names"), 0);
+}
+
+#[test]
+fn the_last_matchs_playlist_is_not_published_as_the_next_match() {
+    let overlay = start(&[]);
+    overlay.write("out/0.ts", "the first match");
+    list(&overlay, &["0.ts"], END);
+    follow_as(&overlay, "/studio/first").succeeds();
+    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("/studio/first"));
+    assert_eq!(overlay.get("/studio/live/0.ts", &[]), Err(3));
+
+    let follower = overlay.follow("out/index.m3u8");
+    overlay.write("out/0.ts", "the other match");
+    list(&overlay, &["0.ts"], END);
+    follower.join().unwrap().succeeds();
+    assert_eq!(overlay.get("/studio/live/0.ts", &[]).unwrap(), b"the other match");
+}
+
+#[test]
+fn an_old_playlist_is_taken_only_by_the_stream_that_it_continues() {
+    let overlay = start(&[]);
+    overlay.write("out/0.ts", "a rehearsal");
+    overlay.write("out/1.ts", "its end");
+    list(&overlay, &["0.ts", "1.ts"], END);
+    date_back(&overlay);
+    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
+    assert_eq!(overlay.listed("names"), 0);
+
+    overlay.publish("/studio/rehearsal/0.ts", b"a rehearsal");
+    assert_eq!(follow_as(&overlay, "/studio/rehearsal").succeeds()["pieces"], 1);
+}
+
+#[test]
+fn a_stream_whose_pieces_names_had_other_bytes_fails() {
+    let overlay = start(&[]);
+    overlay.publish("/studio/live/0.ts", b"last week");
+    overlay.line("retire /studio/live/0.ts").succeeds();
+    overlay.write("out/0.ts", "this week");
+    list(&overlay, &["0.ts"], END);
+    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("/studio/live/0.ts"));
+    assert_eq!(overlay.listed("channels"), 0);
+}
+
+#[test]
+fn pieces_with_whole_addresses_are_published_or_refused() {
+    let overlay = start(&[]);
+    overlay.write("out/0.ts", "video");
+    list(&overlay, &["https://edge.example/studio/live/0.ts"], END);
+    assert!(follow_as(&overlay, "/studio/other").fails_with(1).contains("edge.example"));
+    follow_as(&overlay, "/studio/live").succeeds();
+    assert_eq!(overlay.get("/studio/live/0.ts", &[]).unwrap(), b"video");
+}
+
+#[test]
+fn a_stream_with_session_data_a_gap_and_no_last_line_end_is_whole() {
+    let overlay = start(&[]);
+    let data = "#EXT-X-SESSION-DATA:DATA-ID=\"chapters\",URI=\"chapters.json\"";
+    overlay.write(
+        "out/index.m3u8",
+        format!("#EXTM3U\n{data}\n#EXT-X-STREAM-INF:BANDWIDTH=9\nhd.m3u8"),
+    );
+    overlay.write(
+        "out/hd.m3u8",
+        format!("#EXTM3U\n#EXT-X-GAP\n#EXTINF:2,\n0.ts\n#EXTINF:2,\n1.ts\n{END}"),
+    );
+    overlay.write("out/chapters.json", "[]");
+    overlay.write("out/1.ts", "video");
+    assert_eq!(follow_as(&overlay, "/studio/live").succeeds()["pieces"], 2);
+    assert_eq!(overlay.get("/studio/live/chapters.json", &[]).unwrap(), b"[]");
+}
