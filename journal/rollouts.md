@@ -1,5 +1,7 @@
 # A rollout is two more channels
 
+This is the design of 0.4.0. Its rows remain, but they now [change and are read as one](bugs/half-a-rollout.md).
+
 A rollout must be as fresh as a channel, keep its release from being retired, be logged, and be undone after a theft. Channels do all four.
 
 | Option | Cost |

@@ -4,7 +4,7 @@ use anyhow::{Result, anyhow};
 use ridgeline_client::Client;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Label, Name, Tables};
-use ridgeline_publisher::channel::{check_at, move_channel};
+use ridgeline_publisher::channel::{check_at, move_channel, roll_back_rollout};
 use ridgeline_registry_client::{Sighting, Span};
 use serde_json::json;
 
@@ -30,7 +30,7 @@ enum Action {
         channel: Name,
         /// A release or a file of the same publisher
         release: Name,
-        /// Let it go from a release to a single file or the other way, from public to secret, or from parts to none
+        /// Let it go from a release to a single file or the other way, from public to secret, from parts to none, or to another game
         // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
         allow_kind_change: bool,
@@ -92,6 +92,7 @@ async fn set(
     if !allow_kind_change {
         deltas.check_form(config, &client, &channel, &release).await?;
     }
+    let given_if_at = if_at.clone();
     if deltas.any() {
         let seen = client.see_channel(&channel).await.map_err(failed)?;
         if seen.release.as_ref() != Some(&release) {
@@ -101,13 +102,19 @@ async fn set(
         // That was slow, and must not overwrite a move that was made meanwhile.
         if_at = seen.release;
     }
+    let aborted = roll_back_rollout(&client, &channel, &release, given_if_at.as_ref()).await;
+    let aborted = aborted.map_err(move_failed)?;
     let check = |seen: &Sighting| check_at(seen, if_at.as_ref());
     let previous = move_channel(&client, &channel, &release, allow_kind_change, check)
         .await
         .map_err(move_failed)?
         .release;
-    let was = previous.as_ref().map(|name| format!(" (it was {name})")).unwrap_or_default();
-    let base = previous.iter().chain(&deltas.delta_from).find(|it| **it != release);
+    let was = match (&aborted, &previous) {
+        (Some(staged), _) => format!(", and its rollout of {staged} is aborted"),
+        (None, Some(name)) => format!(" (it was {name})"),
+        (None, None) => String::new(),
+    };
+    let base = aborted.iter().chain(&previous).chain(&deltas.delta_from).find(|it| **it != release);
     let (bytes, cost) = match base.filter(|_| !deltas.no_estimate) {
         Some(base) => {
             deltas.cost(config, &format!("channel set {channel} {release}"), [base, &release]).await
@@ -118,7 +125,7 @@ async fn set(
         format!("{channel} points to {release}{was}{cost}"),
         json!({
             "channel": channel, "release": release, "previous": previous,
-            "bytes_to_download": bytes,
+            "bytes_to_download": bytes, "aborted": aborted,
         }),
     ))
 }

@@ -1,23 +1,17 @@
 //! `ridgeline rollout`.
 
-use std::time::Duration;
+use std::num::NonZeroUsize;
 
 use anyhow::Result;
 use ridgeline_proof::Name;
-use ridgeline_publisher::Publisher;
 use ridgeline_publisher::rollout::{Rollout, RolloutError, Share, State};
-use ridgeline_registry_client::{Error as RegistryError, Refusal};
 use serde_json::json;
 
 use super::channel_delta::DeltaArgs;
-use super::publish;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
 use crate::registry;
-
-/// How long the registry or the origins may make no progress.
-const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,7 +30,10 @@ enum Action {
         /// From 0 to 100, such as 1 or 0.25
         #[arg(long, value_name = "N")]
         percent: Share,
-        /// Let it go from public to secret, or from parts to none
+        /// Which rollout of this release on this channel it is. Give 2 to begin again after an abort
+        #[arg(long, value_name = "N", default_value = "1")]
+        attempt: NonZeroUsize,
+        /// Let it go from public to secret, from parts to none, or to another game
         // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
         allow_kind_change: bool,
@@ -45,8 +42,8 @@ enum Action {
     },
     /// Change the share, or go on after a halt. Installs that have the release keep it
     Set {
-        /// Such as /studio/stable
-        channel: Name,
+        #[command(flatten)]
+        of: Of,
         /// From 0 to 100
         #[arg(long, value_name = "N")]
         percent: Share,
@@ -58,35 +55,38 @@ enum Action {
     /// Move the channel to the release, for all
     Finish(Of),
     /// Print where the rollout stands
-    Show(Of),
+    Show {
+        /// Such as /studio/stable
+        channel: Name,
+    },
 }
 
 #[derive(clap::Args)]
 struct Of {
     /// Such as /studio/stable
     channel: Name,
+    /// Act only on a rollout of this release. After a channel's first rollout, a step that gives the
+    /// release to more installs needs it
+    release: Option<Name>,
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let config = context.config()?;
-    let (Action::Start { channel, .. }
-    | Action::Set { channel, .. }
-    | Action::Halt(Of { channel })
-    | Action::Abort(Of { channel })
-    | Action::Finish(Of { channel })
-    | Action::Show(Of { channel })) = &args.action;
+    let (channel, meant) = match &args.action {
+        Action::Start { channel, .. } | Action::Show { channel } => (channel, None),
+        Action::Set { of, .. } | Action::Halt(of) | Action::Abort(of) | Action::Finish(of) => {
+            (&of.channel, of.release.clone())
+        }
+    };
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, channel).await?;
-        if !matches!(args.action, Action::Show(_)) {
+        if !matches!(args.action, Action::Show { .. }) {
             client.check_may_change().map_err(registry::failed)?;
         }
-        let rollout = Rollout::of(&client, channel).map_err(failed)?;
-        let publisher = async || {
-            Publisher::connect_for(config, channel, PATIENCE).await.map_err(publish::failed)
-        };
+        let rollout = Rollout::of(&client, channel).map_err(failed)?.with_release(meant);
         let mut cost = String::new();
         let state = match &args.action {
-            Action::Start { release, percent, allow_kind_change, deltas, .. } => {
+            Action::Start { release, percent, attempt, allow_kind_change, deltas, .. } => {
                 let present = tables.channels.get(&channel.id()).map(|row| &row.release);
                 if !allow_kind_change {
                     deltas.check_form(config, &client, channel, release).await?;
@@ -94,8 +94,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 if deltas.any() {
                     deltas.publish(config, release, present).await?;
                 }
-                let started =
-                    rollout.start(&publisher().await?, release, *percent, *allow_kind_change).await;
+                let started = rollout.start(release, *percent, *attempt, *allow_kind_change).await;
                 if let Some(present) = present.filter(|_| started.is_ok() && !deltas.no_estimate) {
                     let command = format!(
                         "rollout start {channel} {release} --percent {}",
@@ -105,19 +104,18 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 }
                 started
             }
-            Action::Set { percent, .. } => rollout.set(&publisher().await?, *percent).await,
+            Action::Set { percent, .. } => rollout.set(*percent).await,
             Action::Halt(_) => rollout.halt().await,
             Action::Abort(_) => rollout.abort().await,
             Action::Finish(_) => rollout.finish().await,
-            Action::Show(_) => rollout.state().await,
+            Action::Show { .. } => rollout.state().await,
         };
         Ok(report(&args.action, channel, state.map_err(failed)?, &cost))
     })
 }
 
 fn report(action: &Action, channel: &Name, state: State, cost: &str) -> Report {
-    let State { from, release, share } = state;
-    let others = from.as_ref().map_or("nothing", Name::as_str);
+    let State { from: others, release, share } = state;
     let (word, text) = match (action, share) {
         (Action::Abort(_), _) => ("aborted", format!("installs of {release} go back to {others}")),
         (Action::Finish(_), _) => ("finished", format!("every install gets {release}")),
@@ -129,7 +127,7 @@ fn report(action: &Action, channel: &Name, state: State, cost: &str) -> Report {
         }
     };
     let json = json!({
-        "channel": channel, "release": release, "previous": from, "state": word,
+        "channel": channel, "release": release, "previous": others, "state": word,
         "percent": share.map(Share::percent),
     });
     Report::new(format!("{channel}: {text}{cost}"), json)
@@ -138,14 +136,8 @@ fn report(action: &Action, channel: &Name, state: State, cost: &str) -> Report {
 fn failed(error: RolloutError) -> anyhow::Error {
     match error {
         RolloutError::NoChannel(_) | RolloutError::NoRollout(_) => Exit::NotFound.because(error),
-        RolloutError::FinishNotStopped(RegistryError::Unavailable { .. }) => {
-            Exit::Unavailable.because(error)
-        }
-        RolloutError::FinishNotStopped(RegistryError::Refused(Refusal::KeyRevoked(_))) => {
-            Exit::Revoked.because(error)
-        }
+        RolloutError::Unnamed { .. } => Exit::Usage.because(error),
         RolloutError::Move(error) => registry::move_failed(error),
-        RolloutError::Publish(error) => publish::failed(error),
         error => error.into(),
     }
 }

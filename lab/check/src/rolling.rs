@@ -69,10 +69,12 @@ impl Story<'_> {
             let new = self.publish(version).await?;
             // Half of the rollouts have no abort, which keeps a run short.
             let skipped = if random.bool() { 2 } else { 0 };
+            let mut attempt = "1";
             for (step, percent, have_new) in STEPS.into_iter().skip(skipped) {
-                let mut words = vec!["rollout", step, channel];
+                let mut words = vec!["rollout", step, channel, new.as_str()];
                 if step == "start" {
-                    words.extend([new.as_str(), "--no-estimate"]);
+                    words.extend(["--attempt", attempt, "--no-estimate"]);
+                    attempt = "2";
                 }
                 words.extend(percent.into_iter().flat_map(|percent| ["--percent", percent]));
                 self.insist(&words).await;

@@ -1,6 +1,8 @@
 //! Staged rollouts.
 
+mod one_state;
 mod races;
+mod recoveries;
 
 use std::fs;
 
@@ -66,7 +68,7 @@ fn each_step_is_seen_by_the_next_update() {
         (&["set /studio/stable --percent 10"], "221"),
         (&["set /studio/stable --percent 0"], "221"),
         (&["abort /studio/stable"], "111"),
-        (&["start /studio/stable /studio/2 --percent 10"], "221"),
+        (&["start /studio/stable /studio/2 --percent 10 --attempt 2"], "221"),
         (&["finish /studio/stable"], "222"),
     ] {
         assert_eq!(overlay.curl("edge-0", "/studio/stable/game", &[]), (200, b"1".into()));
@@ -141,7 +143,6 @@ fn nothing_that_a_rollout_needs_is_retired_and_its_channel_does_not_move_past_it
     });
     assert_eq!(overlay.line("rollout show /studio/stable").succeeds(), shown);
 
-    // As a finish that was killed halfway leaves it.
     overlay.line("channel set /studio/stable /studio/2").succeeds();
     assert_eq!(versions(&overlay), "222");
     assert!(

@@ -22,7 +22,7 @@ pub fn block_on<T>(future: impl Future<Output = T>) -> T {
 }
 
 impl Overlay {
-    pub(super) async fn studio(&self) -> Publisher {
+    pub async fn studio(&self) -> Publisher {
         Publisher::connect(self.config(), &label("studio")).await.unwrap()
     }
 

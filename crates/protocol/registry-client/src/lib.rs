@@ -5,6 +5,7 @@
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
 mod acts;
+mod channel_state;
 mod channels;
 mod claim;
 mod client;
@@ -25,6 +26,7 @@ mod upkeep;
 mod witnesses;
 
 pub use acts::{actor, date};
+pub use channel_state::{StateChange, StateSighting};
 pub use channels::Sighting;
 pub use client::RegistryClient;
 pub use confirmation::{Confirmation, Finding, Question};

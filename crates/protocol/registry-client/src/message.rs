@@ -15,7 +15,7 @@ use crate::limits::{CHECKS_MAX, NAMES_MAX};
 use crate::{
     AddOnlyGrant, Ages, Balance, ChannelStart, Confirmation, Declaration, Fact, FullGrant, Members,
     Moment, Outlook, Placements, PublishRecord, Question, Refusal, Restrictions, Run, Sighting,
-    SignedOrder, Statement, Terms, Topic, Usage,
+    SignedOrder, StateChange, StateSighting, Statement, Terms, Topic, Usage,
 };
 
 fn batch<'de, T: Deserialize<'de>, D: Deserializer<'de>>(from: D) -> Result<Vec<T>, D::Error> {
@@ -173,6 +173,8 @@ pub enum Change {
     DeleteChannelsIf(Deletion),
     /// Like [`Change::Grant`], with the operator's word that the key is not add-only.
     GrantFull(Signed<FullGrant>),
+    /// Sets a channel's target, its rollout and the share at once.
+    SetChannelState(StateChange),
 }
 
 /// A deletion of channels that is refused if one channel's log has grown.
@@ -397,6 +399,8 @@ pub enum Query {
     Confirm(Question),
     /// Asks for [`Answer::StartedOrigins`].
     StartedOrigins,
+    /// Asks for [`Answer::ChannelState`].
+    ChannelState(Name),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -555,6 +559,8 @@ pub enum Answer {
     Confirmed(Confirmation),
     /// The origins that have started at least once.
     StartedOrigins(Vec<Label>),
+    /// A channel with its rollout.
+    ChannelState(StateSighting),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -221,6 +221,11 @@ pub enum Refusal {
         .0.first().map_or("", Name::as_str)
     )]
     DeltasShowPaid(Vec<Name>),
+    #[error(
+        "{channel} points to {from}, and {to} has the --game label of another game; if you mean it, \
+         pass --allow-kind-change"
+    )]
+    OtherGame { channel: Name, from: Name, to: Name },
 }
 
 impl Refusal {

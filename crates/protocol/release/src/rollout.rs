@@ -120,6 +120,15 @@ impl ChannelState {
     }
 }
 
+impl fmt::Display for ChannelState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.rollout {
+            Some(staged) => write!(f, "{}, with a rollout of {}", self.target, staged.release),
+            None => self.target.fmt(f),
+        }
+    }
+}
+
 /// The channel whose state the row of this name is a part of.
 pub fn channel_of(row: &Name) -> Name {
     let without = |suffix| row.as_str().strip_suffix(suffix)?.parse().ok();

@@ -1,16 +1,18 @@
 //! Gives a channel's next release to a growing share of its installs.
 //!
-//! Each step can be run again after a failure. [`ridgeline_release::rollout`] says how it is stored.
+//! Each step is one change of the channel's [state](ridgeline_release::rollout), and can be run again.
+
+use std::num::NonZeroUsize;
 
 use ridgeline_proof::{Kind, Name, NameError};
 use ridgeline_registry_client::{
-    Error as RegistryError, NameState, Refusal, RegistryClient, Sighting, Span,
+    Error as RegistryError, NameState, Refusal, RegistryClient, Span, StateSighting,
 };
-use ridgeline_release::rollout::Channels;
 pub use ridgeline_release::rollout::Share;
+use ridgeline_release::rollout::{ChannelState, Channels, Staged};
 
-use crate::channel::{MoveError, move_channel};
-use crate::{Error, Item, Publisher};
+use crate::channel::{MoveError, check_parts};
+use crate::limits::MOVE_TRIES_MAX;
 
 /// Why a step was not taken.
 #[derive(Debug, thiserror::Error)]
@@ -37,16 +39,22 @@ pub enum RolloutError {
     )]
     Overtaken(Name),
     #[error(
-        "installs go back, but a `rollout finish` that is under way could still move the channel, \
-         so run this again: {0}"
+        "{channel} has had {ended} rollout(s) of {release}, so this may be a repeated job. To begin \
+         another, give --attempt {}",
+        ended + 1
     )]
-    FinishNotStopped(RegistryError),
+    Ended { channel: Name, release: Name, ended: usize },
+    #[error(
+        "{channel} has had other rollouts, so this may be a repeated job. If it means the present \
+         one, add {release} after the channel"
+    )]
+    Unnamed { channel: Name, release: Name },
+    #[error("the rollout of {channel} is of {release}, and not of {meant}")]
+    Another { channel: Name, release: Name, meant: Name },
     #[error("the channel's name is too long for a rollout: {0}")]
     Name(#[from] NameError),
     #[error(transparent)]
     Move(#[from] MoveError),
-    #[error(transparent)]
-    Publish(#[from] Error),
 }
 
 impl From<RegistryError> for RolloutError {
@@ -59,287 +67,272 @@ impl From<RegistryError> for RolloutError {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
     /// What the channel points to, and every other install gets.
-    pub from: Option<Name>,
+    pub from: Name,
     /// The release that is being rolled out.
     pub release: Name,
     /// `None` while it is halted.
     pub share: Option<Share>,
 }
 
-/// What a step has read. Each of its writes holds only while one of these sightings does.
-struct Look {
-    channel: Sighting,
-    /// Of the channel that points to the new release.
-    side: Sighting,
-    state: State,
+impl State {
+    fn of(seen: &StateSighting) -> Option<Self> {
+        let ChannelState { target, rollout } = seen.state()?;
+        rollout.map(|Staged { release, share }| Self { from: target, release, share })
+    }
+
+    fn of_channel(&self) -> ChannelState {
+        let staged = Staged { release: self.release.clone(), share: self.share };
+        ChannelState { target: self.from.clone(), rollout: Some(staged) }
+    }
 }
 
-/// How a rollout ended, and how it stood then. Its share is left out.
-enum Ending {
-    Finished(State),
-    Aborted(State),
+/// A step of a rollout that has been started.
+#[derive(Clone, Copy)]
+enum Step {
+    Set(Share),
+    Halt,
+    Abort,
+    Finish,
+}
+
+impl Step {
+    /// Whether it gives the release to more installs.
+    fn widens(self, state: &State) -> bool {
+        match self {
+            Self::Set(share) => Some(share) > state.share,
+            Self::Finish => state.share != Some(Share::WHOLE),
+            Self::Halt | Self::Abort => false,
+        }
+    }
+
+    /// What the step reports, and the channel's state after it.
+    fn apply(self, mut state: State) -> (State, ChannelState) {
+        match self {
+            Self::Set(share) => state.share = Some(share),
+            Self::Halt => state.share = None,
+            Self::Abort | Self::Finish => {}
+        }
+        let next = match self {
+            Self::Set(_) | Self::Halt => state.of_channel(),
+            Self::Abort => ChannelState { target: state.from.clone(), rollout: None },
+            Self::Finish => ChannelState { target: state.release.clone(), rollout: None },
+        };
+        (state, next)
+    }
+}
+
+/// A rollout that is over.
+struct Past {
+    release: Name,
+    /// The entry that began it.
+    opened: u64,
 }
 
 /// The rollout of one channel, whether or not there is one.
 pub struct Rollout {
     client: RegistryClient,
-    channel: Name,
-    sides: Channels,
+    rows: Channels,
+    meant: Option<Name>,
 }
 
 impl Rollout {
     /// Asks nothing yet.
     pub fn of(client: &RegistryClient, channel: &Name) -> Result<Self, RolloutError> {
-        Ok(Self { client: client.clone(), channel: channel.clone(), sides: Channels::of(channel)? })
+        Ok(Self { client: client.clone(), rows: Channels::of(channel)?, meant: None })
+    }
+
+    /// Has its steps act only on a rollout of this release. Once a channel has had several, a step that
+    /// gives the release to more installs needs this, since it could be a repeat of an earlier one's.
+    pub fn with_release(self, release: Option<Name>) -> Self {
+        Self { meant: release, ..self }
     }
 
     /// Fails if there is no rollout.
     pub async fn state(&self) -> Result<State, RolloutError> {
-        Ok(self.look().await?.state)
+        State::of(&self.look().await?).ok_or_else(|| RolloutError::NoRollout(self.channel()))
     }
 
-    /// The channel is read first, so that a move from that sighting fails if an abort has come since.
-    async fn look(&self) -> Result<Look, RolloutError> {
-        let seen = self.client.see_channel(&self.channel).await?;
-        let (side, share) = tokio::try_join!(
-            self.client.see_channel(&self.sides.release),
-            self.client.see_channel(&self.sides.share)
-        )?;
-        let state = State {
-            from: seen.release.clone(),
-            release: side
-                .release
-                .clone()
-                .ok_or_else(|| RolloutError::NoRollout(self.channel.clone()))?,
-            share: share.release.as_ref().and_then(Share::of_marker),
-        };
-        Ok(Look { channel: seen, side, state })
-    }
-
-    /// Begins to give `release` to a share of the installs.
+    /// Begins to give `release` to a share of the installs. `attempt` counts the rollouts of that release
+    /// on this channel, so that a start which is run again does not undo an abort.
     pub async fn start(
         &self,
-        publisher: &Publisher,
         release: &Name,
         share: Share,
+        attempt: NonZeroUsize,
         allow_kind_change: bool,
     ) -> Result<State, RolloutError> {
-        let client = &self.client;
-        let channel = self.channel.clone();
-        let Some(from) = client.see_channel(&channel).await?.release else {
-            return Err(RolloutError::NoChannel(channel));
-        };
-        if from == *release {
-            return Err(RolloutError::AlreadyThere { channel, release: release.clone() });
-        }
-        match client.look_up(std::slice::from_ref(release)).await?.pop() {
-            Some(NameState::Bound(binding)) if binding.kind == Kind::Release => {}
-            Some(NameState::Bound(_)) => return Err(RolloutError::NotARelease(release.clone())),
-            _ => return Err(RegistryError::from(Refusal::UnknownName(release.clone())).into()),
-        }
-        let marker = self.publish_marker(publisher, share).await?;
-        if client.see_channel(&self.sides.release).await?.release.as_ref() != Some(release) {
-            self.open(&from, release, allow_kind_change).await?;
-        }
-        let seen = client.see_channel(&self.sides.share).await?;
-        let opened = client.see_channel(&self.sides.release).await?;
-        if opened.release.as_ref() != Some(release) {
-            return Err(RegistryError::from(self.refusal_for(&opened)).into());
-        }
-        // A halt or a share from after the opening stands, also if this start is run again.
-        if seen.last_entry > opened.last_entry && seen.release.as_ref() != Some(&marker) {
-            return Err(RolloutError::Begun(channel));
-        }
-        client.move_channel_from(&seen, &marker, true).await?;
-        self.state().await
-    }
-
-    /// Points the side channel to `release`, with no share. It goes by way of the channel's present
-    /// release, so that the registry checks that players can use the new one.
-    async fn open(
-        &self,
-        from: &Name,
-        release: &Name,
-        allow_kind_change: bool,
-    ) -> Result<(), MoveError> {
-        let Self { client, sides, .. } = self;
-        let is_at_present = |seen: &Sighting| match seen.release.as_ref() == Some(from) {
-            true => Ok(()),
-            false => Err(MoveError::from(RegistryError::from(self.refusal_for(seen)))),
-        };
-        let is_free =
-            |seen: &Sighting| if seen.release.is_none() { Ok(()) } else { is_at_present(seen) };
-        // A finish that was cut short leaves its share.
-        let seen = client.see_channel(&sides.release).await?;
-        is_free(&seen)?;
-        client.delete_channels_if(&seen, std::slice::from_ref(&sides.share)).await?;
-        move_channel(client, &sides.release, from, false, is_free).await?;
-        let seen = client.see_channel(&sides.release).await?;
-        let moved =
-            move_channel(client, &sides.release, release, allow_kind_change, is_at_present).await;
-        let is_unfit = match &moved {
-            Err(MoveError::Registry(RegistryError::Refused(why))) => {
-                !matches!(why, Refusal::RolloutOpen { .. } | Refusal::ChannelMoved(_))
+        for _ in 0..MOVE_TRIES_MAX {
+            let seen = self.look().await?;
+            let present = seen.state().ok_or_else(|| RolloutError::NoChannel(self.channel()))?;
+            let state =
+                State { from: present.target, release: release.clone(), share: Some(share) };
+            match State::of(&seen) {
+                Some(open) if open == state => return Ok(state),
+                Some(open) if open.release == *release => {
+                    self.check_has_had_no_share().await?;
+                }
+                Some(State { release, .. }) => {
+                    let open = Refusal::RolloutOpen { channel: self.channel(), release };
+                    return Err(RegistryError::from(open).into());
+                }
+                None => self.check_start(&state, attempt).await?,
             }
-            moved => matches!(moved, Err(MoveError::LosesParts { .. })),
-        };
-        if is_unfit && is_at_present(&seen).is_ok() {
-            self.close(&seen).await?;
+            if !allow_kind_change {
+                check_parts(&self.client, &self.rows.channel, &state.from, release).await?;
+            }
+            match self.client.set_channel_state(&seen, state.of_channel(), allow_kind_change).await
+            {
+                Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+                written => return Ok(written.map(|()| state)?),
+            }
         }
-        moved.map(drop)
+        Err(RolloutError::Overtaken(self.channel()))
     }
 
-    /// Why a start cannot go on, when another step has left the side channel as it is `seen`.
-    fn refusal_for(&self, seen: &Sighting) -> Refusal {
-        match seen.release.clone() {
-            Some(release) => Refusal::RolloutOpen { channel: self.channel.clone(), release },
-            None => Refusal::ChannelMoved(seen.channel.clone()),
+    /// A start of version 0.4 could die before it gave the share. A halt or a later share stands.
+    async fn check_has_had_no_share(&self) -> Result<(), RolloutError> {
+        let (opened, share) = tokio::try_join!(
+            self.client.see_channel(&self.rows.release),
+            self.client.see_channel(&self.rows.share)
+        )?;
+        if share.last_entry > opened.last_entry {
+            return Err(RolloutError::Begun(self.channel()));
         }
+        Ok(())
+    }
+
+    async fn check_start(&self, state: &State, attempt: NonZeroUsize) -> Result<(), RolloutError> {
+        let release = state.release.clone();
+        if state.from == release {
+            return Err(RolloutError::AlreadyThere { channel: self.channel(), release });
+        }
+        let (mut found, past) =
+            tokio::try_join!(self.client.look_up(std::slice::from_ref(&release)), self.past())?;
+        match found.pop() {
+            Some(NameState::Bound(binding)) if binding.kind == Kind::Release => {}
+            Some(NameState::Bound(_)) => return Err(RolloutError::NotARelease(release)),
+            _ => return Err(RegistryError::from(Refusal::UnknownName(release)).into()),
+        }
+        let ended = past.iter().filter(|past| past.release == release).count();
+        if ended >= attempt.get() {
+            return Err(RolloutError::Ended { channel: self.channel(), release, ended });
+        }
+        Ok(())
     }
 
     /// Changes the share, or ends a halt. Installs that have the release keep it, also under a smaller share.
-    pub async fn set(&self, publisher: &Publisher, share: Share) -> Result<State, RolloutError> {
-        // A halt that comes after this makes the move fail.
-        let seen = self.client.see_channel(&self.sides.share).await?;
-        self.state().await?;
-        let marker = self.publish_marker(publisher, share).await?;
-        self.client.move_channel_from(&seen, &marker, true).await?;
-        self.unfinished_state().await
+    pub async fn set(&self, share: Share) -> Result<State, RolloutError> {
+        self.take(Step::Set(share)).await
     }
 
     /// Gives the release to no further install. Those that have it keep it.
     pub async fn halt(&self) -> Result<State, RolloutError> {
-        let Look { side, .. } = self.look().await?;
-        // It is logged also if there is no share, which stops a start or a set that has yet to write one.
-        if !self.delete(&side, std::slice::from_ref(&self.sides.share)).await? {
-            return Err(RolloutError::Overtaken(self.channel.clone()));
-        }
-        self.unfinished_state().await
-    }
-
-    /// Fails if the channel itself has the release, since no share then holds anyone back.
-    async fn unfinished_state(&self) -> Result<State, RolloutError> {
-        let side = self.client.see_channel(&self.sides.release).await?;
-        let state = self.state().await?;
-        match state.from.as_ref() == Some(&state.release) {
-            true => Err(self.not_under_way(&side, state.release)),
-            false => Ok(state),
-        }
-    }
-
-    /// The error when the `side` channel has the channel's own release. That is so after the first write
-    /// of a finish, and after that of a start.
-    fn not_under_way(&self, side: &Sighting, release: Name) -> RolloutError {
-        match &side.last_move {
-            Some((_, moved)) if moved.from.is_none() => {
-                RolloutError::NoRollout(self.channel.clone())
-            }
-            _ => RolloutError::Finished(release),
-        }
+        self.take(Step::Halt).await
     }
 
     /// Ends the rollout, so that the next update takes every install back. Gives how it stood.
     pub async fn abort(&self) -> Result<State, RolloutError> {
-        let Look { side, state, .. } = match self.look().await {
-            Err(none @ RolloutError::NoRollout(_)) => {
-                let mut ending = self.ending().await?;
-                // The earlier run may have died between its two writes.
-                if matches!(ending, Some(Ending::Aborted(_))) {
-                    self.stop_finishes().await?;
-                    ending = self.ending().await?;
-                }
-                return match ending {
-                    Some(Ending::Aborted(state)) => Ok(state),
-                    Some(Ending::Finished(state)) => Err(RolloutError::Finished(state.release)),
-                    None => Err(none),
-                };
-            }
-            look => look?,
-        };
-        let has_closed = self.close(&side).await?;
-        let stopped = match has_closed {
-            true => self.stop_finishes().await,
-            false => Err(RolloutError::Overtaken(self.channel.clone())),
-        };
-        if self.client.see_channel(&self.channel).await?.release.as_ref() == Some(&state.release) {
-            return Err(self.not_under_way(&side, state.release));
-        }
-        stopped.map(|()| state)
-    }
-
-    /// Logs an entry that stops every finish that has looked already.
-    async fn stop_finishes(&self) -> Result<(), RolloutError> {
-        self.client.keep_channel(self.channel.clone()).await.map_err(RolloutError::FinishNotStopped)
+        self.take(Step::Abort).await
     }
 
     /// Moves the channel to the release, and ends the rollout. Gives how it stood.
     pub async fn finish(&self) -> Result<State, RolloutError> {
-        let Look { channel, side, state } = match self.look().await {
-            Err(none @ RolloutError::NoRollout(_)) => {
-                return match self.ending().await? {
-                    Some(Ending::Finished(state)) => Ok(state),
-                    _ => Err(none),
-                };
-            }
-            look => look?,
-        };
-        // The kind was checked at the start.
-        match self.client.move_channel_from(&channel, &state.release, true).await {
-            // Another finish may have made the same move.
-            Err(moved @ RegistryError::Refused(Refusal::ChannelMoved(_))) => {
-                let now = self.client.see_channel(&self.channel).await?;
-                if now.release.as_ref() != Some(&state.release) {
-                    return Err(moved.into());
-                }
-            }
-            moved => moved?,
-        }
-        self.close(&side).await?;
-        Ok(state)
+        self.take(Step::Finish).await
     }
 
-    /// How the last rollout ended, if the channel is still as that left it. This only reads, so a step
-    /// that is run again and finds no rollout cannot touch one that begins meanwhile.
-    async fn ending(&self) -> Result<Option<Ending>, RegistryError> {
-        let mut last_two = [None, None];
-        let log = self.client.channel_log(Span::One(self.sides.release.clone()), |entry, moved| {
-            last_two = [last_two[1].take(), Some((entry, moved.to))];
-        });
-        log.await?;
-        let [Some((opened, Some(release))), Some((_, None))] = last_two else { return Ok(None) };
-        let seen = self.client.see_channel(&self.channel).await?;
-        let has_release = seen.release.as_ref() == Some(&release);
-        let state = |from| State { from, release, share: None };
-        Ok(match seen.last_move.filter(|(entry, _)| *entry > opened) {
-            Some((_, moved)) if has_release => Some(Ending::Finished(state(moved.from))),
-            None if !has_release => Some(Ending::Aborted(state(seen.release))),
-            // The channel has gone elsewhere since, or a start was refused halfway.
-            _ => None,
+    /// A step that another overtakes keeps to the release that it saw first, and widens nothing.
+    async fn take(&self, step: Step) -> Result<State, RolloutError> {
+        let mut meant = self.meant.clone();
+        for tries in 0..MOVE_TRIES_MAX {
+            let seen = self.look().await?;
+            let is_meant = |state: &State| meant.as_ref().is_none_or(|it| *it == state.release);
+            let Some(state) = State::of(&seen).filter(is_meant) else {
+                return self.repeat(step, &seen, meant).await;
+            };
+            if step.widens(&state) {
+                self.check_is_meant(&state.release).await?;
+            }
+            if tries > 0 && (step.widens(&state) || matches!(step, Step::Finish)) {
+                break;
+            }
+            meant = Some(state.release.clone());
+            let (state, next) = step.apply(state);
+            // The kind was checked at the start.
+            match self.client.set_channel_state(&seen, next, true).await {
+                Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+                written => return Ok(written.map(|()| state)?),
+            }
+        }
+        Err(RolloutError::Overtaken(self.channel()))
+    }
+
+    async fn check_is_meant(&self, release: &Name) -> Result<(), RolloutError> {
+        if self.meant.is_none() && self.past().await?.iter().any(|past| past.release != *release) {
+            return Err(RolloutError::Unnamed {
+                channel: self.channel(),
+                release: release.clone(),
+            });
+        }
+        Ok(())
+    }
+
+    /// Answers a step whose rollout is not open. It succeeds if it is what ended that one, and the channel
+    /// has not moved since. The share is no longer known.
+    async fn repeat(
+        &self,
+        step: Step,
+        seen: &StateSighting,
+        meant: Option<Name>,
+    ) -> Result<State, RolloutError> {
+        // Version 0.4 could leave the rows of a rollout that it had finished.
+        if let Some(state @ ChannelState { rollout: None, .. }) = seen.state()
+            && matches!(seen.rows, [_, Some(_), _])
+        {
+            self.client.set_channel_state(seen, state, true).await?;
+        }
+        let (mut past, channel) =
+            tokio::try_join!(self.past(), self.client.see_channel(&self.rows.channel))?;
+        past.retain(|past| meant.as_ref().is_none_or(|meant| *meant == past.release));
+        if let Some((Past { release, opened }, target)) = past.pop().zip(channel.release) {
+            let moved = channel.last_move.filter(|(entry, _)| *entry > opened);
+            match (step, moved.map(|(_, moved)| moved.from)) {
+                (Step::Finish, Some(Some(from))) if target == release => {
+                    return Ok(State { from, release, share: None });
+                }
+                (_, Some(_)) if target == release => return Err(RolloutError::Finished(release)),
+                (Step::Abort, None) if target != release => {
+                    return Ok(State { from: target, release, share: None });
+                }
+                _ => {}
+            }
+        }
+        Err(match State::of(seen).zip(meant) {
+            Some((State { release, .. }, meant)) => {
+                RolloutError::Another { channel: self.channel(), release, meant }
+            }
+            None => RolloutError::NoRollout(self.channel()),
         })
     }
 
-    async fn close(&self, side: &Sighting) -> Result<bool, RegistryError> {
-        self.delete(side, &[self.sides.release.clone(), self.sides.share.clone()]).await
-    }
-
-    /// Deletes channels if the rollout is still the one that `side` shows, and says whether it was.
-    async fn delete(&self, side: &Sighting, channels: &[Name]) -> Result<bool, RegistryError> {
-        let mut seen = side.clone();
-        while !seen.has_moved_since(side) {
-            match self.client.delete_channels_if(&seen, channels).await {
-                Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
-                deleted => return deleted.map(|()| true),
+    /// The channel's earlier rollouts, oldest first.
+    async fn past(&self) -> Result<Vec<Past>, RegistryError> {
+        let mut past = Vec::new();
+        let mut opened = 0;
+        let log = self.client.channel_log(Span::One(self.rows.release.clone()), |entry, moved| {
+            match (moved.from, moved.to) {
+                (Some(release), None) => past.push(Past { release, opened }),
+                _ => opened = entry,
             }
-            seen = self.client.see_channel(&side.channel).await?;
-        }
-        Ok(false)
+        });
+        log.await?;
+        Ok(past)
     }
 
-    async fn publish_marker(&self, publisher: &Publisher, share: Share) -> Result<Name, Error> {
-        let marker = self.sides.marker(share);
-        // It may have expired since an earlier rollout.
-        let publisher = publisher.clone().with_revival();
-        publisher.publish(vec![Item::bytes(marker.clone(), Vec::new())]).await?;
-        Ok(marker)
+    async fn look(&self) -> Result<StateSighting, RegistryError> {
+        self.client.see_channel_state(&self.rows.channel).await
+    }
+
+    fn channel(&self) -> Name {
+        self.rows.channel.clone()
     }
 }

@@ -22,6 +22,7 @@
 //! It trusts the registry's record of what each publish bound. It does not trust a manifest or a
 //! listing under a revoked key, since a thief's may have the owner's names.
 
+mod channel_states;
 mod error;
 mod inventory;
 mod reading;

@@ -14,6 +14,7 @@ use ridgeline_registry_client::{
 };
 
 use crate::Error;
+use crate::channel_states::{Return, rows_of};
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
 use crate::retire::{Remains, apply, names_of};
@@ -262,9 +263,10 @@ impl Repair<'_> {
         frees: bool,
     ) -> Result<(), Error> {
         self.obstacles.clear();
-        let made = damage.channels.iter().filter(|(_, was)| was.is_none());
-        let made = Vec::from_iter(made.map(|(channel, _)| channel.clone()));
-        let deleted = self.client.delete_channels(&made).await;
+        let channels = Return::all(&evidence.tables, &damage.channels);
+        let made = channels.iter().filter(|(_, change)| change.wanted.is_none());
+        let rows = Vec::from_iter(made.flat_map(|(channel, _)| rows_of(channel)));
+        let deleted = self.client.delete_channels(&rows).await;
         self.note(deleted.map_err(Error::from), "deleting channels")?;
         let restored = self.restore(evidence, damage).await;
         self.note(restored, "bringing names back")?;
@@ -273,10 +275,10 @@ impl Repair<'_> {
             Err(error @ PublishError::Unstored { .. }) => self.obstacles.push(error.to_string()),
             signed => self.note(signed.map_err(Error::from), "signing again")?,
         }
-        for (channel, was) in &damage.channels {
-            if let Some(release) = was {
-                let moved = self.move_back(evidence, channel, release).await;
-                self.note(moved, &format!("{channel} to {release}"))?;
+        for (channel, change) in &channels {
+            if let Some(wanted) = &change.wanted {
+                let moved = change.make(self.client).await;
+                self.note(moved, &format!("{channel} to {wanted}"))?;
             }
         }
         // Only now, since it may retire what the thief's moves have left with no channel.
@@ -331,20 +333,6 @@ impl Repair<'_> {
                 Err(error) => return Err(error.into()),
             }
         }
-    }
-
-    async fn move_back(
-        &self,
-        evidence: &Evidence,
-        channel: &Name,
-        release: &Name,
-    ) -> Result<(), Error> {
-        let seen = self.client.see_channel(channel).await?;
-        let last_key = seen.last_move.as_ref().and_then(|(_, last)| last.by.key);
-        if !last_key.is_some_and(|key| evidence.tables.is_revoked(key)) {
-            return Err(Error::ChannelMoved);
-        }
-        Ok(self.client.move_channel_from(&seen, release, true).await?)
     }
 
     async fn withdraw(

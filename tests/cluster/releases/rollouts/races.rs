@@ -1,5 +1,6 @@
-//! One operator's step is held up between two of its writes, while another operator takes a step.
+//! One operator's step is held up between two of its requests, while another operator takes a step.
 
+use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
@@ -15,6 +16,7 @@ use crate::common::Overlay;
 
 const CHANNEL: &str = "/studio/stable";
 const SIDE: &str = "/studio/stable.ridgeline-rollout";
+const START_ANEW: &str = "rollout start /studio/stable /studio/2 --attempt 1000 --no-estimate";
 
 struct Signal(Sender<()>);
 
@@ -27,7 +29,7 @@ impl Wake for Signal {
 /// Runs `step` until it has pointed `written` to `target`, then `meanwhile`, and then the rest of `step`.
 fn interrupt(
     overlay: &Overlay,
-    step: impl AsyncFnOnce(&Rollout, &Publisher) -> Result<State, RolloutError>,
+    step: impl AsyncFnOnce(&Rollout) -> Result<State, RolloutError>,
     (written, target): (&str, &str),
     meanwhile: impl FnOnce(),
 ) -> Result<State, RolloutError> {
@@ -41,7 +43,7 @@ fn interrupt(
     };
     let publisher = connect();
     let rollout = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
-    let mut step = pin!(step(&rollout, &publisher));
+    let mut step = pin!(step(&rollout));
     let (signal, woken) = channel();
     let waker = Waker::from(Arc::new(Signal(signal)));
     while !is_written() {
@@ -54,12 +56,34 @@ fn interrupt(
     runtime.block_on(step)
 }
 
-fn start_for_all(
-    release: &str,
-) -> impl AsyncFnOnce(&Rollout, &Publisher) -> Result<State, RolloutError> {
-    async |rollout, publisher| {
-        rollout.start(publisher, &release.parse().unwrap(), "100".parse().unwrap(), false).await
+/// Runs `step` for so many polls, then `meanwhile`, and then the rest. `None` if it had ended before.
+fn hold_up<T>(
+    runtime: &Runtime,
+    step: impl Future<Output = T>,
+    polls: usize,
+    meanwhile: impl FnOnce(),
+) -> Option<T> {
+    let _inside = runtime.enter();
+    let mut step = pin!(step);
+    let (signal, woken) = channel();
+    let waker = Waker::from(Arc::new(Signal(signal)));
+    for _ in 0..polls {
+        if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            return None;
+        }
+        woken.recv().unwrap();
     }
+    meanwhile();
+    Some(runtime.block_on(step))
+}
+
+/// The channel's rollout, for an operator with links of its own.
+fn connect(runtime: &Runtime, overlay: &Overlay) -> Rollout {
+    Rollout::of(runtime.block_on(overlay.studio()).registry(), &CHANNEL.parse().unwrap()).unwrap()
+}
+
+async fn start_for_all(rollout: &Rollout, release: &str) -> Result<State, RolloutError> {
+    rollout.start(&release.parse().unwrap(), "100".parse().unwrap(), NonZeroUsize::MAX, false).await
 }
 
 fn percent(overlay: &Overlay) -> Value {
@@ -70,20 +94,44 @@ fn percent(overlay: &Overlay) -> Value {
 fn a_start_that_loses_to_another_leaves_the_winners_share() {
     let overlay = start();
     publish(&overlay, 3, "");
-    let lost = interrupt(&overlay, start_for_all("/studio/3"), (SIDE, "/studio/1"), || {
-        overlay.line("rollout start /studio/stable /studio/2 --percent 1").succeeds();
-    });
-    assert!(lost.unwrap_err().to_string().contains("has a rollout of /studio/2"));
-    assert_eq!(percent(&overlay), 1.0);
+    let runtime = Runtime::new().unwrap();
+    let held = connect(&runtime, &overlay);
+    let mut has_lost = false;
+    for polls in 1.. {
+        let mut other_won = false;
+        let other = || other_won = overlay.line(&format!("{START_ANEW} --percent 1")).code == 0;
+        let Some(started) = hold_up(&runtime, start_for_all(&held, "/studio/3"), polls, other)
+        else {
+            break;
+        };
+        assert_eq!(started.is_err(), other_won, "after {polls} polls");
+        assert_eq!(percent(&overlay), if other_won { 1.0 } else { 100.0 });
+        if let Err(lost) = started {
+            assert!(lost.to_string().contains("has a rollout of /studio/2"), "{lost}");
+            has_lost = true;
+        }
+        runtime.block_on(held.abort()).unwrap();
+    }
+    assert!(has_lost);
 }
 
 #[test]
 fn no_start_ends_a_halt_whether_it_is_under_way_or_is_run_again() {
     let overlay = start();
-    let overtaken = interrupt(&overlay, start_for_all("/studio/2"), (SIDE, "/studio/2"), || {
+    let runtime = Runtime::new().unwrap();
+    let held = connect(&runtime, &overlay);
+    let start_and_halt = || {
+        overlay.line(&format!("{START_ANEW} --percent 100")).succeeds();
         overlay.line("rollout halt /studio/stable").succeeds();
-    });
-    assert!(overtaken.is_err(), "{overtaken:?}");
+    };
+    for polls in 1.. {
+        if hold_up(&runtime, start_for_all(&held, "/studio/2"), polls, start_and_halt).is_none() {
+            break;
+        }
+        assert_eq!(percent(&overlay), Value::Null, "after {polls} polls");
+        runtime.block_on(held.abort()).unwrap();
+    }
+    start_and_halt();
     let again = "rollout start /studio/stable /studio/2 --percent 100";
     assert!(overlay.line(again).fails_with(1).contains("rollout set"));
     assert_eq!(versions(&overlay), "111");
@@ -102,7 +150,7 @@ fn a_start_that_was_killed_after_any_write_can_be_run_again() {
         }
         assert_eq!(versions(&overlay), "111");
         for _ in 0..2 {
-            overlay.line("rollout start /studio/stable /studio/2 --percent 1").succeeds();
+            overlay.line(&format!("{START_ANEW} --percent 1")).succeeds();
         }
         assert_eq!(versions(&overlay), "211");
         overlay.line("rollout abort /studio/stable").succeeds();
@@ -115,13 +163,18 @@ fn an_abort_during_a_start_lets_no_secret_release_into_a_public_channel() {
     let overlay = start();
     overlay.line("secret new secret").succeeds();
     publish(&overlay, 3, " --secret secret");
-    let mut said = None;
-    let started = interrupt(&overlay, start_for_all("/studio/3"), (SIDE, "/studio/1"), || {
-        said = Some(overlay.line("rollout abort /studio/stable"));
-    });
-    assert!(started.is_err(), "{started:?}");
-    assert_eq!(channels(&overlay), 1);
-    assert!(said.unwrap().fails_with(3).contains("has no rollout"));
+    let runtime = Runtime::new().unwrap();
+    let held = connect(&runtime, &overlay);
+    let abort = || {
+        let said = overlay.line("rollout abort /studio/stable").fails_with(3);
+        assert!(said.contains("has no rollout"), "{said}");
+    };
+    for polls in 1.. {
+        let started = hold_up(&runtime, start_for_all(&held, "/studio/3"), polls, abort);
+        assert_eq!(channels(&overlay), 1);
+        let Some(started) = started else { break };
+        assert!(started.is_err(), "{started:?}");
+    }
 }
 
 #[test]
@@ -134,13 +187,8 @@ fn a_halt_or_a_smaller_share_that_comes_during_a_finish_says_that_it_is_too_late
         }
     };
     overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
-    interrupt(
-        &overlay,
-        async |rollout, _| rollout.finish().await,
-        (CHANNEL, "/studio/2"),
-        too_late,
-    )
-    .unwrap();
+    interrupt(&overlay, async |rollout| rollout.finish().await, (CHANNEL, "/studio/2"), too_late)
+        .unwrap();
     assert_eq!(channels(&overlay), 1);
 }
 
@@ -151,7 +199,7 @@ fn a_finish_that_is_held_up_leaves_the_next_rollout() {
     overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
     let next =
         || drop(overlay.line("rollout start /studio/stable /studio/3 --percent 1").succeeds());
-    interrupt(&overlay, async |rollout, _| rollout.finish().await, (CHANNEL, "/studio/2"), next)
+    interrupt(&overlay, async |rollout| rollout.finish().await, (CHANNEL, "/studio/2"), next)
         .unwrap();
     assert_eq!(channels(&overlay), 3, "a late finish has ended the next rollout");
 }
@@ -162,35 +210,25 @@ fn an_abort_or_a_halt_that_is_held_up_anywhere_changes_only_the_rollout_that_it_
     let overlay = start();
     publish(&overlay, 3, "");
     let runtime = Runtime::new().unwrap();
-    let _inside = runtime.enter();
-    let studio = "studio".parse().unwrap();
-    let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
-    let rollout_of =
-        |it: &Publisher| Rollout::of(it.registry(), &CHANNEL.parse().unwrap()).unwrap();
-    let publisher = connect();
-    let other = rollout_of(&publisher);
-    let held = rollout_of(&connect());
+    let other = connect(&runtime, &overlay);
+    let held = connect(&runtime, &overlay);
     let start_anew = |release: &str| {
         let _ = runtime.block_on(other.abort());
-        runtime.block_on(start_for_all(release)(&other, &publisher)).unwrap()
+        runtime.block_on(start_for_all(&other, release)).unwrap()
     };
     for is_abort in [true, false] {
         let mut has_looked = false;
-        'pauses: for polls in 1.. {
+        for polls in 1.. {
             start_anew("/studio/2");
-            let mut step =
-                pin!(async { if is_abort { held.abort().await } else { held.halt().await } });
-            let (signal, woken) = channel();
-            let waker = Waker::from(Arc::new(Signal(signal)));
-            for _ in 0..polls {
-                if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-                    break 'pauses;
-                }
-                woken.recv().unwrap();
-            }
-            let next = start_anew("/studio/3");
-            let outcome = runtime.block_on(step);
-            has_looked |= matches!(outcome, Err(RolloutError::Overtaken(_)));
+            let step = async { if is_abort { held.abort().await } else { held.halt().await } };
+            let mut next = None;
+            let outcome = hold_up(&runtime, step, polls, || next = Some(start_anew("/studio/3")));
+            let Some((outcome, next)) = outcome.zip(next) else { break };
+            has_looked |= match &outcome {
+                // An abort that finds its work done no longer knows the share.
+                Ok(reported) => is_abort && reported.share.is_none(),
+                Err(error) => matches!(error, RolloutError::Another { .. }),
+            };
             if !outcome.is_ok_and(|reported| reported.release == next.release) {
                 assert_eq!(runtime.block_on(other.state()).ok(), Some(next), "after {polls} polls");
             }
@@ -204,7 +242,7 @@ fn a_finish_or_an_abort_that_is_run_again_says_how_the_rollout_ended() {
     let overlay = start();
     let step = |word: &str| overlay.line(&format!("rollout {word} /studio/stable"));
     for word in ["abort", "finish"] {
-        overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
+        overlay.line(&format!("{START_ANEW} --percent 10")).succeeds();
         let mut first = step(word).succeeds();
         first["percent"] = Value::Null;
         assert_eq!(step(word).succeeds(), first);
@@ -226,35 +264,26 @@ fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_t
     let overlay = start();
     publish(&overlay, 3, "");
     let runtime = Runtime::new().unwrap();
-    let _inside = runtime.enter();
-    let studio = "studio".parse().unwrap();
-    let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
-    let rollout_of =
-        |it: &Publisher| Rollout::of(it.registry(), &CHANNEL.parse().unwrap()).unwrap();
-    let publisher = connect();
-    let other = rollout_of(&publisher);
-    let held = rollout_of(&connect());
+    let other = connect(&runtime, &overlay);
+    let held = connect(&runtime, &overlay);
     for has_next in [false, true] {
-        'pauses: for polls in 1.. {
+        for polls in 1.. {
             let _ = runtime.block_on(other.abort());
             overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
-            runtime.block_on(start_for_all("/studio/2")(&other, &publisher)).unwrap();
-            let mut step = pin!(held.finish());
-            let (signal, woken) = channel();
-            let waker = Waker::from(Arc::new(Signal(signal)));
-            for _ in 0..polls {
-                if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-                    break 'pauses;
+            runtime.block_on(start_for_all(&other, "/studio/2")).unwrap();
+            let mut next = None;
+            let outcome = hold_up(&runtime, held.finish(), polls, || {
+                runtime.block_on(other.finish()).unwrap();
+                if has_next {
+                    next = Some(runtime.block_on(start_for_all(&other, "/studio/3")).unwrap());
                 }
-                woken.recv().unwrap();
-            }
-            let finished = runtime.block_on(other.finish()).unwrap();
-            if !has_next {
-                assert_eq!(runtime.block_on(step).unwrap().release, finished.release);
+            });
+            let Some(outcome) = outcome else { break };
+            let Some(next) = next else {
+                assert_eq!(outcome.unwrap().release.as_str(), "/studio/2");
                 continue;
-            }
-            let next = runtime.block_on(start_for_all("/studio/3")(&other, &publisher)).unwrap();
-            if !runtime.block_on(step).is_ok_and(|reported| reported.release == next.release) {
+            };
+            if !outcome.is_ok_and(|reported| reported.release == next.release) {
                 assert_eq!(runtime.block_on(other.state()).ok(), Some(next), "after {polls} polls");
             }
         }
@@ -265,56 +294,47 @@ fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_t
 fn an_abort_that_was_killed_and_is_run_again_stops_a_finish_that_has_looked() {
     let overlay = start();
     let runtime = Runtime::new().unwrap();
-    let _inside = runtime.enter();
-    let studio = "studio".parse().unwrap();
-    let publisher = runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
-    let held = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    let held = connect(&runtime, &overlay);
     for polls in 1.. {
         overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
-        overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
-        let mut step = pin!(held.finish());
-        let (signal, woken) = channel();
-        let waker = Waker::from(Arc::new(Signal(signal)));
-        for _ in 0..polls {
-            if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-                return;
-            }
-            woken.recv().unwrap();
-        }
-        // The finish has made its last write.
-        if channels(&overlay) == 1 {
-            return;
-        }
-        // The first write of an abort.
-        overlay.line(&format!("channel delete {SIDE} {CHANNEL}.ridgeline-share")).succeeds();
-        let is_aborted = overlay.line("rollout abort /studio/stable").code == 0;
-        assert_ne!(runtime.block_on(step).is_ok(), is_aborted, "after {polls} polls");
+        overlay.line(&format!("{START_ANEW} --percent 10")).succeeds();
+        let mut is_aborted = false;
+        let finished = hold_up(&runtime, held.finish(), polls, || {
+            // The first write of an abort of version 0.4. It fails if the finish has been made.
+            overlay.line(&format!("channel delete {SIDE} {CHANNEL}.ridgeline-share"));
+            is_aborted = overlay.line("rollout abort /studio/stable").code == 0;
+        });
+        let Some(finished) = finished else { break };
+        assert_ne!(finished.is_ok(), is_aborted, "after {polls} polls");
     }
 }
 
-/// A full history makes the registry refuse a publisher's second write, and not the root key's.
 #[test]
-fn an_abort_that_cannot_stop_a_finish_fails() {
+fn a_full_history_stops_no_halt_or_abort_and_lets_no_finish_that_has_looked_through() {
     let overlay = start();
     overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
     overlay.line("overlay export publisher studio builder").succeeds();
     overlay.line("publisher set studio --quota-bytes 1MB").succeeds();
-    Runtime::new().unwrap().block_on(async {
-        let studio = "studio".parse().unwrap();
-        let publisher = Publisher::connect(overlay.config(), &studio).await.unwrap();
-        let client = publisher.registry();
-        let seen = client.see_channel(&CHANNEL.parse().unwrap()).await.unwrap();
-        let absent = (0..200).map(|number| format!("/studio/{number:0900}").parse().unwrap());
-        let absent = Vec::from_iter(absent);
-        for _ in 0..8 {
-            client.delete_channels_if(&seen, &absent).await.unwrap();
-        }
-    });
-    let abort = "rollout abort /studio/stable";
-    for _ in 0..2 {
-        let said = overlay.line(&format!("{abort} --config builder/ridgeline.toml")).fails_with(1);
-        assert!(said.contains("could still move") && said.contains("history"), "{said}");
+    let runtime = Runtime::new().unwrap();
+    let publisher = runtime.block_on(overlay.studio());
+    let client = publisher.registry();
+    let seen = runtime.block_on(client.see_channel(&CHANNEL.parse().unwrap())).unwrap();
+    let absent = (0..200).map(|number| format!("/studio/{number:0900}").parse().unwrap());
+    let absent = Vec::from_iter(absent);
+    for _ in 0..8 {
+        runtime.block_on(client.delete_channels_if(&seen, &absent)).unwrap();
     }
+    let as_builder =
+        |words: &str| overlay.line(&format!("{words} --config builder/ridgeline.toml"));
+    for word in ["halt", "abort", "abort"] {
+        as_builder(&format!("rollout {word} /studio/stable")).succeeds();
+    }
+    assert!(as_builder(&format!("{START_ANEW} --percent 10")).fails_with(1).contains("history"));
+    assert_eq!(channels(&overlay), 1);
+
+    // As a finish of version 0.4 moves the channel.
+    let late =
+        runtime.block_on(client.move_channel_from(&seen, &"/studio/2".parse().unwrap(), true));
+    assert!(late.unwrap_err().to_string().contains("moved since it was read"));
     assert_eq!(versions(&overlay), "111");
-    overlay.line(abort).succeeds();
 }

@@ -17,6 +17,7 @@ use super::secrecy::{may_bind_secret, names_of};
 use crate::limits::{CHANGE_COST_NAMES, MOVE_COST_NAMES, OVERTAKING_ENTRIES_MAX};
 use crate::raft::ahead::{Holders, is_long, make_way};
 use crate::raft::pace::{self, Flow, Turn, take_turn};
+use crate::state::rules::add_only;
 use crate::state::rules::overtaken::{Stake, vet_files};
 use crate::state::rules::parts::may_intrude;
 use crate::state::rules::vetting::{self, Search};
@@ -116,7 +117,12 @@ impl Desk {
         let Action::Dated(_, step) = action else { return Ok(Vec::new()) };
         let (key, lines) = (*key, &self.node.publishers);
         let binds_secret = may_bind_secret(step);
+        let sets_rollout = matches!(step, Step::SetChannelState(_));
         let (row, is_forced) = match step {
+            Step::SetChannelState(it) => {
+                let release = it.state.target.clone();
+                (ChannelRow { channel: it.channel.clone(), release }, it.allow_kind_change)
+            }
             Step::MoveChannel { row, allow_kind_change } => (row.clone(), *allow_kind_change),
             Step::MoveChannelFrom(it) => {
                 let row = ChannelRow { channel: it.channel.clone(), release: it.release.clone() };
@@ -128,8 +134,12 @@ impl Desk {
                     *since = self.catch_up(releases, *since).await?;
                 }
                 let wanted = names_of(stored);
-                let adds_part = may_intrude(&self.node.state.ledger(), key, &wanted);
-                let place = match binds_secret || adds_part {
+                let ledger = self.node.state.ledger();
+                let adds_part = may_intrude(&ledger, key, &wanted);
+                let may_adopt = stored.bindings.iter().any(|binding| {
+                    binding.kind == Kind::Release && add_only::is_open(&ledger, &binding.name)
+                });
+                let place = match binds_secret || adds_part || may_adopt {
                     true => asker.wait(lines.alone(stored.publisher.clone())).await?,
                     false => asker.wait(lines.beside_others(stored.publisher.clone())).await?,
                 };
@@ -174,7 +184,9 @@ impl Desk {
         let search = self.search_under(&row).await?;
         let place = asker.wait(lines.alone(row.channel.publisher())).await?;
         self.read(move |ledger, names| {
-            vetting::vet_rollout(ledger, names, &row, is_forced)?;
+            if !sets_rollout {
+                vetting::vet_rollout(ledger, names, &row, is_forced)?;
+            }
             vetting::vet_move(ledger, names, key, &row, &search)
         })
         .await?;
@@ -260,6 +272,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::SetExpiry(..) => 1,
         Change::MoveChannel { .. }
         | Change::RepurposeChannel { .. }
+        | Change::SetChannelState(_)
         | Change::MoveChannelFrom(_) => MOVE_COST_NAMES,
     })
 }

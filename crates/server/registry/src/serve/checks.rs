@@ -13,8 +13,8 @@ use ridgeline_proof::{
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
 use ridgeline_registry_client::{
-    Change, ChangeId, Commit, Query, Question, Refusal, Span, Statement, UploadClaim,
-    commit_batches,
+    Change, ChangeId, Commit, Query, Question, Refusal, Span, StateChange, StateSighting,
+    Statement, UploadClaim, commit_batches,
 };
 
 use crate::state::{Action, Ledger, Proposal, Step, Stored};
@@ -91,6 +91,7 @@ impl Checker<'_> {
             Query::Members { release: name, .. }
             | Query::EarlierRuns(name)
             | Query::Channel(name)
+            | Query::ChannelState(name)
             | Query::Confirm(Question::Life(name))
             | Query::DeltasFrom { base: name, .. } => self.may_read(name.as_str()),
             Query::Survey { span, .. }
@@ -237,6 +238,10 @@ impl Checker<'_> {
                 self.may_point(&wanted.channel, &wanted.release)?;
                 Ok(Step::MoveChannelFrom(wanted))
             }
+            Change::SetChannelState(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
+            Change::SetChannelState(wanted) => {
+                self.may_set(&wanted).map(|()| Step::SetChannelState(wanted))
+            }
             Change::KeepChannel(name) => self.may_change(&name).map(|()| Step::KeepChannel(name)),
             Change::SetExpiry(folder, seconds) => {
                 let inside = folder.join("x").or(Err(Refusal::Malformed))?;
@@ -376,6 +381,19 @@ impl Checker<'_> {
             return Err(Refusal::Malformed);
         }
         names.iter().try_for_each(|name| self.may_change(name))
+    }
+
+    /// What stays in its place may be outside the peer's folder.
+    fn may_set(&self, StateChange { channel, state, .. }: &StateChange) -> Result<(), Refusal> {
+        self.may_change(channel)?;
+        let wanted = [Some(&state.target), state.rollout.as_ref().map(|staged| &staged.release)];
+        let present = StateSighting::in_tables(&self.ledger.tables, channel).rows;
+        for (wanted, present) in wanted.into_iter().zip(present) {
+            if let Some(new) = wanted.filter(|_| wanted != present.as_ref()) {
+                self.may_point(channel, new)?;
+            }
+        }
+        Ok(())
     }
 
     /// A channel keeps its target from being retired, so that must be the peer's too.

@@ -8,6 +8,7 @@ use ridgeline_registry_client::limits::name_batches;
 
 use super::requests::{Desk, Unanswered};
 use super::secrecy::names_of;
+use crate::state::rules::add_only;
 use crate::state::rules::parts::{self, Arriving};
 use crate::state::{Action, Proposal, Step, Stored};
 
@@ -18,6 +19,7 @@ impl Desk {
         match &proposal.action {
             Action::Dated(_, Step::Commit(stored) | Step::Publish(stored, _)) => {
                 self.vet_additions(key, &names_of(stored)).await?;
+                self.vet_added_files(key, stored).await?;
                 self.vet_adoptions(key, stored).await
             }
             Action::Dated(_, Step::Restore(wanted)) => self.vet_additions(key, wanted).await,
@@ -33,6 +35,17 @@ impl Desk {
             let batch = batch.to_vec();
             self.read(move |ledger, names| parts::vet_additions(ledger, names, Some(key), &batch))
                 .await?;
+        }
+        Ok(())
+    }
+
+    async fn vet_added_files(&self, key: KeyId, stored: &Stored) -> Result<(), Unanswered> {
+        if !self.node.state.ledger().sections.add_only_keys.contains(&key) {
+            return Ok(());
+        }
+        for batch in name_batches(&names_of(stored)) {
+            let batch = batch.to_vec();
+            self.read(move |ledger, names| add_only::vet_files(ledger, names, key, &batch)).await?;
         }
         Ok(())
     }

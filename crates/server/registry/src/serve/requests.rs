@@ -27,7 +27,9 @@ use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
-use crate::state::rules::{Failure, check_channel, check_names, check_unpurged, vetting};
+use crate::state::rules::{
+    Failure, channel_state, check_channel, check_names, check_unpurged, vetting,
+};
 use crate::state::{LEVEL, Ledger, Names, link_level_for};
 
 /// Why a request has no answer.
@@ -443,6 +445,7 @@ fn for_older_command(refusal: Refusal) -> Refusal {
         Refusal::UnderSecret { release: taken, .. }
         | Refusal::NotAlone { name: taken, .. }
         | Refusal::ForeignPart { part: taken, .. } => Refusal::Conflict(taken),
+        Refusal::OtherGame { channel, from, to } => Refusal::KindChange { channel, from, to },
         _ => Refusal::Forbidden,
     }
 }
@@ -505,6 +508,9 @@ fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure
             Answer::Log(names.log(*log, (span, since), after)?)
         }
         Query::Channel(channel) => Answer::Channel(outlook::see_channel(ledger, names, channel)?),
+        Query::ChannelState(channel) => {
+            Answer::ChannelState(channel_state::see(ledger, names, channel)?)
+        }
         Query::EarlierRuns(name) => Answer::Runs(names.earlier_runs(ledger, name)?),
         Query::CheckUnpurged(wanted) => {
             check_unpurged(names, wanted)?;

@@ -10,6 +10,7 @@ use ridgeline_registry_client::{Declaration, Secrecy, Terms};
 use ridgeline_release::secret_mark_name;
 
 use super::requests::{Desk, Unanswered};
+use crate::state::rules::games;
 use crate::state::rules::secrecy::{self, Arrival, Unmarked};
 use crate::state::{Action, Step, Stored};
 
@@ -55,6 +56,12 @@ impl Desk {
             Step::MoveChannelFrom(wanted) if !wanted.allow_kind_change => {
                 self.vet_kind(wanted.channel.clone(), wanted.release.clone()).await
             }
+            Step::SetChannelState(wanted) if !wanted.allow_kind_change => {
+                if let Some(staged) = &wanted.state.rollout {
+                    self.vet_kind(wanted.channel.clone(), staged.release.clone()).await?;
+                }
+                self.vet_kind(wanted.channel.clone(), wanted.state.target.clone()).await
+            }
             _ => Ok(()),
         }
     }
@@ -77,7 +84,11 @@ impl Desk {
     }
 
     async fn vet_kind(&self, channel: Name, to: Name) -> Result<(), Unanswered> {
-        self.read(move |ledger, names| secrecy::vet_move(ledger, names, &channel, &to)).await
+        self.read(move |ledger, names| {
+            games::vet_move(ledger, names, &channel, &to)?;
+            secrecy::vet_move(ledger, names, &channel, &to)
+        })
+        .await
     }
 
     async fn vet_names(&self, wanted: Vec<Name>) -> Result<(), Unanswered> {

@@ -9,7 +9,8 @@ use ridgeline_proof::{
     SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
-    ChangeId, ChannelStart, Deletion, Expiry, Move, SignedOrder, Statement, Terms, UploadClaim,
+    ChangeId, ChannelStart, Deletion, Expiry, Move, SignedOrder, StateChange, Statement, Terms,
+    UploadClaim,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +86,7 @@ pub(crate) enum Step {
     ClaimWithin(Label, UploadClaim, u64),
     SettleEra { era: u64, origin: Option<Label> },
     DeleteChannelsIf(Deletion),
+    SetChannelState(StateChange),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

@@ -1,6 +1,7 @@
 //! Replicas in one process, with real sockets and disks.
 
 mod access;
+mod added_files;
 mod budgets;
 mod channels;
 mod confirmations;

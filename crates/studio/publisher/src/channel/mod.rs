@@ -75,13 +75,44 @@ pub async fn move_channel(
         // A repeat of a move that was made succeeds.
         if seen.release.as_ref() != Some(release) {
             may_move(&seen)?;
-            if !allow_kind_change {
-                check_parts(client, &seen, release).await?;
+            if let Some(from) = seen.release.as_ref().filter(|_| !allow_kind_change) {
+                check_parts(client, channel, from, release).await?;
             }
         }
         match client.move_channel_from(&seen, release, allow_kind_change).await {
             Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
             moved => return Ok(moved.map(|()| seen)?),
+        }
+    }
+    Err(RegistryError::from(Refusal::ChannelMoved(channel.clone())).into())
+}
+
+/// Takes a channel that points to `release` back from its rollout, as a rollback to `release` must. With
+/// `if_at`, that has to be one of the two releases. Returns the rollout's release, if it ended one.
+pub async fn roll_back_rollout(
+    client: &RegistryClient,
+    channel: &Name,
+    release: &Name,
+    if_at: Option<&Name>,
+) -> Result<Option<Name>, MoveError> {
+    for _ in 0..MOVE_TRIES_MAX {
+        let seen = client.see_channel_state(channel).await?;
+        let Some(mut state) = seen.state().filter(|state| state.target == *release) else {
+            return Ok(None);
+        };
+        let Some(staged) = state.rollout.take() else { return Ok(None) };
+        if if_at.is_some_and(|at| at != release && *at != staged.release) {
+            // A repeat of the move that brought the channel here succeeds, and changes nothing.
+            let last_move = client.see_channel(channel).await?.last_move;
+            if last_move.is_some_and(|(_, moved)| moved.from.as_ref() == if_at) {
+                return Ok(None);
+            }
+            let open = Refusal::RolloutOpen { channel: channel.clone(), release: staged.release };
+            return Err(RegistryError::from(open).into());
+        }
+        match client.set_channel_state(&seen, state, true).await {
+            Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => {}
+            ended => return Ok(ended.map(|()| Some(staged.release))?),
         }
     }
     Err(RegistryError::from(Refusal::ChannelMoved(channel.clone())).into())
@@ -120,12 +151,16 @@ pub async fn has_parts(
 }
 
 /// Refuses a move from a release with parts to one with none, unless it is a rollback.
-async fn check_parts(client: &RegistryClient, seen: &Sighting, to: &Name) -> Result<(), MoveError> {
-    if let Some(from) = &seen.release
-        && has_parts(client, from).await? == Some(true)
+pub(crate) async fn check_parts(
+    client: &RegistryClient,
+    channel: &Name,
+    from: &Name,
+    to: &Name,
+) -> Result<(), MoveError> {
+    if has_parts(client, from).await? == Some(true)
         && has_parts(client, to).await? == Some(false)
         && let Some(known) = client.known(to).await?
-        && !has_pointed(client, &seen.channel, to, known.first).await?
+        && !has_pointed(client, channel, to, known.first).await?
     {
         return Err(MoveError::LosesParts { from: from.clone(), to: to.clone() });
     }

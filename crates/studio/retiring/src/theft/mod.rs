@@ -6,6 +6,7 @@
 
 mod ages;
 mod boundary;
+mod rollouts;
 #[cfg(test)]
 mod tests;
 mod trail;
@@ -273,6 +274,7 @@ impl Theft {
                 damage.channels.insert(channel, was);
             }
         }
+        damage.keep_rollouts_whole(evidence);
         exposed
     }
 

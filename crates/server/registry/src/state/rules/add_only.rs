@@ -1,9 +1,14 @@
 //! Keys that can only add names, such as those of game servers.
 
+use std::collections::HashSet;
+
+use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, Refusal};
 
 use super::{Draft, Failure};
 use crate::state::proposal::Step;
+use crate::state::records::is_part;
+use crate::state::{Ledger, Names};
 
 impl Draft<'_> {
     /// Refuses such a key whatever could take a name offline, bring one back or move a channel.
@@ -26,4 +31,55 @@ impl Draft<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether `key` can only add, and `release` lies where it may. A key whose own folder lies under a
+/// release was put there on purpose.
+pub(super) fn reaches(ledger: &Ledger, key: KeyId, release: &Name) -> bool {
+    let row = ledger.tables.keys.get(&key).filter(|row| !row.is_revoked());
+    let row = row.filter(|_| ledger.sections.add_only_keys.contains(&key));
+    row.and_then(|row| row.grant.peek_unverified().ok()).is_some_and(|grant| {
+        grant.publisher == release.publisher()
+            && grant.folder.is_none_or(|folder| release.is_under(&folder))
+    })
+}
+
+/// Whether such a key could put a name under `release`. No commit may be vetted beside that release's.
+pub(crate) fn is_open(ledger: &Ledger, release: &Name) -> bool {
+    ledger.sections.add_only_keys.iter().any(|key| reaches(ledger, *key, release))
+}
+
+/// Refuses such a key a new name under a release, even its own. Over HTTP that would be a file of every
+/// channel that points there. The leader applies this, and [`super::parts`] covers a release's parts.
+pub(crate) fn vet_files(
+    ledger: &Ledger,
+    names: &Names,
+    key: KeyId,
+    wanted: &[Name],
+) -> Result<(), Failure> {
+    let mut plain = HashSet::new();
+    for name in wanted {
+        for folder in name.folders() {
+            if plain.contains(&folder) {
+                continue;
+            }
+            let Some((release, _)) =
+                names.find(&folder)?.filter(|(it, _)| it.kind == Kind::Release)
+            else {
+                plain.insert(folder);
+                continue;
+            };
+            if is_part(&folder, name)
+                || !reaches(ledger, key, &folder)
+                || names.find(name)?.is_some()
+            {
+                continue;
+            }
+            if release.key == key {
+                return Err(Refusal::Conflict(folder).into());
+            }
+            return Err(Refusal::AnothersRelease { part: name.clone(), release: folder }.into());
+        }
+    }
+    Ok(())
 }

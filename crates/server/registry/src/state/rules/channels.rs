@@ -10,6 +10,7 @@ use std::io;
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Binding, ChannelRow, Kind, Name};
 use ridgeline_registry_client::{Deletion, Move, Quota, Refusal};
+use ridgeline_release::rollout::rows_below;
 
 use super::{Draft, Failure};
 use crate::state::ledger::{Ledger, put};
@@ -18,11 +19,26 @@ use crate::state::names::Names;
 /// Once a publisher's history is full, a channel that has moved this often cannot be rolled back.
 const MOVES_PER_MINUTE_MAX: usize = 10;
 
+/// Why a move may be made though its publisher's history is full.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Exemption {
+    None,
+    /// The entry at this position is said to show that it is a rollback.
+    Precedent(u64),
+    /// It follows a revoked key's change.
+    Repair,
+}
+
 impl Draft<'_> {
+    pub(super) fn target_of(&self, channel: &Name) -> Option<Name> {
+        self.ledger.tables.channels.get(&channel.id()).map(|row| row.release.clone())
+    }
+
     pub(super) fn move_channel_from(&mut self, wanted: Move) -> Result<(), Failure> {
         let Move { channel, release, allow_kind_change, last_entry, precedent } = wanted;
         self.check_last_entry(&channel, last_entry)?;
-        self.move_channel(ChannelRow { channel, release }, allow_kind_change, precedent)
+        let exemption = precedent.map_or(Exemption::None, Exemption::Precedent);
+        self.move_channel(ChannelRow { channel, release }, allow_kind_change, exemption)
     }
 
     fn check_last_entry(&self, channel: &Name, seen: Option<u64>) -> Result<(), Failure> {
@@ -34,7 +50,7 @@ impl Draft<'_> {
 
     pub(super) fn keep_channel(&mut self, channel: Name) -> Result<(), Failure> {
         self.check_history(&channel.publisher())?;
-        let release = self.ledger.tables.channels.get(&channel.id()).map(|it| it.release.clone());
+        let release = self.target_of(&channel);
         self.log(channel, release.clone(), release);
         Ok(())
     }
@@ -43,13 +59,13 @@ impl Draft<'_> {
         &mut self,
         row: ChannelRow,
         allow_kind_change: bool,
-        precedent: Option<u64>,
+        exemption: Exemption,
     ) -> Result<(), Failure> {
         let Some(target) = self.names.live(&row.release)? else {
             return Err(Refusal::UnknownName(row.release).into());
         };
         self.ledger.check_unrevoked(target.key)?;
-        let from = self.ledger.tables.channels.get(&row.channel.id()).map(|it| it.release.clone());
+        let from = self.target_of(&row.channel);
         match &from {
             Some(from) if *from == row.release => return Ok(()),
             Some(_) => {}
@@ -64,21 +80,29 @@ impl Draft<'_> {
         // A channel that a thief has left on a dead release can be rescued whatever the allowance.
         let old = from.as_ref().map(|from| self.names.live(from)).transpose()?.flatten();
         if old.is_none_or(|old| !self.ledger.tables.is_revoked(old.key))
+            && exemption != Exemption::Repair
             && let Err(full) = self.check_history(&row.channel.publisher())
         {
-            if !self.is_rollback(&row, precedent)? {
+            if !self.is_rollback(&row, exemption)? {
                 return Err(full.into());
             }
             self.check_pace(&row.channel)?;
         }
         self.log(row.channel.clone(), from, Some(row.release.clone()));
+        self.delete_channels(self.rows_ended_with(&row.channel))?;
         Ok(put(&mut self.ledger.tables.channels, row)?)
     }
 
-    /// Whether the entry at `precedent` shows that the channel has been there before.
-    fn is_rollback(&self, row: &ChannelRow, precedent: Option<u64>) -> io::Result<bool> {
-        let Some(position) = precedent.filter(|it| *it < self.names.catalogue.size()) else {
-            return Ok(false);
+    /// A rollout ends when its channel moves or goes, and a share when its rollout does.
+    fn rows_ended_with(&self, row: &Name) -> Vec<Name> {
+        if self.ledger.level() >= 3 { rows_below(row) } else { Vec::new() }
+    }
+
+    /// Whether a precedent shows that the channel has been there before.
+    fn is_rollback(&self, row: &ChannelRow, exemption: Exemption) -> io::Result<bool> {
+        let position = match exemption {
+            Exemption::Precedent(position) if position < self.names.catalogue.size() => position,
+            _ => return Ok(false),
         };
         Ok(match self.names.catalogue.entry(position)? {
             Entry::Channel(ChannelMove { channel, from, to, .. }) => {
@@ -100,7 +124,9 @@ impl Draft<'_> {
         }
     }
 
-    pub(super) fn delete_channels(&mut self, channels: Vec<Name>) -> Result<(), Failure> {
+    pub(super) fn delete_channels(&mut self, mut channels: Vec<Name>) -> Result<(), Failure> {
+        let ended = Vec::from_iter(channels.iter().flat_map(|row| self.rows_ended_with(row)));
+        channels.extend(ended);
         let (table, mut deletions) = (self.ledger.tables.channels.clone(), Vec::new());
         for row in BTreeSet::from_iter(channels).iter().filter_map(|name| table.get(&name.id())) {
             self.log(row.channel.clone(), Some(row.release.clone()), None);
@@ -193,7 +219,7 @@ pub(super) fn check_new_channel(
     Ok(check_count(ledger, &Quota::of(ledger.account(&row.channel.publisher())?))?)
 }
 
-fn check_count(ledger: &Ledger, quota: &Quota) -> Result<(), Refusal> {
+pub(super) fn check_count(ledger: &Ledger, quota: &Quota) -> Result<(), Refusal> {
     let (publisher, limit) = (quota.publisher.clone(), quota.channels);
     let owned = ledger.tables.channels.rows().filter(|row| row.channel.publisher() == publisher);
     if owned.count() >= limit {

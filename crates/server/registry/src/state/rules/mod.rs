@@ -5,13 +5,15 @@
 //! changes what it does with an action that a release has logged: it gets a new action, or the
 //! change depends on the ledger's level, which the log raises.
 
-mod add_only;
+pub(crate) mod add_only;
+pub(crate) mod channel_state;
 mod channels;
 mod claims;
 mod commits;
 mod dates;
 mod expiry;
 mod first_version;
+pub(crate) mod games;
 mod groups;
 mod holds;
 pub(crate) mod overtaken;
@@ -190,7 +192,7 @@ impl<'a> Draft<'a> {
             Step::Restore(names) => self.restore(names),
             Step::EndHolds(positions) => self.end_holds(positions),
             Step::MoveChannel { row, allow_kind_change } => {
-                self.move_channel(row, allow_kind_change, None)
+                self.move_channel(row, allow_kind_change, channels::Exemption::None)
             }
             Step::MoveChannelFrom(wanted) => self.move_channel_from(wanted),
             Step::KeepChannel(channel) => self.keep_channel(channel),
@@ -198,6 +200,7 @@ impl<'a> Draft<'a> {
             Step::Expire { of, before, names } => self.expire(of, before, names),
             Step::DeleteChannels(channels) => self.delete_channels(channels),
             Step::DeleteChannelsIf(deletion) => self.delete_channels_if(deletion),
+            Step::SetChannelState(change) => self.set_channel_state(change),
         }
     }
 

@@ -9,8 +9,8 @@ use ridgeline_proof::{KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, PublishId, Refusal};
 use ridgeline_release::STATE_FOLDER;
 
-use super::{Failure, is_folder_key};
-use crate::state::records::covers;
+use super::{Failure, add_only, is_folder_key};
+use crate::state::records::{covers, is_part};
 use crate::state::{Ledger, Names};
 
 /// Whether `key` might add a part to another's release. No commit may be vetted beside such a change.
@@ -66,8 +66,8 @@ pub(crate) struct Arriving {
     pub(crate) names: HashSet<Name>,
 }
 
-/// Refuses a new `release` above a part that a folder key has left, unless its own publish has that part
-/// too. It reads the page of parts past `after`, and returns the name to go on from.
+/// Refuses a new `release` above a part that a folder key has left, or any name of an add-only key's,
+/// unless its own publish has that too. It reads the page past `after`, and returns the name to go on from.
 pub(crate) fn vet_adoptions(
     ledger: &Ledger,
     names: &Names,
@@ -78,12 +78,17 @@ pub(crate) fn vet_adoptions(
     if names.find(release)?.is_some() {
         return Ok(None);
     }
-    let mut page = names.list(&format!("{release}/{STATE_FOLDER}/"), after)?;
+    let mut prefix = format!("{release}/");
+    if !add_only::is_open(ledger, release) {
+        prefix += &format!("{STATE_FOLDER}/");
+    }
+    let mut page = names.list(&prefix, after)?;
     page.bindings.retain(|part| {
         part.key != commit.key
             && !commit.names.contains(&part.name)
             && !ledger.tables.is_revoked(part.key)
-            && is_folder_key(ledger, Some(part.key))
+            && (add_only::reaches(ledger, part.key, release)
+                || is_part(release, &part.name) && is_folder_key(ledger, Some(part.key)))
     });
     if page.bindings.is_empty() {
         return Ok(page.next);

@@ -136,6 +136,11 @@ pub(crate) fn vet_rollout(
     let channels = &ledger.tables.channels;
     let open = Channels::of(&row.channel).ok().and_then(|sides| channels.get(&sides.release.id()));
     let Some(open) = open.filter(|open| open.release != row.release) else { return Ok(()) };
+    // Version 0.4 could leave the rows of a finished rollout, which this move then takes away.
+    let target = channels.get(&row.channel.id()).map(|present| &present.release);
+    if ledger.level() >= 3 && target.is_none_or(|target| *target == open.release) {
+        return Ok(());
+    }
     let last_key = names.last_moves(&row.channel, 1)?.pop().and_then(|(_, moved)| moved.by.key);
     let is_undo = is_forced && last_key.is_some_and(|key| ledger.tables.is_revoked(key));
     if is_undo || channels.get(&row.channel.id()) == Some(row) {

@@ -46,7 +46,13 @@ pub(super) struct Indexed<'a> {
 
 impl Past for Indexed<'_> {
     fn secrets_under(&self, folder: &str) -> io::Result<Vec<Name>> {
-        let marks = self.names.rows.filed_in(Log::Secrets, &Span::Prefix(folder.to_owned()))?;
+        let mut marks = Vec::new();
+        for mark in self.names.rows.filed_in(Log::Secrets, &Span::Prefix(folder.to_owned()))? {
+            // A name that has been freed was a thief's, and says nothing of the publisher.
+            if self.names.find(&mark)?.is_some() {
+                marks.push(mark);
+            }
+        }
         let all = marks.iter().filter_map(release_of).chain(self.unmarked.releases.iter().cloned());
         Ok(all.filter(|release| release.as_str().starts_with(folder)).collect())
     }
