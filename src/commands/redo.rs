@@ -23,7 +23,7 @@ pub struct Args {
     /// Say what would be done, but change nothing
     #[arg(long, conflicts_with_all = ["force", "discard"])]
     dry_run: bool,
-    /// Resume delivery even if an origin does not answer, or a change cannot be made again
+    /// Resume delivery even if an origin does not answer, too few remember, or a change cannot be made again
     #[arg(long)]
     force: bool,
     /// Make nothing again, for good, and resume delivery of all that the backup has
@@ -56,8 +56,9 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         accounts = accounts_to_redo(operator, &tables, &era, &accord, &mut silent).await?;
     }
     let mut lost = None;
+    let mut doubts = Vec::new();
     if !args.discard {
-        lost = changes_to_redo(operator, &tables, &era, &accord, &mut silent).await?;
+        (lost, doubts) = changes_to_redo(operator, &tables, &era, &accord, &mut silent).await?;
     }
 
     let mut refusals = Vec::new();
@@ -80,19 +81,16 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
                 redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
                 describe(&redo, args.dry_run)
             }
-            None => {
-                "No origin has told what came before the restore. Check `channel list` and `ls` \
-                     yourself.\n"
-                    .to_owned()
-            }
+            None => String::new(),
         }
     };
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
     text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
+    text += &excerpt("More may have been lost:", &doubts);
 
-    let is_whole = silent.is_empty() && refusals.is_empty() && redo.obstacles.is_empty();
+    let is_whole = [&silent, &doubts, &refusals, &redo.obstacles].iter().all(|it| it.is_empty());
     if !is_whole && !args.force {
         if is_waiting {
             text += "Delivery still waits. Mend that and run this again, or add --force.";
@@ -107,6 +105,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
         "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
+        "deleted": redo.delete, "doubts": doubts,
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
@@ -127,18 +126,35 @@ async fn accounts_to_redo(
     Ok(known.as_ref().map(plan).unwrap_or_default())
 }
 
+/// Also says why those may not be all.
 async fn changes_to_redo(
     operator: &RegistryClient,
     tables: &Tables,
     era: &Era,
     accord: &Accord,
     silent: &mut Vec<String>,
-) -> Result<Option<LostChanges>> {
+) -> Result<(Option<LostChanges>, Vec<String>)> {
     let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
-    told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.has_all_channels)));
+    told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.is_whole)));
+    let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =
         async |lost: &LostChanges| Redo::run(operator, lost, true).await.map_err(retire::failed);
-    accord.choose(told, silent, plan, list_changes).await
+    let lost = accord.choose(told, silent, plan, list_changes).await?;
+
+    let mut doubts = Vec::new();
+    if whole < accord.origins_needed() || !lost.as_ref().is_some_and(|lost| lost.is_whole) {
+        doubts.push(
+            "too few origins remember all that came before the restore. Check `channel list`, `ls`, \
+             `key list` and `publisher list` yourself"
+                .to_owned(),
+        );
+    }
+    for origin in lost.iter().flat_map(|lost| lost.forgotten_origins(tables)) {
+        doubts.push(format!(
+            "the registry has no record of {origin}; run `overlay sync` in the latest operator's folder"
+        ));
+    }
+    Ok((lost, doubts))
 }
 
 /// Gives the answers, and notes who gave none and why.
@@ -188,6 +204,7 @@ fn list_changes(redo: &Redo) -> String {
         excerpt("Brought back:", &redo.restore),
         excerpt("Channels moved:", &Vec::from_iter(channels)),
         excerpt("Retired:", &redo.retire),
+        excerpt("Deleted:", &redo.delete),
         excerpt("Not made again; mend the cause and run this again:", &redo.obstacles),
     ]
     .concat()

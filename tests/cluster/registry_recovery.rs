@@ -371,6 +371,7 @@ fn names_go_on_ageing_though_the_only_replica_is_recovered_again_and_again() {
         overlay.kill("registry-0").unwrap();
         overlay.ridgeline(&["registry", "recover", text(&file), "--force"]).succeeds();
         overlay.revive("registry-0");
+        overlay.line("expire /studio/replays --after 20s").succeeds();
     }
     panic!("the name has not expired");
 }

@@ -26,6 +26,14 @@ impl Accord {
         }
     }
 
+    /// How many origins' word it takes.
+    pub(super) fn origins_needed(&self) -> usize {
+        match self {
+            Self::Trusted(_) | Self::Sole => 1,
+            Self::FurthestTwo => 2,
+        }
+    }
+
     /// Picks one of the answers that origins have `told`, of which the furthest comes last. Two agree if
     /// they lead to the same `plan`. An origin that knows nothing calls for the default one.
     pub(super) async fn choose<T: PartialEq, Plan: Default + PartialEq>(

@@ -1,12 +1,14 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
+mod differences;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use ridgeline_durable::state_file;
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Paywall;
-use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
+use ridgeline_proof::catalogue::lost::{Fate, KnownAccounts, LostChanges};
 
 use super::start;
 use crate::common::{Overlay, eventually};
@@ -577,7 +579,7 @@ fn a_redo_neither_makes_nor_drops_a_retire_on_one_origins_word() {
     let path = origins_file(&overlay, "origin-0", "lost-changes-").unwrap();
     let mut forged: LostChanges = state_file::read(&path, LostChanges::FORMAT).unwrap().unwrap();
     forged.reached.1 += 100;
-    forged.names = [("/studio/b".parse().unwrap(), false)].into();
+    forged.names = [("/studio/b".parse().unwrap(), Fate::Held)].into();
     state_file::write(&path, LostChanges::FORMAT, &forged).unwrap();
     assert_origin_0_is_doubted(&overlay, "/studio/b");
 }

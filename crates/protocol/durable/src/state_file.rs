@@ -31,6 +31,20 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8], format: u8) -> io::Result
     }
 }
 
+/// The same for a file that may also be of the format before, which held an `Earlier`.
+pub fn decode_or_migrate<'a, T, Earlier>(bytes: &'a [u8], format: u8) -> io::Result<T>
+where
+    T: Deserialize<'a> + From<Earlier>,
+    Earlier: Deserialize<'a>,
+{
+    match decode(bytes, format) {
+        Err(error) if error.kind() == ErrorKind::Unsupported => {
+            decode::<Earlier>(bytes, format - 1).map(T::from)
+        }
+        decoded => decoded,
+    }
+}
+
 /// Replaces the file durably: after a crash it has the old value or the new.
 pub fn write<T: Serialize>(path: &Path, format: u8, value: &T) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(folder_of(path))?;

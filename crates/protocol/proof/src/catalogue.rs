@@ -75,7 +75,7 @@ impl Entry {
 }
 
 /// Who made a change, and when.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Act {
     /// The publisher's key, or `None` for the root key.
     pub key: Option<KeyId>,

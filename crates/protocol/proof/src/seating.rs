@@ -77,7 +77,7 @@ pub struct EraRequest {
 pub struct EraPermit {
     /// The first seating of the era.
     pub seating: SignedSeating,
-    /// The present records of the replicas, which a backup may lack.
+    /// The present records of the replicas, and then of the origins that must be heard. A backup may lack them.
     pub replicas: Vec<Signed<Member>>,
 }
 

@@ -243,15 +243,20 @@ impl Follower {
     }
 
     /// On an origin, the file with the changes that were lost when this era began. There is one only
-    /// if a restore or a recovery began it. `None` until the catalogue is of the latest view's era, and
+    /// if a restore or a recovery began it. `None` until the catalogue of the latest view's era is here, and
     /// the registry has this node's revocations back. So delivery does not resume without those.
     pub fn lost_changes_file(&self) -> Option<PathBuf> {
         let era = self.view()?.bulletin.era;
-        let has_switched = era == self.0.names.era.load(Ordering::Acquire);
-        if !has_switched || *self.0.revocations_returned.lock() != Some(era) {
+        let has_compared = *self.0.names.compared_era.lock() == Some(era);
+        if !has_compared || *self.0.revocations_returned.lock() != Some(era) {
             return None;
         }
         Some(crate::lost::path(&self.0.folder.path, era))
+    }
+
+    /// Forgets the changes that were lost when `era` began, so that no later restore brings them up. Blocks.
+    pub fn discard_lost_changes(&self, era: u64) -> io::Result<()> {
+        crate::lost::discard(&self.0.folder.path, era)
     }
 
     /// See [`Witness::is_starting`].

@@ -8,6 +8,10 @@ use ridgeline_wire::Priority;
 
 use crate::Scope;
 
+/// How many of each channel's moves an origin keeps through a compaction. After a restore they tell
+/// `key undo` who had moved the channel, and from where.
+pub(crate) const MOVES_KEPT: usize = 16;
+
 /// From the start of a core's or an origin's round to the next, when nobody is waiting. Where
 /// rounds usually take longer than [`ROUND_LATE`], every node starts one this often, so that they
 /// overlap and its lease stays long.

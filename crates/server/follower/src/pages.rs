@@ -21,6 +21,7 @@ use crate::follower::Shared;
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, PAGE_TIME_MIN, RETRY_PAUSE_MAX, SHORTCUT_GAIN,
 };
+use crate::lost::{self, Checkpoint, Occasion};
 use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
@@ -43,13 +44,13 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         inquiries: 0,
         was_lone,
         compactor: Compactor::default(),
+        checkpointed: None,
     };
-    let mut before = None;
     loop {
         let view = views.borrow_and_update().clone();
         let level = match view {
             Some(view) => {
-                keep_lost(&pages.shared, before.replace(view.clone()), &view).await;
+                keep_lost(&pages.shared, &view).await;
                 pages.step(&view).await
             }
             None => Ok(true),
@@ -65,15 +66,16 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     }
 }
 
-/// If `view` begins an era on an origin, keeps what that has lost. A failure must not stop the origin.
-async fn keep_lost(shared: &Arc<Shared>, before: Option<Arc<View>>, view: &Arc<View>) {
-    if shared.me.role != Role::Origin
-        || view.bulletin.era == shared.names.era.load(Ordering::Acquire)
-    {
+/// If `view` begins an era on an origin, keeps the state before it. A failure must not stop the origin,
+/// which then has no word on what was lost.
+async fn keep_lost(shared: &Arc<Shared>, view: &View) {
+    let era = shared.names.era.load(Ordering::Acquire);
+    if shared.me.role != Role::Origin || view.bulletin.era == era || view.branch().is_none() {
         return;
     }
-    let view = view.clone();
-    let kept = in_folder(shared, move |shared| crate::lost::keep(shared, before.as_deref(), &view));
+    let kept = in_folder(shared, move |shared| {
+        lost::keep(&shared.folder.path, &shared.names.catalogue.current(), era)
+    });
     if let Err(error) = kept.await {
         tracing::error!("cannot keep the retires and moves that the registry has lost: {error}");
     }
@@ -96,6 +98,7 @@ struct Pages {
     /// an old disk, the others' catalogue does not continue ours.
     was_lone: bool,
     compactor: Compactor,
+    checkpointed: Option<Occasion>,
 }
 
 /// How far the catalogue has come since the start or the last rewind.
@@ -155,6 +158,7 @@ impl Pages {
             self.progress = Progress::Following;
             self.failing_since = None;
             self.was_lone = is_lone;
+            self.prepare_for_restores(view).await?;
             return Ok(!self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
@@ -184,6 +188,32 @@ impl Pages {
             self.obstacle = self.inquire(head).await;
         }
         Ok(false)
+    }
+
+    /// On an origin whose catalogue is level with `view`: works out what this era has lost, and keeps
+    /// what a compaction would hide from the next.
+    async fn prepare_for_restores(&mut self, view: &View) -> io::Result<()> {
+        let era = view.bulletin.era;
+        let size = view.bulletin.catalogue.size;
+        let compaction = compactions::latest(&self.shared, view).map_or(0, |it| it.size().min(size));
+        let occasion = Occasion { era, members: view.tables.members.head(), compaction };
+        if self.shared.me.role != Role::Origin || self.checkpointed == Some(occasion) {
+            return Ok(());
+        }
+        let branch = view.branch();
+        let checkpoint = Checkpoint::new(era, branch, size, &view.tables);
+        let work = move |shared: &Shared| {
+            let catalogue = shared.names.catalogue.current();
+            if let Some(branch) = branch {
+                lost::compare(&shared.folder.path, &catalogue, era, branch)?;
+            }
+            let saved = checkpoint.save(&shared.folder.path, &catalogue);
+            *shared.names.compared_era.lock() = Some(era);
+            saved
+        };
+        in_folder(&self.shared, work).await?;
+        self.checkpointed = Some(occasion);
+        Ok(())
     }
 
     /// A compaction that it could begin again from.

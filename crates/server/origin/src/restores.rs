@@ -9,8 +9,8 @@ use std::io;
 use std::path::PathBuf;
 
 use ridgeline_durable::state_file;
-use ridgeline_follower::View;
-use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
+use ridgeline_follower::{View, read_lost_changes};
+use ridgeline_proof::catalogue::lost::KnownAccounts;
 use ridgeline_upload::{Refused, Reply, Success};
 use tokio::time::{sleep, timeout};
 
@@ -41,13 +41,13 @@ async fn judge(replica: &Replica) -> io::Result<u64> {
     if registry.awaited_origins().await.map_err(io::Error::other)?.is_empty() {
         return Ok(era);
     }
-    let read = move |_: &Replica| state_file::read::<LostChanges>(&path, LostChanges::FORMAT);
-    let withdraws =
-        replica.blocking(read).await?.is_some_and(|lost| lost.withdraws_from(&view.tables));
-    if withdraws || has_lost_accounts(replica, &view).await? {
+    let lost = replica.blocking(move |_| read_lost_changes(&path)).await?;
+    // One that remembers nothing cannot say that nothing was lost.
+    let is_harmless = lost.is_some_and(|lost| lost.is_harmless(&view.tables));
+    if !is_harmless || has_lost_accounts(replica, &view).await? {
         tracing::warn!(
-            "the restored registry lacks retires, moves of channels or changes of accounts, so \
-             delivery waits for `ridgeline registry redo`"
+            "the restored registry may lack changes of names, channels or accounts, so delivery \
+             waits for `ridgeline registry redo`"
         );
     } else {
         registry.settle_era(era).await.map_err(io::Error::other)?;
@@ -126,16 +126,8 @@ pub async fn lost_changes_file(replica: &Replica, era: u64) -> Result<PathBuf, R
 
 /// Empties the file of lost changes, so that no later restore brings them up again.
 pub async fn discard(replica: &Replica, era: u64) -> Reply {
-    let path = lost_changes_file(replica, era).await?;
-    let empty = move |_: &Replica| {
-        let Some(LostChanges { reached, branch, .. }) =
-            state_file::read(&path, LostChanges::FORMAT)?
-        else {
-            return Ok(());
-        };
-        let nothing = LostChanges { reached, branch, ..LostChanges::default() };
-        state_file::write(&path, LostChanges::FORMAT, &nothing)
-    };
-    replica.blocking(empty).await.map_err(disk)?;
+    lost_changes_file(replica, era).await?;
+    let discard = move |replica: &Replica| replica.follower.discard_lost_changes(era);
+    replica.blocking(discard).await.map_err(disk)?;
     Ok(Success::Bytes(Vec::new()))
 }

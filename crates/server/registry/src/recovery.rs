@@ -41,7 +41,7 @@ pub struct Summary {
     pub keys: usize,
     /// The keys that it knows to be revoked.
     pub revoked: Vec<KeyId>,
-    /// The folders whose expiry is paused, since it came from a backup.
+    /// The folders whose expiry is paused, since a change of it may have been lost.
     pub paused_expiries: usize,
     /// Whether it came from a backup that has no sums of what was served.
     pub lacks_usage: bool,
@@ -126,7 +126,7 @@ pub fn restore(
     own_record(identity)?;
     let (log, state) = open_empty(identity, data_dir)?;
     let mut backup = BufReader::new(backup).take(u64::MAX);
-    let mut ledger = state.load_image(&mut backup)?;
+    let ledger = state.load_image(&mut backup)?;
     if ledger.tables.keys.rows().any(|row| row.open(identity.anchor()).is_err()) {
         return Err(io::Error::other("the backup is of another overlay"));
     }
@@ -137,8 +137,6 @@ pub fn restore(
              restore a copy that is cut with `head -c {image_bytes}`"
         ))
     })?;
-    ledger.raised.level = LEVEL;
-    ledger.pause_expiries();
     Ok(Summary { lacks_usage, ..begin_era(identity, &log, &state, ledger, permit)? })
 }
 
@@ -203,7 +201,7 @@ fn begin_era(
     let branch =
         Branch { era: ledger.era, sequence: ledger.sequence(), catalogue: ledger.catalogue };
     let request = EraRequest { draw: draw(state.folder())?, replica: Seat::of(&me), branch };
-    let EraPermit { seating, replicas } = permit(&request)?;
+    let EraPermit { seating, replicas: members } = permit(&request)?;
     if seating.check(identity.anchor()).is_err() {
         return Err(io::Error::other("the era was not signed by this overlay's operator"));
     }
@@ -213,16 +211,17 @@ fn begin_era(
     if !is_answer || !seating.lists(&me) {
         return Err(io::Error::other("the era was signed for another request; make a new one"));
     }
-    let mut replicas = open_seeds(identity, &replicas)?;
+    let mut members = open_seeds(identity, &members)?;
     // The last active replica cannot leave.
-    replicas.sort_by_key(|replica| replica.standing != Standing::Active);
-    for replica in replicas {
+    members.sort_by_key(|member| member.standing != Standing::Active);
+    for member in members {
         // The state may have a later record.
-        let _ = ledger.set_member(replica);
+        let _ = ledger.set_member(member);
     }
     ledger.era = seating.era_number();
     ledger.await_origins();
     ledger.raised.level = LEVEL;
+    ledger.pause_expiries();
     ledger.put_in_force(seating);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
     let summary = Summary::of(&ledger, &me);

@@ -45,8 +45,10 @@ impl Operator {
     /// Answers a replica's request for an era, which is also above `above_era`.
     pub fn begin_era(&self, request: &EraRequest, above_era: u64) -> Result<EraPermit> {
         let _writing = self.lock_records();
-        let mut replicas = self.members()?;
-        replicas.retain(|member| member.role == Role::Registry);
+        let (replicas, mut origins): (Vec<_>, Vec<_>) =
+            self.members()?.into_iter().partition(|member| member.role == Role::Registry);
+        // An expulsion waits for `overlay sync`, which first looks for last copies.
+        origins.retain(|member| member.role == Role::Origin && !member.is_expelled());
         let is_asker = |replica: &Member| {
             replica.id == request.replica.id && replica.key == request.replica.key
         };
@@ -67,7 +69,7 @@ impl Operator {
         let seating = self.sign_seating(Some(era), last)?;
         Ok(EraPermit {
             seating,
-            replicas: replicas.iter().map(|replica| self.sign(replica)).collect(),
+            replicas: replicas.iter().chain(&origins).map(|member| self.sign(member)).collect(),
         })
     }
 

@@ -1,12 +1,13 @@
 //! Asks the origins what a restore or a recovery of the registry has lost.
 
+use std::io;
+
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_durable::state_file;
-use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
+use ridgeline_proof::catalogue::lost::{FirstFormat, KnownAccounts, LostChanges};
 use ridgeline_proof::{Label, Member, Role, Tables};
 use ridgeline_upload::{ERASING_LEVEL, Request, Success};
-use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 
 use crate::Fault;
@@ -21,7 +22,9 @@ pub async fn lost_changes(
     era: u64,
 ) -> Vec<(Label, Result<Option<LostChanges>, Fault>)> {
     let request = |offset| Request::LostChanges { era, offset };
-    ask_each(operator, tables, async |line| read_file(line, request, LostChanges::FORMAT).await)
+    let decode =
+        |bytes: &[u8]| state_file::decode_or_migrate::<_, FirstFormat>(bytes, LostChanges::FORMAT);
+    ask_each(operator, tables, async |line| read_file(line, request, decode).await)
         .await
 }
 
@@ -31,14 +34,15 @@ pub async fn known_accounts(
     tables: &Tables,
 ) -> Vec<(Label, Result<Option<KnownAccounts>, Fault>)> {
     let request = |offset| Request::KnownAccounts { offset };
-    ask_each(operator, tables, async |line| read_file(line, request, KnownAccounts::FORMAT).await)
+    let decode = |bytes: &[u8]| state_file::decode(bytes, KnownAccounts::FORMAT);
+    ask_each(operator, tables, async |line| read_file(line, request, decode).await)
         .await
 }
 
-async fn read_file<T: DeserializeOwned>(
+async fn read_file<T>(
     line: &mut Line,
     request: impl Fn(u64) -> Request,
-    format: u8,
+    decode: impl Fn(&[u8]) -> io::Result<T>,
 ) -> Result<Option<T>, Fault> {
     let mut bytes = Vec::new();
     loop {
@@ -51,7 +55,7 @@ async fn read_file<T: DeserializeOwned>(
     if bytes.is_empty() {
         return Ok(None);
     }
-    Ok(Some(state_file::decode(&bytes, format).map_err(LinkError::from)?))
+    Ok(Some(decode(&bytes).map_err(LinkError::from)?))
 }
 
 /// Has each origin forget those changes, since the operator does not want them made again.

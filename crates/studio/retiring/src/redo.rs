@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use ridgeline_proof::catalogue::Entry;
-use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges};
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error as RegistryError, Log, Refusal, RegistryClient, Span};
@@ -23,8 +23,10 @@ pub struct Redo {
     pub restore: Vec<Name>,
     /// Where channels had pointed, if they existed.
     pub channels: BTreeMap<Name, Option<Name>>,
-    /// Names that had been retired or deleted.
+    /// Names that had been retired or deleted, and are live.
     pub retire: Vec<Name>,
+    /// Names that had been deleted.
+    pub delete: Vec<Name>,
     /// Why some could not be made again.
     pub obstacles: Vec<String>,
 }
@@ -32,18 +34,33 @@ pub struct Redo {
 impl Redo {
     /// Decides for one publisher. Whatever is in `decided` has been changed since the restore, and so
     /// is left alone. So is a name that has been published since.
-    pub fn plan(
+    fn plan(
         lost: &LostChanges,
         publisher: &Label,
         tables: &Tables,
         inventory: &Inventory,
-        decided: &HashSet<Name>,
+        Decided { changed: decided, revived }: &Decided,
     ) -> Self {
         let mut redo = Self::default();
         for item in inventory.all().filter(|item| item.first < lost.branch) {
-            match lost.names.get(item.name()).filter(|_| !decided.contains(item.name())) {
-                Some(false) if item.is_live() => redo.retire.push(item.name().clone()),
-                Some(true) if item.held_at().is_some() => redo.restore.push(item.name().clone()),
+            let name = item.name();
+            // A deletion begins with a retire, which an earlier run may have made.
+            let is_due = |fate: &&Fate| {
+                !decided.contains(name) || **fate == Fate::Gone && item.held_at().is_some()
+                    && !revived.contains(name)
+            };
+            match lost.names.get(name).filter(is_due) {
+                Some(Fate::Held) if item.is_live() => redo.retire.push(name.clone()),
+                Some(Fate::Live) if item.held_at().is_some() => redo.restore.push(name.clone()),
+                Some(Fate::Gone) if !item.is_gone() => {
+                    if item.is_live() {
+                        redo.retire.push(name.clone());
+                    }
+                    redo.delete.push(name.clone());
+                }
+                Some(Fate::Unknown) if item.is_live() => redo.obstacles.push(format!(
+                    "{name} had other content, or may have been deleted; retire it unless it is wanted"
+                )),
                 _ => {}
             }
         }
@@ -59,8 +76,8 @@ impl Redo {
         redo
     }
 
-    /// Decides and, unless it is a dry run, acts for every publisher. What was deleted is only retired,
-    /// but for the deltas of live releases. The result has what was done, and what was in the way of the rest.
+    /// Decides and, unless it is a dry run, acts for every publisher. 
+    /// The result has what was done, and what was in the way of the rest.
     pub async fn run(
         operator: &RegistryClient,
         lost: &LostChanges,
@@ -74,7 +91,7 @@ impl Redo {
             if with_names.contains(publisher) {
                 reader.all_of(publisher, u64::MAX).await?;
                 let has_doubt = |all: &Inventory, release: &Recorded| {
-                    lost.names.get(release.name()) == Some(&true) && all.has_doubt(release.name())
+                    lost.names.get(release.name()) == Some(&Fate::Live) && all.has_doubt(release.name())
                 };
                 reader.settle(&tables, has_doubt).await?;
             }
@@ -84,10 +101,12 @@ impl Redo {
                 redo.restore_names(operator, publisher, &tables, &reader.inventory).await?;
                 redo.move_channels(operator).await?;
                 redo.retire_names(operator, &reader.inventory).await?;
+                redo.delete_names(operator, &reader.inventory).await?;
             }
             all.restore.extend(redo.restore);
             all.channels.extend(redo.channels);
             all.retire.extend(redo.retire);
+            all.delete.extend(redo.delete);
             all.obstacles.extend(redo.obstacles);
         }
         Ok(all)
@@ -177,25 +196,56 @@ impl Redo {
         self.obstacles.extend(plan.spared.iter().map(Refusal::to_string));
         Ok(())
     }
+
+    /// Origins had deleted these. One that was down may still have the bytes, and must not spread them.
+    async fn delete_names(
+        &mut self,
+        operator: &RegistryClient,
+        inventory: &Inventory,
+    ) -> Result<(), Error> {
+        let retired: HashSet<_> = self.retire.iter().collect();
+        let was_held = |name: &Name| inventory.get(name).is_some_and(|item| !item.is_live());
+        self.delete.retain(|name| was_held(name) || retired.contains(name));
+        match operator.purge(&self.delete).await {
+            Err(RegistryError::Refused(why)) => {
+                self.delete.clear();
+                self.obstacles.push(why.to_string());
+                Ok(())
+            }
+            purged => Ok(purged?),
+        }
+    }
 }
 
-/// The names and channels that have been retired, brought back or moved from that position on.
+/// What has been decided since the restore.
+#[derive(Default)]
+struct Decided {
+    /// The names and channels that have been retired, brought back or moved.
+    changed: HashSet<Name>,
+    /// The names among those that were brought back.
+    revived: HashSet<Name>,
+}
+
 async fn changed_since(
     operator: &RegistryClient,
     publisher: &Label,
     since: u64,
-) -> Result<HashSet<Name>, Error> {
-    let mut changed = HashSet::new();
+) -> Result<Decided, Error> {
+    let Decided { mut changed, mut revived } = Decided::default();
     for log in [Log::Retires, Log::Channels] {
         let note = |position, entry| match entry {
             _ if position < since => {}
-            Entry::Hold { name, .. } | Entry::Revive { name, .. } => _ = changed.insert(name),
+            Entry::Hold { name, .. } => _ = changed.insert(name),
+            Entry::Revive { name, .. } => {
+                changed.insert(name.clone());
+                revived.insert(name);
+            }
             Entry::Channel(moved) if moved.from != moved.to => _ = changed.insert(moved.channel),
             _ => {}
         };
         operator.log(log, Span::Prefix(format!("/{publisher}/")), since, note).await?;
     }
-    Ok(changed)
+    Ok(Decided { changed, revived })
 }
 
 #[cfg(test)]
@@ -217,12 +267,12 @@ mod tests {
         let mut lost = LostChanges { branch: world.size, ..LostChanges::default() };
         world.file("published-since");
         lost.names
-            .extend(["retired", "decided", "published-since"].map(|name| (full(name), false)));
-        lost.names.insert(full("back"), true);
+            .extend(["retired", "decided", "published-since"].map(|name| (full(name), Fate::Held)));
+        lost.names.insert(full("back"), Fate::Live);
         lost.channels
             .extend(["stable", "beta", "same"].map(|name| (full(name), Some(full("good")))));
 
-        let decided = [full("decided"), full("beta")].into();
+        let decided = Decided { changed: [full("decided"), full("beta")].into(), ..Decided::default() };
         for (has_all_channels, moved) in [(false, "stable"), (true, "deleted stable")] {
             lost.has_all_channels = has_all_channels;
             let evidence = &world.evidence;

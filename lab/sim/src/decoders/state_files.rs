@@ -5,8 +5,9 @@ use std::fs;
 use std::path::Path;
 
 use ridgeline_durable::folder_of;
-use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::testing::{name, operator, replica};
+use ridgeline_proof::catalogue::lost::{Fate, FirstFormat, KnownAccounts, LostChanges};
+use ridgeline_proof::catalogue::{Act, Entry};
+use ridgeline_proof::testing::{label, name, operator, replica};
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
 use ridgeline_release::{Content, STATE_FOLDER};
 
@@ -73,9 +74,12 @@ fn lost() -> Vec<Vec<u8>> {
     let lost = LostChanges {
         reached: (1, 9),
         branch: 5,
-        names: [(name("/a/2"), false)].into(),
+        names: [(name("/a/2"), Fate::Held)].into(),
         channels: [(name("/a/stable"), Some(name("/a/1")))].into(),
         has_all_channels: true,
+        is_whole: true,
+        origins: vec![label("origin-0")],
+        acts: vec![Entry::Hold { name: name("/a/2"), by: Act { key: None, unix_seconds: 7 } }],
     };
     vec![codec::encode(&(LostChanges::FORMAT, lost))]
 }
@@ -91,7 +95,7 @@ fn known_accounts(bytes: &[u8]) -> bool {
 }
 
 fn lost_changes(bytes: &[u8]) -> bool {
-    message::<(u8, LostChanges)>(bytes).is_some()
+    message::<(u8, LostChanges)>(bytes).is_some() || message::<(u8, FirstFormat)>(bytes).is_some()
 }
 
 /// The format, each file's time of change, the adopted paths, and the written ones.

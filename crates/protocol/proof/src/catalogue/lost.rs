@@ -4,59 +4,103 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Entry;
-use crate::{Name, Publisher, Tables};
+use super::{Act, Entry};
+use crate::{Label, Name, Publisher, Tables};
 
-/// What one origin had heard beyond the state that the present era began from.
+/// What had become of a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It was served.
+    Live,
+    /// It was retired, and could be brought back.
+    Held,
+    /// It was deleted, or its publish never took effect.
+    Gone,
+    /// It stood for other content, or may have been deleted.
+    Unknown,
+}
+
+impl Fate {
+    /// The name whose state an entry sets, and that state.
+    pub fn after(entry: &Entry) -> Option<(&Name, Self)> {
+        let fate = match entry {
+            Entry::Bind(_) => Self::Live,
+            Entry::Hold { .. } => Self::Held,
+            _ => Self::Gone,
+        };
+        Some((entry.name()?, fate))
+    }
+}
+
+/// For a retire, its undo or a channel's move: the name or channel, and who changed it.
+pub fn act_of(entry: &Entry) -> Option<(&Name, Act)> {
+    match entry {
+        Entry::Hold { name, by } | Entry::Revive { name, by } => Some((name, *by)),
+        Entry::Channel(moved) if moved.from != moved.to => Some((&moved.channel, moved.by)),
+        _ => None,
+    }
+}
+
+/// How the last state that one origin knew differs from the one that the present era began from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostChanges {
     /// How far it had got: the era before this one, and the size of its catalogue.
     pub reached: (u64, u64),
     /// The first entry that was made in the present era.
     pub branch: u64,
-    /// The names that were retired or brought back, and whether each was live in the end.
-    pub names: BTreeMap<Name, bool>,
+    /// The live and held names of the restored state that had changed since.
+    pub names: BTreeMap<Name, Fate>,
     /// Where channels pointed in the end, if they existed.
     pub channels: BTreeMap<Name, Option<Name>>,
     /// Whether every channel that existed is among those. Otherwise only some that moved are.
     pub has_all_channels: bool,
+    /// Whether it could compare every name and channel. Otherwise more may have been lost.
+    pub is_whole: bool,
+    /// The origins that there were. Any of them may know of more.
+    pub origins: Vec<Label>,
+    /// Those lost entries that have [an author](act_of) and are still known, oldest first.
+    pub acts: Vec<Entry>,
+}
+
+/// [`LostChanges`] in the file of version 0.4, which could miss some.
+#[derive(Serialize, Deserialize)]
+pub struct FirstFormat {
+    reached: (u64, u64),
+    branch: u64,
+    are_live: BTreeMap<Name, bool>,
+    channels: BTreeMap<Name, Option<Name>>,
+    has_all_channels: bool,
+}
+
+impl From<FirstFormat> for LostChanges {
+    fn from(first: FirstFormat) -> Self {
+        let FirstFormat { reached, branch, are_live, channels, has_all_channels } = first;
+        let fate = |(name, is_live)| (name, if is_live { Fate::Live } else { Fate::Held });
+        let names = are_live.into_iter().map(fate).collect();
+        Self { reached, branch, names, channels, has_all_channels, ..Self::default() }
+    }
 }
 
 impl LostChanges {
     /// The format of the state file that an origin keeps this in, and sends as it is.
-    pub const FORMAT: u8 = 1;
+    pub const FORMAT: u8 = 2;
 
-    /// Takes what an earlier restore had lost, which came after all that has been noted so far.
-    pub fn take_over(&mut self, earlier: Self) {
-        self.names.extend(earlier.names);
-        if earlier.has_all_channels {
-            self.channels.clear();
-            self.has_all_channels = true;
-        }
-        self.channels.extend(earlier.channels);
-    }
-
-    /// Whether a registry with these tables may give players something that had been withdrawn.
-    pub fn withdraws_from(&self, tables: &Tables) -> bool {
+    /// Whether a registry with these tables is known to serve nothing that had been withdrawn, and to
+    /// delete nothing that had been brought back.
+    pub fn is_harmless(&self, tables: &Tables) -> bool {
         let has_moved = tables.channels.rows().any(|row| match self.channels.get(&row.channel) {
             Some(target) => target.as_ref() != Some(&row.release),
             None => self.has_all_channels,
         });
-        has_moved || self.names.values().any(|is_live| !is_live)
+        self.is_whole
+            && !has_moved
+            && self.names.is_empty()
+            && self.forgotten_origins(tables).next().is_none()
     }
 
-    /// Takes the next of the lost entries.
-    pub fn note(&mut self, entry: Entry) {
-        match entry {
-            Entry::Hold { name, .. } | Entry::Retire(name) | Entry::Free(name) => {
-                self.names.insert(name, false);
-            }
-            Entry::Revive { name, .. } => _ = self.names.insert(name, true),
-            Entry::Channel(moved) if moved.from != moved.to => {
-                self.channels.insert(moved.channel, moved.to);
-            }
-            _ => {}
-        }
+    /// The origins of which these tables have no record.
+    pub fn forgotten_origins(&self, tables: &Tables) -> impl Iterator<Item = &Label> {
+        self.origins.iter().filter(|origin| tables.members.get(origin).is_none())
     }
 }
 
@@ -76,10 +120,13 @@ impl KnownAccounts {
     /// The records that give back what the accounts in `tables` have lost, if those were restored to
     /// the era and sequence `restored_to`. None makes a folder free or raises a quota.
     pub fn to_redo(&self, tables: &Tables, restored_to: (u64, u64)) -> Vec<Publisher> {
-        if self.as_of <= restored_to {
-            return Vec::new();
-        }
-        let redo = |known: &Publisher| mended(tables.publishers.get(&known.name), known);
+        let redo = |known: &Publisher| {
+            let present = tables.publishers.get(&known.name);
+            // A former leader's log may be the longer one, and still lack a change.
+            let has_later_serial = self.as_of.0 == restored_to.0
+                && present.is_none_or(|present| present.serial <= known.serial);
+            mended(present, known).filter(|_| self.as_of > restored_to || has_later_serial)
+        };
         self.accounts.iter().filter_map(redo).collect()
     }
 }
@@ -107,10 +154,12 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
     if handover_steps(known) > handover_steps(present) && known.pool.continues(&present.pool) {
         mended.pool = known.pool.clone();
     }
-    if mended == *present {
+    // Anyone may submit a signed record again. Of those that were lost, only the last may still count.
+    let replaced_serial = known.serial.saturating_sub(1);
+    if mended == *present && replaced_serial <= present.serial {
         return None;
     }
-    Some(Publisher { serial: present.serial + 1, ..mended })
+    Some(Publisher { serial: replaced_serial.max(present.serial + 1), ..mended })
 }
 
 /// Each handover is begun, and later done.
@@ -147,6 +196,24 @@ mod tests {
             let paywall = mended(present.as_ref(), &known).map(|account| account.paywall);
             assert_eq!(paywall, expected.map(|account| account.paywall));
         }
+    }
+
+    #[test]
+    fn no_record_that_had_been_replaced_can_follow_the_mended_one() {
+        let present = account("k", "a");
+        for keys in ["k", "new"] {
+            let known = Publisher { serial: 1000, ..account(keys, "a") };
+            assert_eq!(mended(Some(&present), &known).map(|account| account.serial), Some(999));
+        }
+    }
+
+    #[test]
+    fn a_longer_log_that_lacks_a_paid_folder_gets_it_back() {
+        let mut tables = Tables::default();
+        tables.publishers = tables.publishers.with(account("", "")).unwrap();
+        let paid = Publisher { serial: 4, ..account("k", "a") };
+        let known = KnownAccounts { as_of: (1, 10), accounts: vec![paid.clone()] };
+        assert_eq!(known.to_redo(&tables, (1, 20)), [paid]);
     }
 
     #[test]

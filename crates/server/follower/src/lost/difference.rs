@@ -1,0 +1,123 @@
+//! Compares the last state that an origin knows of with a restored catalogue.
+
+use std::collections::{HashMap, HashSet};
+use std::io;
+
+use ridgeline_catalogue::Catalogue;
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
+use ridgeline_proof::catalogue::{Entry, Head};
+use ridgeline_proof::{Branch, Hash, codec};
+
+use super::kept_entries;
+use super::last_state::{ChannelState, LastState, NameState, content_of};
+
+/// Gives what is to be made again, and the part of `last` that the `branch` lacks.
+pub(super) fn between(
+    mut last: LastState,
+    restored: &Catalogue,
+    branch: Branch,
+) -> io::Result<(LostChanges, LastState)> {
+    let known = last.known.get(&branch.era).copied();
+    let news_start = match known {
+        Some(head) if head.size < branch.catalogue.size && may_begin_with(restored, head)? => {
+            head.size
+        }
+        // If it is longer all the same, it has entries of a leader that were never committed.
+        Some(_) => branch.catalogue.size,
+        None => 0,
+    };
+    // Whether the restored entry at `position` came after what `era` had made of its name or channel.
+    let is_later = |position: u64, era: Option<u64>| position >= news_start && era <= Some(branch.era);
+    drop_acts_in(restored, branch, &mut last.acts)?;
+    let acted_on: HashSet<_> = last.acts.iter().filter_map(act_of).map(|(name, _)| name.id()).collect();
+
+    let mut lost = LostChanges::default();
+    let mut settled = HashSet::new();
+    let mut rebound = HashSet::new();
+    for read in kept_entries(restored, 0..branch.catalogue.size) {
+        let (position, entry) = read?;
+        if let Entry::Channel(moved) = &entry
+            && moved.from != moved.to
+            && is_later(position, last.channels.get(&moved.channel).map(|state| state.era))
+        {
+            let state = ChannelState { target: moved.to.clone(), era: branch.era };
+            last.channels.insert(moved.channel.clone(), state);
+        }
+        let Some((name, restored_fate)) = Fate::after(&entry) else { continue };
+        let id = name.id();
+        let state = last.names.get(&id);
+        if let Entry::Bind(binding) = &entry {
+            match state.and_then(|state| state.content) {
+                content @ Some(_) if content != content_of(binding) => rebound.insert(id),
+                _ => rebound.remove(&id),
+            };
+        }
+        let is_news = is_later(position, state.map(|state| state.era));
+        let fate = match state {
+            _ if is_news => restored_fate,
+            None => Fate::Gone,
+            Some(state) if state.fate == Fate::Unknown && state.era == branch.era => Fate::Gone,
+            Some(_) if rebound.contains(&id) => Fate::Unknown,
+            Some(state) => state.fate,
+        };
+        if fate == restored_fate {
+            settled.insert(id);
+        } else {
+            settled.remove(&id);
+        }
+        // Only a publish brings back a name that is gone.
+        if restored_fate != Fate::Gone && (fate != restored_fate || acted_on.contains(&id)) {
+            lost.names.insert(name.clone(), fate);
+        } else {
+            lost.names.remove(name);
+        }
+    }
+
+    last.names.retain(|id, _| !settled.contains(id));
+    for (name, _) in lost.names.iter().filter(|(_, fate)| **fate == Fate::Gone) {
+        let era = last.names.get(&name.id()).map_or(branch.era, |state| state.era);
+        last.names.insert(name.id(), NameState { fate: Fate::Gone, content: None, era });
+    }
+    let concerns_branch = |entry: &&Entry| match entry {
+        Entry::Hold { name, .. } | Entry::Revive { name, .. } => {
+            lost.names.get(name).is_some_and(|fate| *fate != Fate::Unknown)
+        }
+        _ => true,
+    };
+    let channels = last.channels.iter().map(|(name, state)| (name.clone(), state.target.clone()));
+    let lost = LostChanges {
+        reached: last.reached,
+        branch: branch.catalogue.size,
+        channels: channels.collect(),
+        has_all_channels: last.has_all_channels,
+        is_whole: last.has_all_channels && known.is_some(),
+        origins: last.origins.clone(),
+        acts: last.acts.iter().filter(concerns_branch).cloned().collect(),
+        names: lost.names,
+    };
+    Ok((lost, last))
+}
+
+/// Gaps may hide the answer. But there are none until delivery has resumed.
+fn may_begin_with(catalogue: &Catalogue, head: Head) -> io::Result<bool> {
+    let is_hidden = head.size > 0 && !catalogue.keeps(head.size - 1);
+    Ok(is_hidden || Head::of(&catalogue.frontier(head.size)?) == head)
+}
+
+/// Leaves the acts that the branch lacks. The same act may have been made twice in a second.
+fn drop_acts_in(restored: &Catalogue, branch: Branch, acts: &mut Vec<Entry>) -> io::Result<()> {
+    let hash = |entry: &Entry| Hash::of(&codec::encode(entry));
+    let mut counts = HashMap::<_, i64>::new();
+    for read in kept_entries(restored, 0..branch.catalogue.size) {
+        let (_, entry) = read?;
+        if act_of(&entry).is_some() {
+            *counts.entry(hash(&entry)).or_default() += 1;
+        }
+    }
+    acts.retain(|entry| {
+        let left = counts.entry(hash(entry)).or_default();
+        *left -= 1;
+        *left < 0
+    });
+    Ok(())
+}

@@ -1,0 +1,184 @@
+//! The latest state of names and channels that an origin knows of, over all the eras that it has followed.
+
+use std::collections::{BTreeMap, HashSet};
+use std::io;
+
+use ridgeline_catalogue::Catalogue;
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
+use ridgeline_proof::catalogue::{Entry, Head};
+use ridgeline_proof::{Binding, Label, Name, NameId};
+use serde::{Deserialize, Serialize};
+
+use super::{Checkpoint, kept_entries};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct LastState {
+    /// The last era, and the size of its catalogue.
+    pub reached: (u64, u64),
+    /// How far each era is known. A name that was bound there, and is not among `names`, is gone.
+    pub known: BTreeMap<u64, Head>,
+    pub names: BTreeMap<NameId, NameState>,
+    pub channels: BTreeMap<Name, ChannelState>,
+    /// Whether a channel that is not among those is known not to exist.
+    pub has_all_channels: bool,
+    pub origins: Vec<Label>,
+    /// See [`LostChanges::acts`].
+    pub acts: Vec<Entry>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct NameState {
+    /// [`Fate::Unknown`] if `era` may have published it again and deleted it.
+    pub fate: Fate,
+    /// See [`content_of`].
+    pub content: Option<[u8; 6]>,
+    /// The era that made it so.
+    pub era: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ChannelState {
+    pub target: Option<Name>,
+    /// The era that made it so.
+    pub era: u64,
+}
+
+/// Enough of a digest to notice that two histories have given one name different content.
+pub(super) fn content_of(binding: &Binding) -> Option<[u8; 6]> {
+    binding.digest.0.first_chunk().copied()
+}
+
+impl LastState {
+    pub const FORMAT: u8 = 1;
+
+    /// Sums up the catalogue of `era`, and the `earlier` state that this began without.
+    pub fn of(
+        catalogue: &Catalogue,
+        era: u64,
+        checkpoint: Option<Checkpoint>,
+        earlier: Option<Self>,
+    ) -> io::Result<Self> {
+        let size = catalogue.size();
+        let branch = checkpoint.as_ref().and_then(|checkpoint| checkpoint.branch);
+        let era_of = |position| match branch {
+            Some(branch) if position < branch.catalogue.size => branch.era,
+            _ => era,
+        };
+        let mut state = Self { reached: (era, size), ..Self::default() };
+        state.known.extend(branch.map(|branch| (branch.era, branch.catalogue)));
+        state.known.insert(era, catalogue.head());
+
+        let mut acts = BTreeMap::new();
+        for read in kept_entries(catalogue, 0..size) {
+            let (position, entry) = read?;
+            state.note_name(&entry, era_of(position));
+            if act_of(&entry).is_some() {
+                acts.insert(position, entry);
+            }
+        }
+        let kept_moves = checkpoint.iter().flat_map(|it| it.channels.values());
+        for (position, moved) in kept_moves.flat_map(|channel| &channel.moves) {
+            acts.insert(*position, Entry::Channel(moved.clone()));
+        }
+        state.has_all_channels =
+            checkpoint.as_ref().is_some_and(|it| it.size >= catalogue.compacted_size());
+        state.note_channels(&acts, checkpoint, era_of);
+        state.acts = acts.into_values().collect();
+        if let Some(earlier) = earlier {
+            state.take_over(earlier, catalogue.compaction().is_some());
+        }
+        Ok(state)
+    }
+
+    fn note_name(&mut self, entry: &Entry, era: u64) {
+        let Some((name, fate)) = Fate::after(entry) else { return };
+        let state = self.names.entry(name.id()).or_insert(NameState { fate, content: None, era });
+        // A name that is only signed again stays as it was.
+        if state.fate != fate {
+            *state = NameState { fate, era, ..*state };
+        }
+        if let Entry::Bind(binding) = entry {
+            state.content = content_of(binding);
+        }
+    }
+
+    /// The checkpoint says where channels were. Moves before it may be missing.
+    fn note_channels(
+        &mut self,
+        acts: &BTreeMap<u64, Entry>,
+        checkpoint: Option<Checkpoint>,
+        era_of: impl Fn(u64) -> u64,
+    ) {
+        let mut checked_size = 0;
+        if let Some(checkpoint) = checkpoint {
+            checked_size = checkpoint.size;
+            self.origins = checkpoint.origins;
+            for (name, channel) in checkpoint.channels {
+                let state = ChannelState { target: Some(channel.target), era: era_of(0) };
+                self.channels.insert(name, state);
+            }
+        }
+        for (&position, entry) in acts {
+            let Entry::Channel(moved) = entry else { continue };
+            let absent = ChannelState { target: None, era: 0 };
+            let state = self.channels.entry(moved.channel.clone()).or_insert(absent);
+            state.era = era_of(position);
+            if position >= checked_size {
+                state.target.clone_from(&moved.to);
+            }
+        }
+    }
+
+    /// The last era was itself behind, so its state is no news but for what it has changed. One that
+    /// `is_compacted` has delivered, so the operator has accepted what it has.
+    fn take_over(&mut self, earlier: Self, is_compacted: bool) {
+        let era = self.reached.0;
+        for (other_era, head) in earlier.known {
+            let known = self.known.entry(other_era).or_insert(head);
+            if head.size > known.size {
+                *known = head;
+            }
+        }
+        for (name, mut state) in earlier.names {
+            match self.names.get(&name) {
+                Some(own) if own.era == era || is_compacted => continue,
+                None if is_compacted && state.fate != Fate::Gone => {
+                    state = NameState { fate: Fate::Unknown, content: None, era };
+                }
+                _ => {}
+            }
+            self.names.insert(name, state);
+        }
+        if is_compacted {
+            return;
+        }
+        if earlier.has_all_channels {
+            self.channels.retain(|_, own| own.era == era);
+        }
+        for (channel, state) in earlier.channels {
+            if self.channels.get(&channel).is_none_or(|own| own.era != era) {
+                self.channels.insert(channel, state);
+            }
+        }
+        let own: HashSet<_> = self.acts.iter().filter_map(act_of).collect();
+        let mut acts = earlier.acts;
+        acts.retain(|entry| act_of(entry).is_some_and(|act| !own.contains(&act)));
+        self.acts.append(&mut acts);
+        self.acts.sort_by_key(|entry| act_of(entry).map(|(_, by)| by.unix_seconds));
+    }
+}
+
+/// Version 0.4 kept only the changes.
+impl From<LostChanges> for LastState {
+    fn from(lost: LostChanges) -> Self {
+        let era = lost.reached.0;
+        let name = |(name, fate): (Name, _)| (name.id(), NameState { fate, content: None, era });
+        let channel = |(channel, target)| (channel, ChannelState { target, era });
+        Self {
+            names: lost.names.into_iter().map(name).collect(),
+            channels: lost.channels.into_iter().map(channel).collect(),
+            has_all_channels: lost.has_all_channels,
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Histories are words: `+a` binds a, `*a` binds it to other content, `-a` retires it and `!a` deletes
+//! it. `>a` moves the channel to it.
+
+use bytes::Bytes;
+use ridgeline_proof::catalogue::compaction::{Gap, SignedCompaction};
+use ridgeline_proof::catalogue::{Act, ChannelMove};
+use ridgeline_proof::testing::{TestKey, name, operator, replica, secret};
+use ridgeline_proof::{ChannelRow, Name, Tables, codec};
+use tempfile::TempDir;
+
+use super::*;
+
+const CHANNEL: &str = "/s/stable";
+
+fn entry(word: &str) -> Entry {
+    let text = format!("/s/{}", &word[1..]);
+    let bind = |bytes| Entry::Bind((*TestKey::new("s", 0).sign_file(&text, bytes).file).clone());
+    let by = Act { key: None, unix_seconds: 0 };
+    match &word[..1] {
+        "+" => bind(b"one"),
+        "*" => bind(b"two"),
+        "-" => Entry::Hold { name: name(&text), by },
+        "!" => Entry::Retire(name(&text)),
+        _ => Entry::Channel(ChannelMove { channel: name(CHANNEL), from: None, to: Some(name(&text)), by }),
+    }
+}
+
+struct Origin {
+    folder: TempDir,
+    catalogue: Catalogue,
+    tables: Tables,
+    era: u64,
+    branch: Option<Branch>,
+}
+
+impl Origin {
+    fn after(history: &str) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let catalogue = Catalogue::open(&folder.path().join("catalogue")).unwrap();
+        let mut origin = Self { folder, catalogue, tables: Tables::default(), era: 1, branch: None };
+        origin.save_checkpoint();
+        origin.follow(history);
+        origin
+    }
+
+    fn follow(&mut self, history: &str) {
+        for entry in history.split_whitespace().map(entry) {
+            self.catalogue.append(&[Bytes::from(codec::encode(&entry))]).unwrap();
+            if let Entry::Channel(ChannelMove { channel, to: Some(release), .. }) = entry {
+                let row = ChannelRow { channel, release };
+                self.tables.channels = self.tables.channels.with(row).unwrap();
+            }
+        }
+    }
+
+    fn save_checkpoint(&self) {
+        let checkpoint = Checkpoint::new(self.era, self.branch, self.catalogue.size(), &self.tables);
+        checkpoint.save(self.folder.path(), &self.catalogue).unwrap();
+    }
+
+    fn compact(&mut self, gap: Gap) {
+        self.save_checkpoint();
+        let head = self.catalogue.head();
+        let signer = (&secret("registry-0"), operator().sign(&replica(0)));
+        let signed = SignedCompaction::sign(signer, self.era, head.size, vec![gap]);
+        let compaction = signed.check(&operator().public()).unwrap();
+        let next = self.catalogue.successor(Some(&compaction)).unwrap();
+        let (positions, gaps) = next.next_page(head.size);
+        let sparse = self.catalogue.sparse_page(positions, &gaps, head.size).unwrap();
+        next.append_sparse(&sparse.page, &sparse.subtrees, &head).unwrap().unwrap();
+        self.catalogue = next;
+    }
+
+    /// Restores a backup of `era`, and describes what that has lost.
+    fn restore(&mut self, era: u64, backup: &str) -> String {
+        let folder = self.folder.path().to_owned();
+        keep(&folder, &self.catalogue, self.era).unwrap();
+        self.era = self.era.max(era) + 1;
+        self.catalogue = Catalogue::open(&folder.join(self.era.to_string())).unwrap();
+        self.tables = Tables::default();
+        self.follow(backup);
+        let branch = Branch { era, sequence: 0, catalogue: self.catalogue.head() };
+        self.branch = Some(branch);
+        compare(&folder, &self.catalogue, self.era, branch).unwrap();
+        self.save_checkpoint();
+
+        let lost = read_lost_changes(&path(&folder, self.era)).unwrap();
+        let Some(lost) = lost.filter(|lost| lost.is_whole) else { return "cannot tell".into() };
+        let short = |name: &Name| name.as_str()[3..].to_owned();
+        let names = lost.names.iter().map(|(name, fate)| format!("{}:{fate:?}", short(name)));
+        let targets = lost.channels.values().flatten().map(|target| format!(">{}", short(target)));
+        Vec::from_iter(names.chain(targets)).join(" ")
+    }
+}
+
+#[test]
+fn what_a_compaction_has_dropped_is_found_all_the_same() {
+    let backup = "+a -a +b >b";
+    let mut origin = Origin::after(&format!("{backup} >a !b +a"));
+    origin.compact(0..6);
+    assert_eq!(origin.restore(1, backup), "a:Live b:Gone >a");
+    assert_eq!(origin.restore(1, backup), "a:Live b:Gone >a");
+}
+
+#[test]
+fn a_longer_catalogue_is_later_only_if_it_begins_with_the_known_one() {
+    let known = "+a +b >a -b";
+    assert_eq!(Origin::after(known).restore(1, "+a +b >a -b +b >b +c"), ">b");
+    assert_eq!(Origin::after(known).restore(1, "+a +b >b -a +c"), "a:Live b:Held c:Gone >a");
+}
+
+#[test]
+fn a_name_that_one_restore_lost_is_not_taken_for_deleted_by_the_next() {
+    let mut origin = Origin::after("+a +b +c +d !c -d");
+    assert_eq!(origin.restore(1, "+a"), "");
+    assert_eq!(origin.restore(1, "+a +b +c +d"), "c:Gone d:Held");
+}
+
+#[test]
+fn a_name_that_may_have_been_deleted_or_has_other_content_is_in_doubt() {
+    let mut origin = Origin::after("+a +b +c");
+    origin.restore(1, "+a");
+    origin.follow("+b !b *c");
+    origin.compact(1..3);
+    assert_eq!(origin.restore(1, "+a +b +c"), "b:Unknown c:Unknown");
+}
+
+#[test]
+fn signing_a_name_again_does_not_overrule_its_lost_retire() {
+    let mut origin = Origin::after("+a -a");
+    origin.restore(1, "+a");
+    origin.follow("+a");
+    assert_eq!(origin.restore(1, "+a"), "a:Held");
+}
+
+#[test]
+fn after_a_discard_a_later_backup_is_taken_as_it_is() {
+    let mut origin = Origin::after("+a >a +b >b -a");
+    origin.restore(1, "+a >a");
+    discard(origin.folder.path(), origin.era).unwrap();
+    assert_eq!(origin.restore(1, "+a >a +b >b -a"), ">b");
+}
+
+#[test]
+fn an_origin_that_lacks_the_backups_era_or_its_channels_vouches_for_nothing() {
+    assert_eq!(Origin::after("+a").restore(2, "+a"), "cannot tell");
+    let mut origin = Origin::after("+a");
+    fs::remove_file(origin.folder.path().join("checkpoint")).unwrap();
+    assert_eq!(origin.restore(1, "+a"), "cannot tell");
+}
+
+#[test]
+fn changes_that_version_0_4_has_kept_outlast_the_next_restore() {
+    let mut origin = Origin::after("+a");
+    origin.restore(1, "+a");
+    fs::remove_file(unapplied_path(origin.folder.path(), 2)).unwrap();
+    let first = ((1_u64, 2_u64), 1_u64, vec![("/s/a", false)], Vec::<()>::new(), true);
+    state_file::write(&path(origin.folder.path(), 2), 1, &first).unwrap();
+    assert_eq!(origin.restore(1, "+a"), "a:Held");
+}

@@ -1,0 +1,111 @@
+//! A restore accounts for every difference from the last state, or delivery does not resume.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use ridgeline_overlay::local::Tweak;
+
+use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
+use crate::common::{Overlay, eventually};
+
+/// Has the origins drop every entry that is overtaken.
+fn compact(overlay: &Overlay) {
+    fs::create_dir(overlay.path("many")).unwrap();
+    (0..700).for_each(|at| fs::write(overlay.path(&format!("many/{at}")), "x").unwrap());
+    overlay.line("publish many /studio/many").succeeds();
+    overlay.line("retire /studio/many --now").succeeds();
+    for id in ORIGINS {
+        eventually("it compacts", || overlay.metrics(id).unwrap().sum("follower_compactions") > 0.0);
+    }
+}
+
+#[test]
+fn an_undo_a_purge_and_a_rollback_outlast_a_compaction_and_a_restore() {
+    let mut overlay = start();
+    ["good", "bad"].into_iter().for_each(|build| overlay.build(build));
+    for step in [
+        "publish good /studio/1 --channel /studio/stable",
+        "publish bad /studio/2 --channel /studio/stable",
+        "publish good/game /studio/back",
+        "retire /studio/back",
+        "registry backup backup",
+        "retire /studio/back --undo",
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "retire /studio/2 --now",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    compact(&overlay);
+    let state = |overlay: &Overlay| (overlay.names("--all"), overlay.names("--held"));
+    let before = state(&overlay);
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    restore(&mut overlay, "backup");
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    overlay.line("registry redo").succeeds();
+    assert_eq!(state(&overlay), before);
+    assert_eq!(overlay.installed("/studio/stable"), "good");
+}
+
+#[test]
+fn no_hold_ends_before_the_redo() {
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+    });
+    overlay.publish("/studio/back", b"back");
+    for step in ["retire /studio/back", "registry backup backup", "retire /studio/back --undo"] {
+        overlay.line(step).succeeds();
+    }
+    await_trees(&overlay, 1.0);
+    for id in ORIGINS {
+        await_index(&overlay, id);
+        overlay.tweak(&Tweak::settings(id, "origin.hold_seconds = 1")).unwrap();
+        overlay.revive(id);
+    }
+    restore_with_origins(&mut overlay, "backup");
+    // Several holds. Too short a pause only hides the bug.
+    sleep(Duration::from_secs(5));
+    overlay.line("registry redo").succeeds();
+    eventually("it is served", || overlay.get("/studio/back", &[]).is_ok());
+    assert_eq!(overlay.names("/studio"), ["/studio/back"]);
+}
+
+#[test]
+fn origins_that_remember_nothing_do_not_resume_delivery() {
+    let mut overlay = start();
+    overlay.line("registry backup backup").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.wipe(id));
+    restore(&mut overlay, "backup");
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    let said = overlay.line("registry redo").fails_with(1);
+    assert!(said.contains("too few origins remember") && said.contains("still waits"), "{said}");
+    overlay.line("registry redo --force").succeeds();
+}
+
+#[test]
+fn origins_that_were_added_since_the_backup_are_heard() {
+    let mut overlay = start();
+    overlay.publish("/studio/withdrawn", b"withdrawn");
+    overlay.line("registry backup backup").succeeds();
+    let added = ["origin-3", "origin-4"];
+    for id in added {
+        overlay.add_node(id, "--role origin --region region-0 --group main");
+    }
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line("retire /studio/withdrawn").succeeds();
+    added.iter().for_each(|id| await_index(&overlay, id));
+    restore(&mut overlay, "backup");
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/withdrawn"]);
+}
+
+#[test]
+fn a_recovery_pauses_expiries() {
+    let mut overlay = start();
+    overlay.line("expire /studio/replays --after 1d").succeeds();
+    overlay.kill("registry-0").unwrap();
+    overlay.line("registry recover cluster/nodes/registry-0/node.toml --force").succeeds();
+    overlay.revive("registry-0");
+    assert_eq!(overlay.line("expire /studio/replays").succeeds()["expiries"][0]["paused"], true);
+}
