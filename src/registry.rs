@@ -88,7 +88,9 @@ pub fn failed(error: impl Into<Error>) -> anyhow::Error {
             Exit::NotFound
         }
         Error::Refused(KeyRevoked(_)) => Exit::Revoked,
-        Error::Unavailable { .. } => Exit::Unavailable,
+        Error::Unavailable { .. } | Error::Refused(Refusal::GroupNotCopied { .. }) => {
+            Exit::Unavailable
+        }
         _ => Exit::Other,
     };
     exit.because(error)

@@ -67,6 +67,16 @@ impl fmt::Display for SeatsUnchanged {
     }
 }
 
+/// The context of an error that may pass, though the registry has answered.
+#[derive(Debug)]
+struct GroupStays;
+
+impl fmt::Display for GroupStays {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the group stays")
+    }
+}
+
 /// Commits the changes, or writes them to the outbox if the config file names one.
 pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let config = context.config()?;
@@ -131,6 +141,9 @@ impl Parcel {
                 }
                 Err(Error::Refused(refusal)) if matches!(change, Change::OfferSeating(_)) => {
                     refused_seating.get_or_insert(refusal);
+                }
+                Err(error @ Error::Refused(Refusal::GroupNotCopied { .. })) => {
+                    return Err(crate::registry::failed(error).context(GroupStays));
                 }
                 Err(error) => return Err(crate::registry::failed(error)),
             }

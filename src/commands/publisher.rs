@@ -149,21 +149,6 @@ fn set(
     let paywall = asked.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
     asked.check(paywall.as_ref(), tables.as_ref(), context)?;
     let changes_paywall = paywall.as_ref() != old_paywall;
-    let raises_quota = old.is_some_and(|old| {
-        quota_bytes > Some(old.quota_bytes) || quota_names > Some(old.quota_names)
-    });
-    if raises_quota || changes_paywall && tables.is_some() {
-        let client = registry::as_operator(context.config()?)?;
-        let awaited = match context.block_on(async { Ok(client.awaited_origins().await) })? {
-            Err(Error::Refused(Refusal::NotUpgraded)) if !changes_paywall => Vec::new(),
-            awaited => awaited.map_err(failed)?,
-        };
-        ensure!(
-            awaited.is_empty(),
-            "run `ridgeline registry redo` first, or it would put back the quotas and ticket keys \
-             from before the restore"
-        );
-    }
     for group in spread.groups() {
         choose_group(context, tables.as_ref(), Some(group.clone()))?;
     }
@@ -196,6 +181,9 @@ fn set(
             check_nodes_upgraded(tables)?;
         }
         pool.check_copied(old, tables, context)?;
+        if account.must_follow_redo(old) {
+            check_redone(context)?;
+        }
     }
     let root = context.config()?.root_key()?;
     let mut deleted = Vec::new();
@@ -225,6 +213,16 @@ fn set(
         ),
         json!({"publisher": account, "parcel": delivery.parcel, "deleted_deltas": deleted}),
     ))
+}
+
+/// The registry cannot tell this command from the redo, since both hold the root key.
+fn check_redone(context: &Context) -> Result<()> {
+    let client = registry::as_operator(context.config()?)?;
+    match context.block_on(async { Ok(client.awaited_origins().await) })? {
+        Ok(awaited) if !awaited.is_empty() => Err(failed(Refusal::AwaitsRedo)),
+        Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => Ok(()),
+        Err(error) => Err(failed(error)),
+    }
 }
 
 async fn list(context: &Context) -> Result<Report> {

@@ -10,7 +10,7 @@ use ridgeline_control::Identity;
 use ridgeline_proof::{Label, Member, PublicKey, SignedSeating};
 use ridgeline_registry_client::{Refusal, RegistryClient};
 
-use super::{Change, Parcel, number};
+use super::{Change, GroupStays, Parcel, number};
 use crate::exit::Exit;
 
 /// The files, and what has become of them.
@@ -62,9 +62,14 @@ impl<'a> Outbox<'a> {
         let serials = Serials::of(oldest_first, identity.anchor());
         let is_due = |change: &Change| is_due(record_in(change, identity.anchor()).as_ref());
         let mut client = None::<(Vec<SocketAddr>, RegistryClient)>;
+        let mut stalled = None;
         for ((path, parcel), replicas) in parcels.iter().zip(replicas_for_each(parcels)) {
+            // These need no witnesses, and may expel those that the others wait for.
+            let changes_nodes = parcel.changes.iter().all(is_about_nodes);
+            let is_in_vain = unreachable.as_ref() == Some(&replicas)
+                || stalled.as_ref() == Some(&replicas) && !changes_nodes;
             // Witnesses take a revocation without the registry.
-            if unreachable.as_ref() == Some(&replicas) && parcel.witnesses.is_empty() {
+            if is_in_vain && parcel.witnesses.is_empty() {
                 continue;
             }
             client.take_if(|(reaches, _)| *reaches != replicas);
@@ -76,7 +81,12 @@ impl<'a> Outbox<'a> {
             {
                 Ok(count) => *changes += count,
                 Err(error) => {
-                    *unreachable = (Exit::of(&error) == Exit::Unavailable).then_some(replicas);
+                    if Exit::of(&error) == Exit::Unavailable && !error.is::<GroupStays>() {
+                        stalled = Some(replicas.clone());
+                        if changes_nodes {
+                            *unreachable = Some(replicas);
+                        }
+                    }
                     failures.push(error.context(format!("cannot deliver {}", path.display())));
                 }
             }
@@ -99,6 +109,10 @@ impl<'a> Outbox<'a> {
         Err(exit
             .because(anyhow!("{causes}Committed {changes} changes from the other files{rest}.")))
     }
+}
+
+fn is_about_nodes(change: &Change) -> bool {
+    matches!(change, Change::SetMember(_) | Change::OfferSeating(_))
 }
 
 fn record_in(change: &Change, anchor: &PublicKey) -> Option<Member> {

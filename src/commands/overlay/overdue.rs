@@ -10,7 +10,7 @@ use ridgeline_overlay::{Departure, Operator};
 use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::RegistryClient;
 
-use super::guard::look;
+use super::guard::{look, stores_nothing};
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::excerpt;
@@ -37,12 +37,8 @@ impl Held {
         let (leaving, staying): (Vec<_>, Vec<_>) = admitted.partition(is_leaving);
         let (mut held, mut hazards) = (Vec::new(), HashMap::new());
         for origin in leaving {
-            let is_used = tables
-                .publishers
-                .rows()
-                .any(|it| origin.group.iter().any(|group| it.groups().contains(group)));
             // One hazard holds back a whole group, so that it is waited for only once.
-            if is_used && !hazards.contains_key(&origin.group) {
+            if !hazards.contains_key(&origin.group) && !stores_nothing(&origin, &tables, context) {
                 let found = look(Departure::Expel, &origin, &staying, context)?;
                 hazards.extend(found.map(|why| (origin.group.clone(), why)));
             }

@@ -96,10 +96,11 @@ impl Roster {
         members
     }
 
-    /// Whether `node` is an origin of a group that no publisher uses.
-    pub fn stores_nothing(&self, node: &Member) -> bool {
-        let (Some(tables), Some(group)) = (&self.tables, &node.group) else { return false };
-        tables.publishers.rows().all(|account| !account.groups().contains(group))
+    /// Whether `node` is an origin of a group that no publisher needs.
+    pub fn stores_nothing(&self, node: &Member, context: &Context) -> bool {
+        self.tables
+            .as_ref()
+            .is_some_and(|tables| super::guard::stores_nothing(node, tables, context))
     }
 
     /// A node's latest record or row.

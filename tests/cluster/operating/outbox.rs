@@ -8,11 +8,44 @@ use ridgeline_config::file;
 use super::start;
 use crate::common::{Outcome, Overlay, eventually, text};
 
-fn submit_all(overlay: &Overlay) -> Outcome {
-    let files = file::list(&overlay.path("cluster/outbox")).unwrap();
-    let mut words = vec!["overlay", "submit", "--as", "cluster/nodes/core-0/node.toml"];
-    words.extend(files.iter().map(|path| text(path)));
-    overlay.ridgeline(&words)
+impl Overlay {
+    pub fn submit_all(&self) -> Outcome {
+        self.submit_all_with(&[])
+    }
+
+    fn submit_all_with(&self, options: &[&str]) -> Outcome {
+        let files = file::list(&self.path("cluster/outbox")).unwrap();
+        let mut words = vec!["overlay", "submit", "--as", "cluster/nodes/core-0/node.toml"];
+        words.extend(files.iter().map(|path| text(path)));
+        self.ridgeline(&[&words, options].concat())
+    }
+}
+
+#[test]
+fn dead_witnesses_are_expelled_behind_a_revocation_that_waits_for_them() {
+    let mut overlay = start([3, 7, 1, 1]);
+    let seating = overlay.config().seating().unwrap().unwrap();
+    let gone = Vec::from_iter(seating.origins.iter().skip(1).map(|it| it.seat.id.as_str()));
+    gone.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.take_the_root_key_offline();
+    overlay.revoke_key();
+    for id in &gone {
+        overlay.line(&format!("overlay expel {id} --force")).succeeds();
+    }
+    overlay.line(&format!("overlay stopped {}", gone.join(" "))).succeeds();
+    overlay.submit_all_with(&["--force"]).fails_with(5);
+    overlay.submit_all_with(&["--force"]).succeeds();
+}
+
+#[test]
+fn an_account_that_a_redo_would_overwrite_waits_for_it() {
+    let mut overlay = start([1, 1, 1, 1]);
+    overlay.line("registry backup backup").succeeds();
+    overlay.kill("origin-0").unwrap();
+    overlay.restore_registry();
+    overlay.take_the_root_key_offline();
+    overlay.line("publisher set studio --quota-bytes 99TB --quota-names 9").succeeds();
+    assert!(overlay.submit_all().fails_with(1).contains("registry redo"));
 }
 
 #[test]
@@ -28,7 +61,7 @@ fn a_revocation_is_delivered_behind_a_file_whose_replicas_are_gone() {
     fs::write(oldest, parcel.replace(&present.to_string(), &format!("127.0.0.1:{gone}"))).unwrap();
 
     overlay.revoke_key();
-    assert_eq!(submit_all(&overlay).succeeds()["changes"], 2);
+    assert_eq!(overlay.submit_all().succeeds()["changes"], 2);
     eventually("the key is refused", || overlay.curl("edge-0", "/studio/a", &[]).0 == 410);
 }
 
@@ -68,12 +101,12 @@ fn changes_that_later_ones_replaced_can_be_submitted_again() {
     for change in ["overlay drain edge-0", "overlay resume edge-0", &revoke] {
         overlay.line(change).succeeds();
     }
-    submit_all(&overlay).succeeds();
-    submit_all(&overlay).succeeds();
+    overlay.submit_all().succeeds();
+    overlay.submit_all().succeeds();
 
     // Without the file that replaced it, it cannot be told from a change that never took effect.
     fs::remove_file(overlay.path("cluster/outbox/000003.toml")).unwrap();
-    assert!(submit_all(&overlay).fails_with(1).contains("higher serial"));
+    assert!(overlay.submit_all().fails_with(1).contains("higher serial"));
 }
 
 #[test]
@@ -87,7 +120,7 @@ fn a_change_is_not_passed_over_for_an_earlier_file_with_a_higher_serial() {
     }
     let file = |number| overlay.path(&format!("cluster/outbox/00000{number}.toml"));
     fs::rename(file(1), file(3)).unwrap();
-    assert!(submit_all(&overlay).fails_with(1).contains("000003.toml"));
+    assert!(overlay.submit_all().fails_with(1).contains("000003.toml"));
 }
 
 #[test]
@@ -100,7 +133,7 @@ fn an_offline_folder_from_a_backup_expels_a_node_that_has_changed_since() {
     fs::write(record, backup).unwrap();
     overlay.take_the_root_key_offline();
     overlay.line("overlay expel core-0 --force").succeeds();
-    submit_all(&overlay).succeeds();
+    overlay.submit_all().succeeds();
     let is_leased = || overlay.metrics("core-0").unwrap().sum("follower_leased") > 0.0;
     eventually("its lease lapses", || !is_leased());
 }
@@ -115,7 +148,7 @@ fn an_offline_folder_from_a_backup_readmits_no_expelled_node() {
     overlay.take_the_root_key_offline();
     overlay.line("overlay drain edge-0").succeeds();
     overlay.line("overlay resume edge-0").succeeds();
-    assert!(submit_all(&overlay).fails_with(1).contains("Committed 0 changes"));
+    assert!(overlay.submit_all().fails_with(1).contains("Committed 0 changes"));
 }
 
 #[test]
@@ -127,7 +160,7 @@ fn no_origin_is_admitted_by_an_old_file_if_a_later_one_expels_it() {
     overlay.line("overlay expel stolen --force").succeeds();
     // So no origin could show that it is whole.
     overlay.kill("origin-0").unwrap();
-    assert_eq!(submit_all(&overlay).succeeds()["changes"], 1);
+    assert_eq!(overlay.submit_all().succeeds()["changes"], 1);
 }
 
 #[test]
@@ -143,7 +176,7 @@ fn an_origin_whose_expulsion_is_held_back_still_loses_its_replaced_key() {
     overlay.take_the_root_key_offline();
     overlay.line("overlay rotate origin-0 --force").succeeds();
     overlay.line("overlay expel origin-0 --force").succeeds();
-    submit_all(&overlay).fails_with(5);
+    overlay.submit_all().fails_with(5);
     let after = origin();
     assert!(!after.is_expelled() && after.key != before.key, "{after:?}");
 }

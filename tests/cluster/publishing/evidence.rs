@@ -34,7 +34,7 @@ impl Overlay {
     }
 
     /// From the file `backup`.
-    pub(super) fn restore_registry(&mut self) {
+    pub fn restore_registry(&mut self) {
         self.wipe("registry-0");
         let file = self.node("registry-0").unwrap().command[2].clone();
         self.ridgeline(&["registry", "restore", "backup", &file]).succeeds();

@@ -213,10 +213,33 @@ fn origins_stay_in_service_while_names_are_handed_over() {
     });
 }
 
-/// With the root key offline, the command cannot ask the heir first.
 #[test]
-fn a_group_that_is_removed_too_early_deletes_nothing_that_its_heir_lacks() {
+fn a_removal_that_was_signed_offline_waits_for_the_heir_and_then_stays() {
     let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.set_full(&B, true);
+    overlay.take_the_root_key_offline();
+    let drain =
+        "publisher set studio --group main --quota-bytes 1GB --quota-names 99 --drain-group main=b";
+    overlay.line(drain).succeeds();
+    overlay.line(&format!("{drain} --remove-group main")).succeeds();
+    overlay.line("key add studio").succeeds();
+    let said = overlay.submit_all().fails_with(5);
+    assert!(said.contains("the group stays") && said.contains("Committed 2"), "{said}");
+    assert_eq!(overlay.get("/studio/game", &[]).unwrap(), b"game");
+
+    overlay.set_full(&B, false);
+    overlay.settle(&B, 1);
+    overlay.submit_all().succeeds();
+    overlay.line(drain).succeeds();
+    assert!(overlay.submit_all().fails_with(1).contains("--remove-group"));
+}
+
+/// As under a leader of version 0.4, which does not ask the heir.
+fn with_a_group_removed_too_early() -> Overlay {
+    let mut overlay = three_groups();
+    overlay.tweak(&Tweak::env("registry-0", "RIDGELINE_LAB", "heir-is-not-asked")).unwrap();
+    overlay.revive("registry-0");
     overlay.publish("/studio/game", b"game");
     overlay.publish_replays(0..3);
     overlay.settle_groups(4);
@@ -237,11 +260,28 @@ fn a_group_that_is_removed_too_early_deletes_nothing_that_its_heir_lacks() {
         registry.set_publisher(root.sign(&forgetful)).await.unwrap_err();
         registry.set_publisher(root.sign(&account)).await.unwrap();
     });
+    overlay
+}
+
+#[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
+fn a_group_that_is_removed_too_early_deletes_nothing_that_its_heir_lacks() {
+    let mut overlay = with_a_group_removed_too_early();
     std::thread::sleep(2 * TIME_TO_COLLECT);
     assert_eq!(overlay.trees_by_group(), [4, 0, 0]);
     overlay.set_full(&B, false);
     overlay.settle(&ORIGINS, 0);
     overlay.assert_replays(0..3);
+}
+
+#[test]
+#[cfg_attr(not(feature = "planted-bugs"), ignore = "needs the feature planted-bugs")]
+fn the_last_origin_of_a_group_that_is_removed_too_early_is_not_expelled() {
+    let overlay = with_a_group_removed_too_early();
+    for id in &ORIGINS[1..] {
+        overlay.line(&format!("overlay expel {id} --force")).succeeds();
+    }
+    overlay.line("overlay expel origin-0").fails_with(1);
 }
 
 #[test]

@@ -66,6 +66,12 @@ impl Pool {
         self.handover_of(group).is_some_and(|handover| handover.is_done)
     }
 
+    /// Each group that is removed, with the one that has its names now.
+    pub fn removals(&self) -> impl Iterator<Item = (&Label, &Label)> {
+        let done = self.handovers.iter().filter(|handover| handover.is_done);
+        done.filter_map(|handover| Some((&handover.from, self.heirs(&handover.from).last()?)))
+    }
+
     /// The heir of a group, that one's heir, and so on.
     pub fn heirs<'a>(&'a self, mut group: &'a Label) -> impl Iterator<Item = &'a Label> {
         self.handovers.iter().filter_map(move |handover| {

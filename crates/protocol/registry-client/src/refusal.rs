@@ -206,7 +206,8 @@ pub enum Refusal {
     )]
     RolloutOpen { channel: Name, release: Name },
     #[error(
-        "{0} has names, so repeat each earlier --add-group, and each --drain-group in its order"
+        "{0} has names, so repeat each earlier --add-group and --remove-group, and each --drain-group \
+         in its order"
     )]
     GroupLeftOut(Label),
     #[error(
@@ -226,6 +227,15 @@ pub enum Refusal {
          pass --allow-kind-change"
     )]
     OtherGame { channel: Name, from: Name, to: Name },
+    #[error(
+        "most origins of {heir} have yet to show that they have copied {group}; try again later"
+    )]
+    GroupNotCopied { group: Label, heir: Label },
+    #[error(
+        "run `ridgeline registry redo` first, or it would put back the quotas and ticket keys from \
+         before the restore"
+    )]
+    AwaitsRedo,
 }
 
 impl Refusal {

@@ -9,10 +9,10 @@ use std::convert::Infallible;
 use std::io;
 
 use futures_util::future::join_all;
-use ridgeline_control::{LinkError, Purpose, dial, within};
+use ridgeline_control::{Link, LinkError, Purpose, dial, within};
 use ridgeline_follower::View;
 use ridgeline_proof::{Label, Member, Tables, lab};
-use ridgeline_upload::{Fetch, Reply, Success};
+use ridgeline_upload::{Fetch, Reply, Request, Success};
 use tokio::time::sleep;
 
 use crate::Replica;
@@ -92,6 +92,19 @@ pub async fn uncopied(replica: &Replica, publisher: Label, from: Label) -> Reply
         && !known.given_up.contains(&publisher)
         && (summary.missing.whole_entries(summary.cursor.size) >= size || copies_nothing());
     Ok(Success::Uncopied(if is_whole { 0 } else { summary.missing.lacking().max(1) as u64 }))
+}
+
+/// Answers the registry's leader, which asks that before it lets a group be removed.
+pub async fn serve_leader(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
+    let known = replica.follower.view().zip(link.peer().member());
+    if !known.is_some_and(|(view, peer)| view.tables.admits(peer)) {
+        return Err(LinkError::Stranger);
+    }
+    link.take_only_short_frames();
+    let Request::Inherited { publisher, from } = within(PEER_TIME_MAX, link.recv()).await? else {
+        return Err(LinkError::Malformed);
+    };
+    within(PEER_TIME_MAX, link.send(&uncopied(replica, publisher, from).await)).await
 }
 
 fn copies_nothing() -> bool {

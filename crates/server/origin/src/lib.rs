@@ -163,6 +163,9 @@ impl Origin {
         let served = match (link.purpose(), link.peer().clone()) {
             (Purpose::Upload, Peer::Publisher(key)) => session::serve(replica, link, key).await,
             (Purpose::Upload, Peer::Operator) => session::serve_operator(replica, link).await,
+            (Purpose::Upload, Peer::Node(peer)) if peer.role == Role::Registry => {
+                handovers::serve_leader(replica, link).await
+            }
             (Purpose::Repair, Peer::Node(peer)) => supply::serve(replica, link, &peer).await,
             _ => Err(LinkError::Stranger),
         };

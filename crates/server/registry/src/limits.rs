@@ -288,6 +288,9 @@ pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 /// How often those sums are saved while they change. A crash loses the rest, on this replica.
 pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
 
+/// How long an origin has to say whether it has copied a group. It first waits 3 s for its repairs.
+pub const HEIR_PATIENCE: Duration = Duration::from_secs(6);
+
 /// Rows in one page of a new replica's copy of those sums.
 pub const SERVED_PAGE_ROWS: usize = 1024;
 

@@ -131,6 +131,15 @@ impl KnownAccounts {
     }
 }
 
+impl Publisher {
+    /// Whether a redo could take back what this changes of the restored account.
+    pub fn must_follow_redo(&self, restored: &Self) -> bool {
+        self.paywall != restored.paywall
+            || self.quota_bytes > restored.quota_bytes
+            || self.quota_names > restored.quota_names
+    }
+}
+
 /// `None` if the `present` account has lost nothing.
 fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
     let Some(present) = present else {

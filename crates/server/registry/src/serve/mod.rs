@@ -1,5 +1,6 @@
 //! The two ports: members on `control`, and anyone with a credential on `publish`.
 
+mod accounts;
 mod backlog;
 mod changes;
 mod checks;

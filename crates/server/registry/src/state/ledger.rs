@@ -186,7 +186,7 @@ impl Ledger {
         }
     }
 
-    /// For a state from a backup. An expiry may have been lengthened or removed since that was taken,
+    /// For the state that an era begins from. An expiry may have been lengthened or removed since,
     /// and would then retire what its owner meant to keep.
     pub(crate) fn pause_expiries(&mut self) {
         if self.level() >= 2 {
@@ -203,13 +203,18 @@ impl Ledger {
     pub(super) fn set_publisher(&mut self, account: Publisher) -> Result<(), Refusal> {
         let name = account.name.clone();
         let Balance { live, held, .. } = self.balance(&name);
+        let keeps_groups = |old: &Publisher| {
+            let is_still_removed = |(group, _)| account.pool.is_removed(group);
+            account.pool.continues(&old.pool)
+                && (self.level() < 3 || old.pool.removals().all(is_still_removed))
+        };
         match self.tables.publishers.get(&name) {
             Some(old) if *old == account => Ok(()),
             Some(old) if old.serial >= account.serial => {
                 Err(Refusal::OldSerial { id: name, serial: old.serial })
             }
             _ if !account.pool.is_well_formed() => Err(Refusal::Malformed),
-            Some(old) if !account.pool.continues(&old.pool) && (live + held).names > 0 => {
+            Some(old) if !keeps_groups(old) && (live + held).names > 0 => {
                 Err(Refusal::GroupLeftOut(name))
             }
             Some(old) if old.group != account.group && (live + held).names > 0 => {
