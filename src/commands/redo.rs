@@ -37,7 +37,11 @@ pub struct Args {
 }
 
 pub fn run(args: &Args, context: &Context) -> Result<Report> {
+    // It must hear the origins first, so nothing of it could wait in an outbox.
     let operator = registry::as_operator(context.config()?)?;
+    if !args.dry_run {
+        operator.check_may_change().map_err(failed)?;
+    }
     context.block_on(redo(args, &operator, &context.config()?.root_key()?))
 }
 
@@ -136,6 +140,7 @@ async fn changes_to_redo(
 ) -> Result<(Option<LostChanges>, Vec<String>)> {
     let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
     told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.is_whole)));
+    accord.keep_shared_acts(&mut told);
     let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =
         async |lost: &LostChanges| Redo::run(operator, lost, true).await.map_err(retire::failed);

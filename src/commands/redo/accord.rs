@@ -3,8 +3,11 @@
 //! The one that had got furthest knows most, but a stolen one can claim that. So the next furthest must
 //! call for the same changes. One of the two is then the furthest honest origin.
 
+use std::collections::HashSet;
+
 use anyhow::{Context as _, Result, anyhow};
-use ridgeline_proof::{Label, Role, Tables};
+use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::{Label, Role, Tables, codec};
 
 use crate::exit::Exit;
 use crate::output::excerpt;
@@ -31,6 +34,15 @@ impl Accord {
         match self {
             Self::Trusted(_) | Self::Sole => 1,
             Self::FurthestTwo => 2,
+        }
+    }
+
+    /// Leaves the furthest origin, which comes last, only those acts that some other has told too.
+    pub(super) fn keep_shared_acts(&self, told: &mut [(Label, Option<LostChanges>)]) {
+        if let (Self::FurthestTwo, [others @ .., (_, Some(furthest))]) = (self, told) {
+            let others = others.iter().flat_map(|(_, lost)| lost).flat_map(|lost| &lost.acts);
+            let shared: HashSet<_> = others.map(codec::encode).collect();
+            furthest.acts.retain(|entry| shared.contains(&codec::encode(entry)));
         }
     }
 

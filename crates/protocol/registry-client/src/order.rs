@@ -1,7 +1,8 @@
 //! Orders: changes that carry their author's signature, so that every replica can check who asked.
 
 use ridgeline_control::{Credential, Identity, Peer};
-use ridgeline_proof::{Invalid, PublicKey, Record, Signed};
+use ridgeline_proof::catalogue::Act;
+use ridgeline_proof::{Invalid, PublicKey, Record, Signed, codec};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -30,6 +31,10 @@ pub struct Order {
     pub from: Moment,
     /// What is to be done.
     pub change: Change,
+    /// Who had made that change before a restore lost it. Only the operator may say so, and only while
+    /// delivery waits for the redo.
+    #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
+    pub redoes: Option<Act>,
 }
 
 impl Record for Order {
@@ -43,7 +48,18 @@ pub struct SignedOrder(Signed<Order>);
 impl SignedOrder {
     /// Signs a change.
     pub fn sign(author: &Identity, id: ChangeId, from: Moment, change: Change) -> Self {
-        Self(author.secret().sign(&Order { author: author.credential().clone(), id, from, change }))
+        Self::sign_redoing(author, id, from, change, None)
+    }
+
+    fn sign_redoing(
+        author: &Identity,
+        id: ChangeId,
+        from: Moment,
+        change: Change,
+        redoes: Option<Act>,
+    ) -> Self {
+        let order = Order { author: author.credential().clone(), id, from, change, redoes };
+        Self(author.secret().sign(&order))
     }
 
     /// Checks the author's credential and signature, but not the author's rights.
@@ -65,7 +81,7 @@ impl SignedOrder {
 
 impl PartialEq for SignedOrder {
     fn eq(&self, other: &Self) -> bool {
-        ridgeline_proof::codec::encode(self) == ridgeline_proof::codec::encode(other)
+        codec::encode(self) == codec::encode(other)
     }
 }
 
@@ -102,6 +118,12 @@ impl Change {
 }
 
 impl RegistryClient {
+    /// Has its changes logged as this act. See [`Order::redoes`].
+    pub fn redoing(mut self, act: Act) -> Self {
+        self.redoes = Some(act);
+        self
+    }
+
     /// The request for a change. It is signed if it needs that, and the registry can read orders.
     pub async fn request(&self, id: ChangeId, change: Change) -> Result<Request, Error> {
         let from = match change {
@@ -111,7 +133,7 @@ impl RegistryClient {
             _ => None,
         };
         let Some(from) = from else { return Ok(Request::Change(id, change)) };
-        let order = SignedOrder::sign(self.identity(), id, from, change);
+        let order = SignedOrder::sign_redoing(self.identity(), id, from, change, self.redoes);
         Ok(Request::Change(id, Change::Ordered(order)))
     }
 

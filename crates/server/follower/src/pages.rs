@@ -195,7 +195,8 @@ impl Pages {
     async fn prepare_for_restores(&mut self, view: &View) -> io::Result<()> {
         let era = view.bulletin.era;
         let size = view.bulletin.catalogue.size;
-        let compaction = compactions::latest(&self.shared, view).map_or(0, |it| it.size().min(size));
+        let compaction =
+            compactions::latest(&self.shared, view).map_or(0, |it| it.size().min(size));
         let occasion = Occasion { era, members: view.tables.members.head(), compaction };
         if self.shared.me.role != Role::Origin || self.checkpointed == Some(occasion) {
             return Ok(());

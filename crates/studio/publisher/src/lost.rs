@@ -24,8 +24,7 @@ pub async fn lost_changes(
     let request = |offset| Request::LostChanges { era, offset };
     let decode =
         |bytes: &[u8]| state_file::decode_or_migrate::<_, FirstFormat>(bytes, LostChanges::FORMAT);
-    ask_each(operator, tables, async |line| read_file(line, request, decode).await)
-        .await
+    ask_each(operator, tables, async |line| read_file(line, request, decode).await).await
 }
 
 /// The accounts that each origin saw before the restore. It takes the `operator`'s identity.
@@ -35,8 +34,7 @@ pub async fn known_accounts(
 ) -> Vec<(Label, Result<Option<KnownAccounts>, Fault>)> {
     let request = |offset| Request::KnownAccounts { offset };
     let decode = |bytes: &[u8]| state_file::decode(bytes, KnownAccounts::FORMAT);
-    ask_each(operator, tables, async |line| read_file(line, request, decode).await)
-        .await
+    ask_each(operator, tables, async |line| read_file(line, request, decode).await).await
 }
 
 async fn read_file<T>(

@@ -1,13 +1,15 @@
 //! Makes again the retires, undos and moves of channels that a restore or a recovery has lost.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+mod replay;
 
-use ridgeline_proof::catalogue::Entry;
+use std::collections::{BTreeMap, HashSet};
+
 use ridgeline_proof::catalogue::lost::{Fate, LostChanges};
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::Origins;
-use ridgeline_registry_client::{Error as RegistryError, Log, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
 
+use self::replay::SinceRestore;
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
@@ -39,15 +41,15 @@ impl Redo {
         publisher: &Label,
         tables: &Tables,
         inventory: &Inventory,
-        Decided { changed: decided, revived }: &Decided,
+        SinceRestore { decided, revived, .. }: &SinceRestore,
     ) -> Self {
         let mut redo = Self::default();
         for item in inventory.all().filter(|item| item.first < lost.branch) {
             let name = item.name();
             // A deletion begins with a retire, which an earlier run may have made.
             let is_due = |fate: &&Fate| {
-                !decided.contains(name) || **fate == Fate::Gone && item.held_at().is_some()
-                    && !revived.contains(name)
+                !decided.contains(name)
+                    || **fate == Fate::Gone && item.held_at().is_some() && !revived.contains(name)
             };
             match lost.names.get(name).filter(is_due) {
                 Some(Fate::Held) if item.is_live() => redo.retire.push(name.clone()),
@@ -76,40 +78,54 @@ impl Redo {
         redo
     }
 
-    /// Decides and, unless it is a dry run, acts for every publisher. 
-    /// The result has what was done, and what was in the way of the rest.
+    /// Decides and acts for every publisher. The result has what was done, and what was in the way of the rest.
     pub async fn run(
         operator: &RegistryClient,
         lost: &LostChanges,
         dry_run: bool,
     ) -> Result<Self, Error> {
-        let tables = operator.tables().await?;
+        let mut tables = operator.tables().await?;
+        let may_replay = !dry_run && !operator.awaited_origins().await?.is_empty();
         let mut all = Self::default();
-        let with_names: BTreeSet<_> = lost.names.keys().map(Name::publisher).collect();
-        for publisher in tables.publishers.rows().map(|account| &account.name) {
-            let mut reader = Reader::new(operator);
-            if with_names.contains(publisher) {
-                reader.all_of(publisher, u64::MAX).await?;
-                let has_doubt = |all: &Inventory, release: &Recorded| {
-                    lost.names.get(release.name()) == Some(&Fate::Live) && all.has_doubt(release.name())
-                };
-                reader.settle(&tables, has_doubt).await?;
+        for publisher in &Vec::from_iter(tables.publishers.rows().map(|it| it.name.clone())) {
+            let mut inventory = read_names(operator, publisher, &tables, lost).await?;
+            let since = SinceRestore::read(operator, publisher, lost).await?;
+            let mut redo = Self::plan(lost, publisher, &tables, &inventory, &since);
+            if may_replay && since.replay(operator, publisher, lost).await? {
+                tables = operator.tables().await?;
+                inventory = read_names(operator, publisher, &tables, lost).await?;
+                let rest = Self::plan(lost, publisher, &tables, &inventory, &since);
+                all.add(redo.without(&rest));
+                redo = rest;
             }
-            let decided = changed_since(operator, publisher, lost.branch).await?;
-            let mut redo = Self::plan(lost, publisher, &tables, &reader.inventory, &decided);
             if !dry_run {
-                redo.restore_names(operator, publisher, &tables, &reader.inventory).await?;
+                redo.restore_names(operator, publisher, &tables, &inventory).await?;
                 redo.move_channels(operator).await?;
-                redo.retire_names(operator, &reader.inventory).await?;
-                redo.delete_names(operator, &reader.inventory).await?;
+                redo.retire_names(operator, &inventory).await?;
+                redo.delete_names(operator, &inventory).await?;
             }
-            all.restore.extend(redo.restore);
-            all.channels.extend(redo.channels);
-            all.retire.extend(redo.retire);
-            all.delete.extend(redo.delete);
-            all.obstacles.extend(redo.obstacles);
+            all.add(redo);
         }
         Ok(all)
+    }
+
+    fn add(&mut self, more: Self) {
+        self.restore.extend(more.restore);
+        self.channels.extend(more.channels);
+        self.retire.extend(more.retire);
+        self.delete.extend(more.delete);
+        self.obstacles.extend(more.obstacles);
+    }
+
+    /// The part of this plan that has been replayed, if the `rest` is left.
+    fn without(mut self, rest: &Self) -> Self {
+        for (names, left) in [(&mut self.restore, &rest.restore), (&mut self.retire, &rest.retire)]
+        {
+            let left: HashSet<_> = left.iter().collect();
+            names.retain(|name| !left.contains(name));
+        }
+        self.channels.retain(|channel, _| !rest.channels.contains_key(channel));
+        Self { delete: Vec::new(), obstacles: Vec::new(), ..self }
     }
 
     async fn restore_names(
@@ -217,35 +233,22 @@ impl Redo {
     }
 }
 
-/// What has been decided since the restore.
-#[derive(Default)]
-struct Decided {
-    /// The names and channels that have been retired, brought back or moved.
-    changed: HashSet<Name>,
-    /// The names among those that were brought back.
-    revived: HashSet<Name>,
-}
-
-async fn changed_since(
+/// The publisher's live and held names, unless none of them has lost anything.
+async fn read_names(
     operator: &RegistryClient,
     publisher: &Label,
-    since: u64,
-) -> Result<Decided, Error> {
-    let Decided { mut changed, mut revived } = Decided::default();
-    for log in [Log::Retires, Log::Channels] {
-        let note = |position, entry| match entry {
-            _ if position < since => {}
-            Entry::Hold { name, .. } => _ = changed.insert(name),
-            Entry::Revive { name, .. } => {
-                changed.insert(name.clone());
-                revived.insert(name);
-            }
-            Entry::Channel(moved) if moved.from != moved.to => _ = changed.insert(moved.channel),
-            _ => {}
+    tables: &Tables,
+    lost: &LostChanges,
+) -> Result<Inventory, Error> {
+    let mut reader = Reader::new(operator);
+    if lost.names.keys().any(|name| name.publisher() == *publisher) {
+        reader.all_of(publisher, u64::MAX).await?;
+        let has_doubt = |all: &Inventory, release: &Recorded| {
+            lost.names.get(release.name()) == Some(&Fate::Live) && all.has_doubt(release.name())
         };
-        operator.log(log, Span::Prefix(format!("/{publisher}/")), since, note).await?;
+        reader.settle(tables, has_doubt).await?;
     }
-    Ok(Decided { changed, revived })
+    Ok(reader.inventory)
 }
 
 #[cfg(test)]
@@ -272,17 +275,13 @@ mod tests {
         lost.channels
             .extend(["stable", "beta", "same"].map(|name| (full(name), Some(full("good")))));
 
-        let decided = Decided { changed: [full("decided"), full("beta")].into(), ..Decided::default() };
+        let mut since = SinceRestore::default();
+        since.decided = [full("decided"), full("beta")].into();
         for (has_all_channels, moved) in [(false, "stable"), (true, "deleted stable")] {
             lost.has_all_channels = has_all_channels;
             let evidence = &world.evidence;
-            let redo = Redo::plan(
-                &lost,
-                &label("studio"),
-                &evidence.tables,
-                &evidence.inventory,
-                &decided,
-            );
+            let redo =
+                Redo::plan(&lost, &label("studio"), &evidence.tables, &evidence.inventory, &since);
             assert_eq!([short(&redo.retire), short(&redo.restore)], ["retired", "back"]);
             assert_eq!(short(redo.channels.keys()), moved);
         }

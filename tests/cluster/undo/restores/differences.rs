@@ -16,7 +16,9 @@ fn compact(overlay: &Overlay) {
     overlay.line("publish many /studio/many").succeeds();
     overlay.line("retire /studio/many --now").succeeds();
     for id in ORIGINS {
-        eventually("it compacts", || overlay.metrics(id).unwrap().sum("follower_compactions") > 0.0);
+        eventually("it compacts", || {
+            overlay.metrics(id).unwrap().sum("follower_compactions") > 0.0
+        });
     }
 }
 
@@ -49,9 +51,7 @@ fn an_undo_a_purge_and_a_rollback_outlast_a_compaction_and_a_restore() {
 
 #[test]
 fn no_hold_ends_before_the_redo() {
-    let mut overlay = Overlay::start_with(|plan| {
-        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-    });
+    let mut overlay = start();
     overlay.publish("/studio/back", b"back");
     for step in ["retire /studio/back", "registry backup backup", "retire /studio/back --undo"] {
         overlay.line(step).succeeds();
@@ -90,6 +90,7 @@ fn origins_that_were_added_since_the_backup_are_heard() {
     let added = ["origin-3", "origin-4"];
     for id in added {
         overlay.add_node(id, "--role origin --region region-0 --group main");
+        await_index(&overlay, id);
     }
     ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
     overlay.line("retire /studio/withdrawn").succeeds();
@@ -108,4 +109,29 @@ fn a_recovery_pauses_expiries() {
     overlay.line("registry recover cluster/nodes/registry-0/node.toml --force").succeeds();
     overlay.revive("registry-0");
     assert_eq!(overlay.line("expire /studio/replays").succeeds()["expiries"][0]["paused"], true);
+}
+
+#[test]
+fn key_undo_reverses_what_a_redo_has_made_again_for_a_thief() {
+    let mut overlay = start();
+    overlay.export("thief");
+    overlay.add_key("");
+    for build in ["1", "2", "3"] {
+        overlay.build(build);
+        overlay.line(&format!("publish {build} /studio/{build}")).succeeds();
+    }
+    overlay.publish("/studio/final", b"final");
+    overlay.line("channel set /studio/stable /studio/2 --no-estimate").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("channel set /studio/stable /studio/3 --no-estimate").succeeds();
+    overlay.on("thief", "channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    overlay.on("thief", "retire /studio/final").succeeds();
+    compact(&overlay);
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+
+    overlay.revoke_key();
+    overlay.line(&format!("key undo {} --since 1h", overlay.key)).succeeds();
+    assert_eq!(overlay.names("--held"), [""; 0]);
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/3");
 }

@@ -27,9 +27,11 @@ pub(super) fn between(
         None => 0,
     };
     // Whether the restored entry at `position` came after what `era` had made of its name or channel.
-    let is_later = |position: u64, era: Option<u64>| position >= news_start && era <= Some(branch.era);
+    let is_later =
+        |position: u64, era: Option<u64>| position >= news_start && era <= Some(branch.era);
     drop_acts_in(restored, branch, &mut last.acts)?;
-    let acted_on: HashSet<_> = last.acts.iter().filter_map(act_of).map(|(name, _)| name.id()).collect();
+    let acted_on: HashSet<_> =
+        last.acts.iter().filter_map(act_of).map(|(name, _)| name.id()).collect();
 
     let mut lost = LostChanges::default();
     let mut settled = HashSet::new();

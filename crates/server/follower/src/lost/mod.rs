@@ -103,7 +103,8 @@ pub(crate) fn discard(folder: &Path, era: u64) -> io::Result<()> {
 
 /// Without such a file the origin tells less, and says so.
 fn unless_unreadable<T>(read: io::Result<Option<T>>) -> Option<T> {
-    read.inspect_err(|error| tracing::warn!("cannot tell all that a restore loses: {error}")).ok()?
+    read.inspect_err(|error| tracing::warn!("cannot tell all that a restore loses: {error}"))
+        .ok()?
 }
 
 /// The entries at those of these positions that the catalogue has.

@@ -21,7 +21,12 @@ fn entry(word: &str) -> Entry {
         "*" => bind(b"two"),
         "-" => Entry::Hold { name: name(&text), by },
         "!" => Entry::Retire(name(&text)),
-        _ => Entry::Channel(ChannelMove { channel: name(CHANNEL), from: None, to: Some(name(&text)), by }),
+        _ => Entry::Channel(ChannelMove {
+            channel: name(CHANNEL),
+            from: None,
+            to: Some(name(&text)),
+            by,
+        }),
     }
 }
 
@@ -37,7 +42,8 @@ impl Origin {
     fn after(history: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let catalogue = Catalogue::open(&folder.path().join("catalogue")).unwrap();
-        let mut origin = Self { folder, catalogue, tables: Tables::default(), era: 1, branch: None };
+        let mut origin =
+            Self { folder, catalogue, tables: Tables::default(), era: 1, branch: None };
         origin.save_checkpoint();
         origin.follow(history);
         origin
@@ -54,7 +60,8 @@ impl Origin {
     }
 
     fn save_checkpoint(&self) {
-        let checkpoint = Checkpoint::new(self.era, self.branch, self.catalogue.size(), &self.tables);
+        let checkpoint =
+            Checkpoint::new(self.era, self.branch, self.catalogue.size(), &self.tables);
         checkpoint.save(self.folder.path(), &self.catalogue).unwrap();
     }
 

@@ -3,6 +3,8 @@
 //! The log holds each change as its author signed it, and every replica puts it through the leader's own
 //! [`Checker`]. An expiry has no author, so it carries the word of a quorum of seats on the names' age.
 
+use ridgeline_control::Peer;
+use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::limits::ENTRY_BYTES_MAX;
 use ridgeline_proof::{Hash, Label, Name, PublicKey, Record, Seating, Signed};
 use ridgeline_registry_client::{Change, ChangeId, Event, Moment, Refusal, SignedOrder};
@@ -61,7 +63,7 @@ fn obey<'a>(
     anchor: &PublicKey,
 ) -> Result<Draft<'a>, Failure> {
     let (author, order) = signed.open(anchor).or(Err(Refusal::BadSignature))?;
-    if order.id != id {
+    if order.id != id || order.redoes.is_some() && ledger.level() < 3 {
         return Err(Refusal::BadSignature.into());
     }
     let mark = id.mark(&order.change);
@@ -70,6 +72,9 @@ fn obey<'a>(
         return Draft::decide(names, ledger, Proposal { id: mark, key: None, action, lengths_max });
     }
     ledger.check_fresh(order.from)?;
+    if order.redoes.is_some() && !(author == Peer::Operator && ledger.holds_back_delivery()) {
+        return Err(Refusal::Forbidden.into());
+    }
     let lengths_max = match Demand::of(&ledger, &author, &order.change) {
         Some(demand) => demand.check_bound(&ledger, names, lengths_max)?,
         None => None,
@@ -87,6 +92,9 @@ fn obey<'a>(
     if was_refused {
         return Err(Refusal::StaleOrder.into());
     }
+    if let Some(act) = order.redoes {
+        draft.entries.iter_mut().for_each(|entry| attribute(entry, act));
+    }
     if is_purge
         && !draft.entries.is_empty()
         && draft.note(Event::PurgeOrdered(signed)) > ENTRY_BYTES_MAX as u64
@@ -94,6 +102,14 @@ fn obey<'a>(
         return Err(Refusal::Malformed.into());
     }
     Ok(draft)
+}
+
+fn attribute(entry: &mut Entry, act: Act) {
+    match entry {
+        Entry::Hold { by, .. } | Entry::Revive { by, .. } => *by = act,
+        Entry::Channel(moved) => moved.by = act,
+        _ => {}
+    }
 }
 
 /// What stands among the recent ids for an order that was refused.

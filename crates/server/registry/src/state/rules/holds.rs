@@ -113,6 +113,10 @@ impl Draft<'_> {
     }
 
     pub(super) fn end_holds(&mut self, positions: Vec<u64>) -> Result<(), Failure> {
+        // The restore may have lost the undo of any retire.
+        if self.ledger.level() >= 3 && self.ledger.holds_back_delivery() {
+            return Ok(());
+        }
         for &wanted in BTreeSet::from_iter(positions).range(..self.names.catalogue.size()) {
             if let Entry::Hold { name, .. } = self.names.catalogue.entry(wanted)?
                 && let Some((binding, life @ Life::Held { position, .. })) =
