@@ -26,6 +26,10 @@ fn await_trees(overlay: &Overlay, count: f64) {
 
 fn await_index(overlay: &Overlay, origin: &str) {
     let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
+    // The registry's gauge lags too, so the two may agree before the origin has heard.
+    let rounds = || metric(origin, "follower_rounds_total");
+    let before = rounds();
+    eventually("the origin has asked again", || rounds() >= before + 2.0);
     eventually("the origin has indexed every entry", || {
         metric(origin, "origin_whole_entries") == metric("registry-0", "registry_catalogue_entries")
     });
