@@ -3,11 +3,9 @@
 
 use std::net::SocketAddr;
 
-use futures_util::StreamExt;
-use futures_util::future::BoxFuture;
-use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Identity, Link, Peer, Purpose, dial};
 use ridgeline_proof::Role;
+use tokio::task::JoinSet;
 
 /// A way to the leader.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -27,39 +25,58 @@ impl Way {
 pub(crate) struct Dials {
     /// Those of `pending` and `opened`.
     ways: Vec<Way>,
-    pending: FuturesUnordered<BoxFuture<'static, (Way, Result<Link, String>)>>,
+    /// Tasks, since a handshake that stood still between two attempts would run out of time.
+    pending: JoinSet<Dialled>,
     opened: Vec<(Way, Link)>,
 }
 
+type Dialled = (Way, Result<Link, String>);
+
 impl Dials {
-    /// Does nothing if that link is on its way already.
+    /// Does nothing if that link is open, or on its way.
     pub(crate) fn start(&mut self, identity: &Identity, way: Way) {
+        while let Some(Ok(dialled)) = self.pending.try_join_next() {
+            self.note(dialled);
+        }
         if !self.ways.contains(&way) {
             self.ways.push(way);
             let identity = identity.clone();
-            self.pending.push(Box::pin(async move { (way, open(&identity, way).await) }));
+            self.pending.spawn(async move { (way, open(&identity, way).await) });
         }
     }
 
-    /// Waits until the `wanted` link, or else any, has opened or failed. It must have been started.
-    /// Safe to cancel.
+    /// Waits for the `wanted` link, or else for any. It fails only once all of those have, since a
+    /// replica that is stopped refuses sooner than a far one answers. Safe to cancel.
     pub(crate) async fn finish(&mut self, wanted: Option<Way>) -> Result<Link, String> {
-        let is_wanted = |way: Way| wanted.is_none_or(|wanted| wanted == way);
-        let earlier = self.opened.iter().position(|(way, _)| is_wanted(*way));
-        let mut earlier = earlier.map(|at| self.opened.swap_remove(at));
-        loop {
-            let (way, outcome) = match earlier.take() {
-                Some((way, link)) => (way, Ok(link)),
-                None => self.pending.next().await.ok_or("no replica is configured")?,
-            };
-            match outcome {
-                Ok(link) if !is_wanted(way) => self.opened.push((way, link)),
-                outcome => {
-                    self.ways.retain(|other| *other != way);
-                    if is_wanted(way) {
-                        return outcome;
-                    }
-                }
+        let is_wanted = |way: &Way| wanted.is_none_or(|wanted| wanted == *way);
+        let mut cause = "no replica is configured".to_owned();
+        while self.ways.iter().any(is_wanted) {
+            if let Some(at) = self.opened.iter().position(|(way, _)| is_wanted(way)) {
+                let (way, link) = self.opened.remove(at);
+                self.ways.retain(|other| *other != way);
+                return Ok(link);
+            }
+            // A task ends with no outcome only as the runtime shuts down.
+            let Some(Ok(dialled)) = self.pending.join_next().await else { break };
+            if let Some((way, failure)) = self.note(dialled)
+                && is_wanted(&way)
+            {
+                cause = failure;
+            }
+        }
+        Err(cause)
+    }
+
+    /// Keeps a link that has opened, or gives the failure.
+    fn note(&mut self, dialled: Dialled) -> Option<(Way, String)> {
+        match dialled {
+            (way, Ok(link)) => {
+                self.opened.push((way, link));
+                None
+            }
+            (way, Err(failure)) => {
+                self.ways.retain(|other| *other != way);
+                Some((way, failure))
             }
         }
     }

@@ -242,15 +242,21 @@ impl Transport {
         let first = wanted.or_else(in_turn).ok_or("no replica is configured")?;
         dials.start(&self.identity, first);
         let opened = async {
-            if wanted.is_none() {
-                if let Ok(outcome) = timeout(DIAL_HEAD_START, dials.finish(None)).await {
-                    return outcome;
-                }
+            if wanted.is_some() {
+                return dials.finish(wanted).await;
+            }
+            if let Ok(Ok(link)) = timeout(DIAL_HEAD_START, dials.finish(None)).await {
+                return Ok(link);
+            }
+            // Those that have refused may be back before a silent one is given up.
+            loop {
                 for &address in &self.replicas {
                     dials.start(&self.identity, Way::Direct(address));
                 }
+                if let Ok(outcome) = timeout(DIAL_TIMEOUT, dials.finish(None)).await {
+                    return outcome;
+                }
             }
-            dials.finish(wanted).await
         };
         let limit = *self.dial_timeout.lock();
         let Ok(link) = timeout(limit, opened).await else {

@@ -6,6 +6,7 @@ mod budgets;
 mod channels;
 mod confirmations;
 mod cosigning;
+mod dials;
 mod faults;
 mod group;
 mod holds;
