@@ -326,3 +326,22 @@ fn a_purge_reaches_a_group_that_a_restore_has_forgotten() {
     overlay.line(&format!("retire {} --now", replay(0))).succeeds();
     eventually("that group has deleted it", || overlay.metric(C[0], "origin_trees") == 0);
 }
+
+#[test]
+fn a_revived_name_is_kept_by_the_group_that_acknowledged_it() {
+    let mut overlay = three_groups();
+    overlay.line("publisher set studio --group c --add-group b").succeeds();
+    fs::create_dir(overlay.path("build")).unwrap();
+    fs::write(overlay.path("build/pack"), noise(1, REPLAY_BYTES)).unwrap();
+    overlay.line("publish build /studio/game").succeeds();
+    assert_eq!(overlay.trees_by_group()[..2], [0, 0]);
+    overlay.line("retire /studio/game").succeeds();
+    overlay.kill(C[0]).unwrap();
+
+    overlay.line("publish build /studio/game --revive --timeout 5").succeeds();
+    std::thread::sleep(TIME_TO_COLLECT);
+    for id in B {
+        assert!(overlay.metric(id, "origin_trees") > 0, "{id} has deleted what it acknowledged");
+    }
+    assert!(overlay.get("/studio/game/pack", &[]).unwrap() == noise(1, REPLAY_BYTES));
+}

@@ -46,8 +46,11 @@ impl Draft<'_> {
                     if let Some((old, Life::Held { .. })) = known {
                         unheld = unheld + Usage::of(&old);
                         if !self.may_replace(&binding, &old) {
+                            // The receipts say nothing of other trees, so those stay where they are.
+                            if self.ledger.level() < 3 || !binding.same_trees(&old) {
+                                stored_in = None;
+                            }
                             binding = old;
-                            stored_in = None;
                         }
                     }
                 }
