@@ -153,23 +153,6 @@ fn a_second_copy_that_no_name_was_ever_bound_to_is_erased() {
     overlay.assert_only_the_leak_is_gone();
 }
 
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn no_tree_gets_a_gap_while_an_origin_of_the_group_could_not_copy_it() {
-    let mut overlay = start(&[Tweak::env("origin-2", "RIDGELINE_LAB", "previous-level")]);
-    overlay.publish_in_one_tree();
-    overlay.settle(&ORIGINS, 1);
-    let left = overlay.purge_leak();
-    assert!(left.contains("origin-0 cannot erase") && left.contains("origin-2 must be"), "{left}");
-    assert!(ORIGINS.iter().all(|id| overlay.stores(id, "/studio/leak")));
-
-    overlay.kill("origin-2").unwrap();
-    overlay.tweak(&Tweak::env("origin-2", "RIDGELINE_LAB", "")).unwrap();
-    overlay.revive("origin-2");
-    assert_eq!(overlay.purge_leak(), "");
-    overlay.assert_only_the_leak_is_gone();
-}
-
 #[test]
 fn an_erased_file_that_a_restore_holds_again_leaves_its_tree_whole() {
     let mut overlay = start(&[hold_for(3600)]);
@@ -285,4 +268,83 @@ fn aborting_uploads_after_a_restore_spares_what_a_later_backup_lists() {
         5
     );
     overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
+fn an_origin_that_restarts_while_a_peer_is_down_still_erases() {
+    let mut overlay = start(&[]);
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-2").unwrap();
+    overlay.kill("origin-0").unwrap();
+    overlay.revive("origin-0");
+    let purged = overlay.line("retire /studio/leak --now").succeeds();
+    assert_eq!(purged["bytes_may_be_on"], json!(["origin-2"]));
+    assert!(!overlay.stores("origin-0", "/studio/leak"));
+}
+
+#[test]
+fn reruns_that_check_the_neighbours_keep_no_purged_file() {
+    let overlay = start(&[]);
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    std::thread::scope(|scope| {
+        let purge = scope.spawn(|| overlay.line("retire /studio/leak --now").succeeds());
+        while !purge.is_finished() {
+            overlay.publish("/studio/left", &bytes_of("/studio/left"));
+            std::thread::sleep(Duration::from_millis(300));
+        }
+        assert_eq!(purge.join().unwrap()["bytes_may_be_on"], json!([]));
+    });
+    overlay.assert_only_the_leak_is_gone();
+}
+
+#[test]
+fn an_unfinished_upload_of_a_longer_file_keeps_no_purged_byte() {
+    let longer = [bytes_of("/studio/leak"), b"and more".to_vec()].concat();
+    // Whichever comes second borrows the bytes of the other.
+    for is_upload_first in [true, false] {
+        let mut overlay = start(&[]);
+        if is_upload_first {
+            overlay.upload_to_a_minority("/studio/next", &longer, 1);
+            ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+            overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+        } else {
+            overlay.publish_in_one_tree();
+            overlay.settle(&ORIGINS, 1);
+            overlay.upload_to_a_minority("/studio/next", &longer, 2);
+            ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+        }
+        overlay.upload_to_a_minority("/studio/unrelated", &noise(7, 100_000), 3);
+        ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+
+        let purged = overlay.line("retire /studio/leak --now").succeeds();
+        assert_eq!(purged["bytes_may_be_on"], json!([]));
+        assert!(!overlay.stores("origin-0", "/studio/leak"), "{is_upload_first}");
+        // The unrelated upload stays, and so do the leak's neighbours.
+        overlay.settle(&["origin-0"], if is_upload_first { 1 } else { 2 });
+    }
+}
+
+#[test]
+fn a_purge_lists_the_next_secret_build_but_not_one_that_only_shares_its_label() {
+    let overlay = start(&[]);
+    overlay.line("secret new beta.secret").succeeds();
+    fs::create_dir(overlay.path("build")).unwrap();
+    let publish = |seed, arguments: &str| {
+        fs::write(overlay.path("build/game"), noise(seed, 100_000)).unwrap();
+        overlay.line(&format!("publish build {arguments} --game fern")).succeeds();
+    };
+    let keepers = |release: &str| {
+        overlay.line(&format!("retire {release} --now")).succeeds()["bytes_kept_by"].clone()
+    };
+    publish(1, "/studio/game-1");
+    publish(2, "/studio/game-2");
+    fs::write(overlay.path("build/contracts"), noise(3, 100_000)).unwrap();
+    publish(4, "/studio/beta-1 --secret beta.secret");
+    publish(5, "/studio/beta-2 --secret beta.secret");
+    assert_eq!(
+        ["/studio/game-1", "/studio/beta-1", "/studio/beta-2"].map(keepers),
+        [json!([]), json!(["/studio/beta-2"]), json!([])]
+    );
 }

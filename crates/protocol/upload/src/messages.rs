@@ -111,7 +111,7 @@ pub enum Request {
     },
     /// Gets [`Success::Gaps`]. The operator may ask too, with no upload. Since level 3.
     Gaps {
-        /// If there is one, the trees are read back and pinned for it.
+        /// If there is one, the trees are read back.
         upload: Option<UploadId>,
         /// The trees.
         roots: Vec<Hash>,
@@ -173,7 +173,7 @@ pub enum Kept {
     /// A header does not read, so what its tree holds is unknown.
     #[error("has a damaged tree that may have them, until it is repaired")]
     Unreadable,
-    /// A peer is too old to copy a tree that lacks some leaves, or has not been reached.
+    /// Only an origin of 0.4 says this: a peer is older still, or has not been reached.
     #[error("cannot erase part of a tree until it has seen every origin of its group run 0.4")]
     OldPeer,
     /// They are part of a name that a restore of the registry may have taken.

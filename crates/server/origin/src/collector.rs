@@ -26,6 +26,7 @@ use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
     PINS_KEPT_MAX, REVIEW_BATCH, REVIEW_WORK_MAX,
 };
+use crate::remnants::Remnants;
 use crate::store::{Commit, Dispute, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
 
@@ -63,7 +64,10 @@ fn judge(
         Urgency::Soon => ERASE_PATIENCE.min(abandon_after),
         Urgency::Postponed => abandon_after,
     };
-    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience;
+    // No name has had such leaves, so only a purge takes them before their tree.
+    let are_remnants =
+        row.leaves.count == 0 && row.leaves.urgency == Urgency::Postponed && !row.is_needed();
+    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience && !are_remnants;
     match (is_over, live.len()) {
         (true, 0) => Verdict::Delete,
         (false, 0) if is_erasure_due => Verdict::Erase,
@@ -160,7 +164,6 @@ struct Review {
 fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Result<Review> {
     let (mut uploads, mut edits, now) = (Uploads::new(), Vec::new(), Time::now());
     let is_revoked = |pin: &Pin| pin.key.is_some_and(|key| view.tables.is_revoked(key));
-    let may_erase = replica.peers.can_all_copy_gaps(replica, view);
     let mut to_erase = Vec::new();
     let mut disputes = Vec::new();
     let mut last = None;
@@ -178,7 +181,7 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
             work += disputed.len() + row.to_erase().iter().count();
             work += row.stored.as_ref().map_or(0, |copy| copy.used.len());
             disputes.extend(disputed);
-            let verdict = match may_erase && row.stored.as_ref().is_some_and(|copy| !copy.is_old) {
+            let verdict = match row.stored.as_ref().is_some_and(|copy| !copy.is_old) {
                 true => judge(&held, &live, is_revoked, now - changed, &replica.settings),
                 false => {
                     let whole = TreeRow { leaves: Default::default(), ..held.clone() };
@@ -211,8 +214,12 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
         }
     }
     let deleted = edits.iter().filter(|(_, _, after)| after.is_none()).count() as u64;
+    let remnants = Remnants::of(&replica.store, &edits)?;
     let edits = (!edits.is_empty()).then(|| {
-        replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
+        replica.store.begin_change(|edit| {
+            edits.into_iter().try_for_each(|it| replace(edit, it))?;
+            remnants.mark(edit)
+        })
     });
     Ok(Review { last, uploads, edits, deleted, disputes })
 }

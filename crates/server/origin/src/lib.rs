@@ -19,13 +19,13 @@ mod indexer;
 mod intake;
 mod limits;
 mod metrics;
-mod peers;
 mod piecing;
 mod pins;
 mod purge;
 mod questions;
 mod quota;
 mod reads;
+mod remnants;
 mod repair;
 mod restores;
 mod scrubber;
@@ -59,7 +59,6 @@ use crate::health::Standing;
 use crate::intake::Intake;
 use crate::limits::DISK_HUNG_AFTER;
 use crate::metrics::Metrics;
-use crate::peers::Peers;
 use crate::quota::Unsynced;
 use crate::scrubber::Suspects;
 pub use crate::settings::Settings;
@@ -87,7 +86,6 @@ struct Parts {
     intake: Intake,
     unsynced: Unsynced,
     suspects: Suspects,
-    peers: Peers,
     /// The trees that repair is fetching.
     fetching: Mutex<HashSet<Hash>>,
     metrics: Metrics,
@@ -124,7 +122,6 @@ impl Origin {
             intake,
             unsynced,
             suspects,
-            peers: Peers::default(),
             fetching: Mutex::default(),
             metrics,
             standing,
@@ -146,7 +143,6 @@ impl Origin {
             never = indexer::run(replica) => never,
             never = repair::run(replica) => never,
             never = collector::run(replica) => never,
-            never = peers::run(replica) => never,
             never = handovers::run(replica) => never,
             never = holds::run(replica) => never,
             never = restores::run(replica) => never,

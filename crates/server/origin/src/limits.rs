@@ -163,9 +163,6 @@ pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 /// end all day, and must not abort a `key resign` that has only just sealed their neighbours.
 pub const ERASE_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The pause before a peer whose version is unknown, or too old, is called again.
-pub const PEER_PROBE_PAUSE: Duration = Duration::from_secs(1);
-
 /// The offered trees that a link remembers, which is 1 TiB of them. Further ones are weighed as if no
 /// other link could bring them.
 pub const OFFERED_KEPT_MAX: usize = 1 << 16;

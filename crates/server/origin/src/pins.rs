@@ -3,6 +3,8 @@
 //! A receipt says that the bytes are good now, and any stored byte may have rotted. So an upload
 //! pins only what was hashed for it: a tree that it brought, or one that is read back here.
 
+use std::collections::HashSet;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_proof::{GrantedKey, Hash};
 use ridgeline_upload::limits::TREE_BYTES_MAX;
@@ -34,13 +36,38 @@ pub async fn pin_those_here(
         }
     }
     if let Some(pin) = pin.filter(|_| !unpinned.is_empty()) {
-        let checks = stream::iter(unpinned.clone()).map(|root| read_back(replica, key, root));
-        let at_once = INTAKE_BYTES_PER_PUBLISHER_MAX / TREE_BYTES_MAX;
-        checks.buffer_unordered(at_once).try_collect::<()>().await?;
+        read_all_back(replica, key, unpinned.clone()).await?;
         replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
         rows = read_rows(replica, roots).await?;
     }
     Ok(rows.into_iter().map(|row| row.filter(|row| is_ours(row) && is_kept(row))).collect())
+}
+
+/// The same for a question about names that are bound already. Their trees need no pin, and one would
+/// keep their ended neighbours from being erased.
+pub async fn check_those_here(
+    replica: &Replica,
+    key: &GrantedKey,
+    roots: &[Hash],
+) -> Result<Vec<Option<TreeRow>>, Refused> {
+    let mut readable = HashSet::new();
+    for (root, row) in roots.iter().zip(pin_those_here(replica, key, roots, None).await?) {
+        if row.is_some() && may_use(replica, key, *root).await? {
+            readable.insert(*root);
+        }
+    }
+    read_all_back(replica, key, readable.iter().copied().collect()).await?;
+    let rows = roots.iter().zip(pin_those_here(replica, key, roots, None).await?);
+    Ok(rows.map(|(root, row)| row.filter(|_| readable.contains(root))).collect())
+}
+
+async fn read_all_back(
+    replica: &Replica,
+    key: &GrantedKey,
+    roots: Vec<Hash>,
+) -> Result<(), Refused> {
+    let checks = stream::iter(roots).map(|root| read_back(replica, key, root));
+    checks.buffer_unordered(INTAKE_BYTES_PER_PUBLISHER_MAX / TREE_BYTES_MAX).try_collect().await
 }
 
 /// A key for a folder may keep only trees that have a file of that folder.

@@ -10,7 +10,7 @@ use std::io;
 
 use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::limits::PURGED_MAX;
-use ridgeline_upload::{Kept, Layout, Purged, Ranges, Refused, Reply, Success};
+use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
 
 use crate::Replica;
 use crate::limits::LISTED_TREES_MAX;
@@ -31,8 +31,6 @@ pub async fn page(
         replica.catch_up().await?;
     }
     replica.until_compared().await?;
-    let view = replica.follower.view().ok_or(Refused::Unavailable)?;
-    let may_erase = replica.peers.can_all_copy_gaps(replica, &view);
     let purge = move |replica: &Replica| {
         // A peer may have sent the bytes just before it erased them. This look comes first, so that a
         // tree which arrives meanwhile is among those below.
@@ -41,7 +39,7 @@ pub async fn page(
         let is_arriving = replica.store.rows(&fetching)?.iter().flatten().any(may_bring);
         let roots = replica.store.summary().unbound_after(&publisher, after, LISTED_TREES_MAX);
         let next = roots.last().copied().filter(|_| roots.len() == LISTED_TREES_MAX);
-        let mut why = mark(replica, &roots, &Content::new(purged), may_erase)?;
+        let mut why = mark(replica, &roots, &Content::new(purged))?;
         if is_arriving {
             why = why.max(Some(Kept::Erasing));
         }
@@ -54,12 +52,7 @@ pub async fn page(
 }
 
 /// Hands what these trees have of the content to the collector. Blocks.
-fn mark(
-    replica: &Replica,
-    roots: &[Hash],
-    content: &Content,
-    may_erase: bool,
-) -> io::Result<Option<Kept>> {
+fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Option<Kept>> {
     let mut why = None;
     let mut changes = Vec::new();
     let mut settled = Vec::new();
@@ -75,7 +68,7 @@ fn mark(
             disputes.into_iter().filter(|dispute| content.has(&dispute.name, dispute.digest)),
         );
         let mut marked = row.clone();
-        why = why.max(content.mark(&mut marked, layout.as_ref(), may_erase));
+        why = why.max(content.mark(&mut marked, layout.as_ref()));
         if marked != row {
             changes.push((root, row, Some(marked)));
         }
@@ -126,7 +119,7 @@ impl Content {
 
     /// Marks in a row what must go of its copy, and says why any of the content is still there.
     /// `layout` is `None` if the header does not read.
-    fn mark(&self, row: &mut TreeRow, layout: Option<&Layout>, may_erase: bool) -> Option<Kept> {
+    fn mark(&self, row: &mut TreeRow, layout: Option<&Layout>) -> Option<Kept> {
         let is_upload = !row.is_needed() && !row.spared;
         let Some(layout) = layout else {
             row.dropped |= is_upload;
@@ -139,7 +132,8 @@ impl Content {
         let mut doomed = Vec::new();
         for (run, leaves) in layout.placed_runs() {
             let is_named = self.names(&run.name, run.digest);
-            let is_copy = self.has(&run.name, run.digest);
+            let is_remnant = row.leaves.count == 0 && row.leaves.ended.touch(leaves.clone());
+            let is_copy = is_remnant || self.has(&run.name, run.digest);
             if !is_copy || run.length == 0 || !unbound.touch(leaves.clone()) {
                 continue;
             }
@@ -160,7 +154,7 @@ impl Content {
             return Some(Kept::Erasing);
         }
         row.leaves.purge(&doomed);
-        why.max(Some(if may_erase { Kept::Erasing } else { Kept::OldPeer }))
+        why.max(Some(Kept::Erasing))
     }
 }
 
@@ -235,11 +229,9 @@ mod tests {
             (spared(), vec![("/a/leak", "other")], None, false, 0..0),
         ];
         for (mut row, files, why, is_dropped, ended) in cases {
-            assert_eq!(content.mark(&mut row, Some(&layout(&files)), true), why, "{files:?}");
+            assert_eq!(content.mark(&mut row, Some(&layout(&files))), why, "{files:?}");
             assert_eq!((row.dropped, row.leaves.ended), (is_dropped, ended.into()), "{files:?}");
         }
-        let shared = layout(&[other, leak]);
-        assert_eq!(content.mark(&mut first_is_live(), Some(&shared), false), Some(Kept::OldPeer));
-        assert_eq!(content.mark(&mut spared(), None, true), Some(Kept::Unreadable));
+        assert_eq!(content.mark(&mut spared(), None), Some(Kept::Unreadable));
     }
 }

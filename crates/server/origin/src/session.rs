@@ -18,7 +18,7 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
-use crate::pins::{has_file_of, pin_those_here, read_rows};
+use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
 use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, span};
 use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
@@ -243,7 +243,11 @@ impl Session<'_> {
         check_count(roots.len())?;
         self.begin(upload);
         self.authorize().await?;
-        pin_those_here(self.replica, &self.key, &roots, self.pin().ok()).await.map(questions::gaps)
+        let rows = match upload {
+            Some(_) => check_those_here(self.replica, &self.key, &roots).await?,
+            None => pin_those_here(self.replica, &self.key, &roots, None).await?,
+        };
+        Ok(questions::gaps(rows))
     }
 
     async fn weigh(&self, trees: u64, bytes: u64) -> Reply {

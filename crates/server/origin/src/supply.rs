@@ -55,9 +55,6 @@ impl Access {
 }
 
 pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), LinkError> {
-    if replica.follower.view().is_some_and(|view| view.tables.admits(peer)) {
-        replica.peers.note(peer, link.level());
-    }
     let (mut reader, mut writer) = link.split();
     loop {
         reader.next_length().await?;

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use ridgeline_proof::{Binding, KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, PublishId, PublishRecord, Secrecy};
-use ridgeline_release::{STATE_FOLDER, is_short_cut};
+use ridgeline_release::{STATE_FOLDER, game_name, is_short_cut};
 
 /// One name that stands for some content.
 #[derive(Clone, Debug, PartialEq)]
@@ -75,6 +75,16 @@ impl Recorded {
 
     pub(crate) fn is_release(&self) -> bool {
         self.binding.kind == Kind::Release
+    }
+
+    pub(crate) fn is_secret_release(&self) -> bool {
+        self.is_release() && self.publish.secrecy == Secrecy::Secret
+    }
+
+    /// Whether a copy of it gives anything away. Every build of a game has the same label.
+    pub(crate) fn has_content(&self) -> bool {
+        let is_label_of = |release: &Name| game_name(release).is_ok_and(|it| it == *self.name());
+        self.binding.length > 0 && !self.releases.iter().any(|(release, _)| is_label_of(release))
     }
 
     pub(crate) fn is_live(&self) -> bool {

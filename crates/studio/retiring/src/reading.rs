@@ -8,6 +8,7 @@ use ridgeline_registry_client::{Known, Life, Membership, NameState, RegistryClie
 
 use crate::Error;
 use crate::inventory::{Belonging, Inventory, Recorded};
+use crate::withdrawal::Withdrawal;
 
 /// An inventory while it is being read.
 pub(crate) struct Reader<'a> {
@@ -53,17 +54,22 @@ impl<'a> Reader<'a> {
         self.add_releases_above(&deltas).await
     }
 
-    /// Reads the publisher's live and held names that have one of these digests. For a digest that
+    /// Reads the publisher's live and held names that may have content which `plan` deletes. For a digest that
     /// has none but those already here, it reads the names that had it, and their releases.
     pub(crate) async fn with_content(
         &mut self,
         publisher: &Label,
-        digests: &HashSet<Hash>,
+        plan: &Withdrawal,
     ) -> Result<(), Error> {
+        let files = plan.deleted().filter(|item| item.has_content());
+        let digests: HashSet<Hash> = files.map(|item| item.binding.digest).collect();
+        let is_secret = plan.deleted().any(Recorded::is_secret_release);
         let mut twins = Vec::new();
         let note = |item: Known| {
             let is_new = || self.inventory.get(&item.binding.name).is_none();
-            if digests.contains(&item.binding.digest) && item.binding.length > 0 && is_new() {
+            let may_hide_it =
+                is_secret && item.binding.kind == Kind::Release && item.life != Life::Gone;
+            if (may_hide_it || digests.contains(&item.binding.digest)) && is_new() {
                 twins.push(item);
             }
         };

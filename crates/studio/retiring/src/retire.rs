@@ -89,8 +89,7 @@ impl Retire {
         let plan = |all: &Inventory| Withdrawal::plan(all, &tables, &self.name, &reach, self.depth);
         let mut withdrawal = plan(&reader.inventory)?;
         if self.depth != Depth::Retire {
-            let digests = withdrawal.deleted().map(|item| item.binding.digest).collect();
-            reader.with_content(&self.name.publisher(), &digests).await?;
+            reader.with_content(&self.name.publisher(), &withdrawal).await?;
             reader.deltas_from(&bases(&withdrawal, &reader.inventory)).await?;
             withdrawal = plan(&reader.inventory)?;
         }
@@ -231,8 +230,8 @@ async fn erase(
     };
     let keepers = withdrawal.keepers.iter().filter_map(|name| inventory.get(name));
     let kept: HashSet<_> = keepers.map(|item| item.binding.digest).collect();
-    let bindings = withdrawal.deleted().map(|item| &item.binding);
-    let files = bindings.filter(|file| file.length > 0 && !kept.contains(&file.digest));
+    let bindings = withdrawal.deleted().filter(|item| item.has_content()).map(|item| &item.binding);
+    let files = bindings.filter(|file| !kept.contains(&file.digest));
     let releases = bases(withdrawal, inventory);
     let purged = Purged {
         files: files.map(|file| (file.name.clone(), file.digest)).collect(),

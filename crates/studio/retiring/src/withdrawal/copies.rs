@@ -2,7 +2,8 @@
 //!
 //! A release's blocks have compressed copies of its files. A delta has the differences between two
 //! releases, so with either of them it gives away the other. Those go with the purge. A file that was
-//! published with the same content is someone's data, so it stays and is listed.
+//! published with the same content is someone's data, so it stays and is listed. Which files two secret
+//! releases share cannot be seen, so every other secret release is listed.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -57,6 +58,10 @@ pub(super) fn add(plan: &mut Withdrawal, inventory: &Inventory, tables: &Tables)
     let twins = twins(plan, inventory).filter(|twin| !twin.is_gone());
     let twins = Vec::from_iter(twins.map(|twin| twin.name().clone()));
     plan.keepers.extend(twins);
+    if plan.deleted().any(Recorded::is_secret_release) {
+        let others = inventory.all().filter(|item| item.is_secret_release() && !item.is_gone());
+        plan.keepers.extend(others.map(|release| release.name().clone()));
+    }
     let deleted: HashSet<_> = plan.deleted().map(|item| item.name().clone()).collect();
     plan.keepers.retain(|name| !deleted.contains(name));
 }
@@ -106,7 +111,7 @@ fn is_someones_file(inventory: &Inventory, doomed: &HashSet<Name>, copy: &Record
     })
 }
 
-/// The names, in any state, with the same content as one that is deleted. Deltas do not count.
+/// The names, in any state, with the same content as one that is deleted. Deltas and labels do not count.
 fn twins<'a>(
     plan: &Withdrawal,
     inventory: &'a Inventory,
@@ -114,7 +119,7 @@ fn twins<'a>(
     let is_needed =
         |item: &&Recorded| !item.releases.iter().any(|(name, _)| item.is_optional_in(name));
     let asked = plan.names.iter().chain(&plan.gone);
-    let files = asked.filter(is_needed).filter(|item| item.binding.length > 0);
+    let files = asked.filter(is_needed).filter(|item| item.has_content());
     let digests: HashSet<_> = files.map(|item| item.binding.digest).collect();
     inventory.all().filter(move |item| digests.contains(&item.binding.digest))
 }
