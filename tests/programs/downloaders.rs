@@ -98,14 +98,28 @@ fn wget_stays_with_its_release_if_the_channel_moves_before_a_retry() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: curl joins two releases")]
 fn curl_joins_no_two_releases_when_it_resumes_through_a_channel() {
     let (overlay, old) = half_fetched_through_a_channel();
     let address = url(&overlay, "/studio/stable/pack.bin");
     program(&overlay, "curl").args(["-fs", "-C", "-", "-O", &address]).status().unwrap();
     let now = fs::read(overlay.path("pack.bin")).unwrap();
-    assert!(
-        old.starts_with(&now) || now == noise(2, 100_000),
-        "known issue: curl joins two releases"
-    );
+    assert!(old.starts_with(&now) || now == noise(2, 100_000), "curl has joined two releases");
+}
+
+#[test]
+fn aria2_fetches_a_whole_file_through_a_channel_and_resumes_none() {
+    let overlay = overlay();
+    let bytes = noise(1, 8 << 20);
+    overlay.publish("/studio/pack-2", &bytes);
+    overlay.line("channel set /studio/pack.bin /studio/pack-2").succeeds();
+    let address = url(&overlay, "/studio/pack.bin");
+    let fetch = || {
+        let mut aria2 = program(&overlay, "aria2c");
+        let status =
+            aria2.args(["--no-conf", "-q", "-c", "-x4", "-k1M", &address]).status().unwrap();
+        (status.success(), fs::read(overlay.path("pack.bin")).unwrap() == bytes)
+    };
+    assert_eq!(fetch(), (true, true));
+    fs::write(overlay.path("pack.bin"), noise(2, 3 << 20)).unwrap();
+    assert_eq!(fetch(), (false, false));
 }

@@ -33,6 +33,8 @@ fn ffmpeg_seeks_in_a_replay_whose_index_is_at_the_end() {
     overlay.ridgeline(&["publish", "match.mp4", "/studio/match.mp4"]).succeeds();
     let frames = |input: &str| output_of(&mut decode(&overlay, &["-ss", "21"], input));
     assert_eq!(frames(&url(&overlay, "/studio/match.mp4")), frames("match.mp4"));
+    overlay.line("channel set /studio/latest /studio/match.mp4").succeeds();
+    assert_eq!(frames(&url(&overlay, "/studio/latest")), frames("match.mp4"));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use ridgeline_relay::Listed;
 use super::body::{Body, Piece};
 use super::content_type::{self, OCTETS};
 use super::routes::{Response, bare, failure, set, status_of};
-use super::{range, wget};
+use super::{range, resuming};
 use crate::connection::Connection;
 
 /// Room for every header of a response, so that the map is allocated once.
@@ -34,8 +34,12 @@ pub(crate) async fn respond<B>(
     if lists(headers, header::IF_NONE_MATCH, &etag, true) == Some(true) {
         return Ok(cacheable(StatusCode::NOT_MODIFIED, etag));
     }
+    let content_type = match file.kind {
+        Kind::File => content_type::of(asked, &file.name),
+        Kind::Release => OCTETS,
+    };
     if *asked != file.name
-        && let Some(answer) = wget::divert(request, &file.name)
+        && let Some(answer) = resuming::divert(request, &file.name, content_type)
     {
         return answer;
     }
@@ -51,10 +55,6 @@ pub(crate) async fn respond<B>(
 
     let status = if ranges.is_some() { StatusCode::PARTIAL_CONTENT } else { StatusCode::OK };
     let mut response = cacheable(status, etag);
-    let content_type = match file.kind {
-        Kind::File => content_type::of(asked, &file.name),
-        Kind::Release => OCTETS,
-    };
     describe(&mut response, content_type);
     let pieces = match ranges.as_deref() {
         None => vec![Piece::File(0..file.length)],

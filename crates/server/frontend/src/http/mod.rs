@@ -8,10 +8,10 @@ mod file;
 mod log_line;
 mod range;
 mod resolve;
+mod resuming;
 mod routes;
 mod ticket;
 mod waiters;
-mod wget;
 
 use std::cell::Cell;
 use std::convert::Infallible;

@@ -60,10 +60,11 @@ fn a_channel_can_be_read_and_followed() {
 }
 
 #[test]
-fn only_wget_is_redirected_or_refused_through_a_channel() {
+fn no_download_resumes_through_a_channel_unless_it_names_its_version() {
     let edge = Edge::start();
     let bytes = edge.publish("/studio/v1/a", 100);
     edge.publish("/studio/v1/empty", 0);
+    edge.publish("/studio/v1/film.mp4", 100);
     edge.shelf.state().point("/studio/stable", "/studio/v1");
     edge.shelf.state().point("/studio/latest", "/studio/v1/a");
     let (wget, rest) = ("User-Agent: Wget/1.21.3", "Range: bytes=40-");
@@ -81,9 +82,18 @@ fn only_wget_is_redirected_or_refused_through_a_channel() {
         ("/studio/stable/a", &[wget, "Range: bytes=0-9"], 302),
         ("/studio/v1/a", &[wget, rest], 206),
         ("/studio/stable/a", &["User-Agent: Wget", rest], 428),
-        ("/studio/stable/a", &["User-Agent: wget2/1.99.1", rest], 206),
-        ("/studio/stable/a", &["User-Agent: Wget/2.2.0", rest], 206),
-        ("/studio/stable/a", &["User-Agent: Lavf/61.7.100", rest], 206),
+        ("/studio/stable/a", &["User-Agent: wget2/1.99.1", rest], 428),
+        ("/studio/stable/a", &["User-Agent: Wget/2.2.0", rest], 428),
+        ("/studio/stable/a", &[rest], 428),
+        ("/studio/stable/a", &[rest, &same], 206),
+        ("/studio/stable/a", &[rest, "If-Match: *"], 428),
+        ("/studio/stable/a", &[rest, &same.replace("Match", "Range")], 206),
+        ("/studio/stable/a", &[rest, "If-Range: \"other\""], 200),
+        ("/studio/stable/a", &["Range: bytes=0-"], 206),
+        ("/studio/stable/a", &["Range: bytes=40-49"], 206),
+        ("/studio/stable/a", &["User-Agent: aria2/1.36.0", "Range: bytes=40-99"], 428),
+        ("/studio/stable/film.mp4", &["User-Agent: Lavf/61.7.100", rest], 206),
+        ("/studio/stable/film.mp4", &["User-Agent: curl/7.88.1", rest], 428),
     ] {
         assert_eq!(edge.get(path, headers).status, status, "{path} {headers:?}");
     }

@@ -1,0 +1,61 @@
+//! Keeps a client from joining two releases in one file.
+//!
+//! A resume through a channel that names no version may go on from another release, so it is refused.
+//! wget resumes by itself after a failure, so it is first sent to the release's own name.
+
+use hyper::header::{self, HeaderValue};
+use hyper::{Method, Request, StatusCode};
+use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
+use ridgeline_proof::Name;
+
+use super::file::text;
+use super::routes::{Response, failure};
+
+const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
+
+/// The answer to a request that reaches `file` through a channel. `None` if it may be served as usual.
+pub(super) fn divert<B>(
+    request: &Request<B>,
+    file: &Name,
+    content_type: &str,
+) -> Option<Result<Response, StatusCode>> {
+    let headers = request.headers();
+    let agent = text(headers, header::USER_AGENT).unwrap_or_default();
+    // GNU's and BusyBox's append even from a whole file, so `If-Range` would not help them.
+    let is_wget = agent.starts_with("Wget/1.") || agent == "Wget";
+    let names_version = text(headers, header::IF_MATCH).is_some_and(|tags| tags != "*")
+        || (headers.contains_key(header::IF_RANGE) && !is_wget);
+    if names_version || request.method() != Method::GET {
+        return None;
+    }
+    let range = text(headers, header::RANGE).map(str::to_ascii_lowercase);
+    let later_range = range.as_ref().filter(|range| !range.starts_with("bytes=0-"));
+    if later_range.is_some_and(|range| is_resume(range, agent, content_type)) {
+        return Some(Err(StatusCode::PRECONDITION_REQUIRED));
+    }
+    if !is_wget {
+        return None;
+    }
+    let mut location = utf8_percent_encode(file.as_str(), ESCAPED).to_string();
+    // It may hold a ticket.
+    if let Some(query) = request.uri().query() {
+        location.push('?');
+        location.extend(utf8_percent_encode(query, CONTROLS));
+    }
+    Some(HeaderValue::try_from(location).or(Err(StatusCode::BAD_REQUEST)).map(|location| {
+        let mut response = failure(StatusCode::FOUND);
+        response.headers_mut().insert(header::LOCATION, location);
+        response
+    }))
+}
+
+/// Whether a range past the start is to be appended to a file, and is not a seek or a read of its own.
+fn is_resume(range: &str, agent: &str, content_type: &str) -> bool {
+    let is_to_the_end = range.ends_with('-');
+    let is_media = content_type.starts_with("video/") || content_type.starts_with("audio/");
+    match agent.to_ascii_lowercase().split('/').next() {
+        Some("aria2") => true,
+        Some("curl" | "wget" | "wget2") => is_to_the_end,
+        _ => is_to_the_end && !is_media,
+    }
+}
