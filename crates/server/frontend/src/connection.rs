@@ -40,6 +40,8 @@ pub(crate) struct Connection {
     pub is_http: Cell<bool>,
     trickle: Cell<Trickle>,
     opened_at: Time,
+    /// When it was last found to have the right to all that it holds.
+    entitled_at: Cell<Time>,
     /// It has made a request.
     has_asked: Cell<bool>,
     /// When it opened, until it has made a valid request or been counted as silent.
@@ -91,6 +93,7 @@ impl Connection {
             is_http: (!matches!(protocol, Protocol::Asks)).into(),
             trickle: Trickle::new(now).into(),
             opened_at: now,
+            entitled_at: now.into(),
             has_asked: false.into(),
             silent_since: Some(now).into(),
             may_start: matches!(protocol, Protocol::Asks).into(),
@@ -163,7 +166,7 @@ impl Connection {
     pub fn hand(&self, now: Time, payload: &Payload, bytes: usize, edition: u64) {
         self.note_content(bytes);
         self.meter.add(now, bytes, self.written());
-        self.sender.note_payload(payload, bytes, edition);
+        self.sender.note_payload(payload, bytes, edition, self.showing());
     }
 
     /// Counts `bytes` that the sender has just written.
@@ -180,6 +183,7 @@ impl Connection {
     /// Settles its account. Says whether it holds nothing that is barred, and has sent something lately.
     pub fn sweep(&self, now: Time) -> Result<(), Cut> {
         self.sender.sweep(now)?;
+        self.check_still_entitled(now)?;
         if self.meter.is_due(now) {
             self.count_served(now);
         }
@@ -209,6 +213,18 @@ impl Connection {
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// Bytes can wait in buffers for minutes, while their folder is sold or gets other ticket keys.
+    fn check_still_entitled(&self, now: Time) -> Result<(), Cut> {
+        if now - self.entitled_at.get() < LAP_TIME {
+            return Ok(());
+        }
+        self.entitled_at.set(now);
+        if self.sender.holds_any(|file, showing| self.is_barred(now, file, showing)) {
+            return Err(Cut::NotEntitled);
+        }
+        Ok(())
     }
 
     /// Whether its first request waits for a turn. That is neither silence nor waste.

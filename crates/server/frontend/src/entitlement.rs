@@ -1,5 +1,7 @@
 //! The ticket that an asker has shown, and whether it opens a paid name.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,12 +23,24 @@ const LOAN_MARGIN_SECONDS: u64 = 30;
 
 #[derive(Default)]
 pub(crate) struct Entitlement {
-    ticket: Option<Box<Ticket>>,
+    /// A credential that the [ration](crate::ticket_ration) has had no time for.
+    unread: Option<Box<[u8]>>,
+    ticket: Option<Rc<RefCell<Ticket>>>,
     /// The name that it was last allowed, and until when that holds.
     leave: Option<(NameId, Time)>,
     /// For ordinary HTTP requests: a hash of what the last one showed, and when it came. A response
     /// may outlast its ticket.
     request: Option<(Hash, u64)>,
+}
+
+/// A ticket and the date on which it was shown, or no ticket.
+pub(crate) struct Showing(Option<(Rc<RefCell<Ticket>>, u64)>);
+
+impl Showing {
+    pub fn has_ticket_of(&self, other: &Self) -> bool {
+        let ticket = |showing: &Self| showing.0.as_ref().map(|(ticket, _)| Rc::as_ptr(ticket));
+        ticket(self) == ticket(other)
+    }
 }
 
 struct Ticket {
@@ -41,46 +55,75 @@ struct Ticket {
 impl Session {
     /// Takes the ticket of a hello or a request. A bad one counts as none.
     pub fn show_ticket(&self, now: Time, credential: &[u8]) {
-        let shown = Shown::parse(credential).ok();
-        match &shown {
-            Some(shown) if !shown.needs_proof() => self.give_priority(now, shown),
-            None if !credential.is_empty() => self.shared().metrics.count_ticket(false),
-            _ => {}
-        }
-        let ticket = shown.filter(|shown| !shown.folders().is_empty()).map(|shown| {
+        let unread = (!credential.is_empty()).then(|| credential.into());
+        self.entitlement.replace(Entitlement { unread, ..Entitlement::default() });
+        // Past its ration the asker is a stranger, until it wants a paid name.
+        let _ = self.read_ticket(now);
+    }
+
+    fn read_ticket(&self, now: Time) -> Result<(), Refusal> {
+        let entitlement = &mut *self.entitlement.borrow_mut();
+        let Some(credential) = &entitlement.unread else { return Ok(()) };
+        let shown = self.rationed(now, || {
+            let shown = Shown::parse(credential).ok();
+            match &shown {
+                Some(shown) if shown.needs_proof() => {}
+                Some(shown) => self.give_priority(now, shown),
+                None => self.shared().metrics.count_ticket(false),
+            }
+            shown
+        })?;
+        entitlement.unread = None;
+        entitlement.ticket = shown.filter(|shown| !shown.folders().is_empty()).map(|shown| {
             let is_proved = !shown.needs_proof();
-            Box::new(Ticket { shown, challenge: None, is_proved, loans: Vec::new(), verdict: None })
+            let ticket =
+                Ticket { shown, challenge: None, is_proved, loans: Vec::new(), verdict: None };
+            Rc::new(ticket.into())
         });
-        self.entitlement.replace(Entitlement { ticket, ..Entitlement::default() });
+        Ok(())
+    }
+
+    fn ticket(&self, now: Time) -> Result<Rc<RefCell<Ticket>>, Refusal> {
+        self.read_ticket(now)?;
+        self.entitlement.borrow().ticket.clone().ok_or(Refusal::NotEntitled)
     }
 
     /// The same for an ordinary HTTP request. Each stands alone, since a proxy may send those of many
     /// players on one connection.
-    pub fn show_request(&self, now: Time, credential: &[u8], proof: Option<TicketProof>) {
+    pub fn show_request(
+        &self,
+        now: Time,
+        credential: &[u8],
+        proof: Option<TicketProof>,
+    ) -> Result<(), Refusal> {
         if credential.is_empty() && self.entitlement.borrow().request.is_none() {
-            return;
+            return Ok(());
         }
-        let shown = Hash::of(&codec::encode(&(credential, proof.map(|proof| proof.signature))));
+        let mut shown = Hash::of(&codec::encode(&(credential, proof.map(|proof| proof.signature))));
+        let mut outcome = Ok(());
         if self.entitlement.borrow().request.is_none_or(|(last, _)| last != shown) {
             self.asker.count_as_stranger(now, self.peer);
             self.show_ticket(now, credential);
-            if let Some(proof) = proof {
-                let _ = self.prove_to(now, Some(self.challenge_for_requests()), &proof);
+            self.entitlement.borrow_mut().request = Some((shown, unix_time()));
+            if proof.is_some_and(|proof| self.take_proof(now, &proof) == Err(Refusal::Busy)) {
+                // The same request must be judged afresh if it comes again.
+                shown = Hash::ZERO;
+                outcome = Err(Refusal::Busy);
             }
         }
         let entitlement = &mut *self.entitlement.borrow_mut();
         entitlement.request = Some((shown, unix_time()));
         entitlement.leave = None;
+        outcome
     }
 
     /// Answers `Ask::Challenge`.
-    pub fn challenge(&self) -> Result<Bytes, Refusal> {
-        let entitlement = &mut *self.entitlement.borrow_mut();
-        let ticket = entitlement.ticket.as_mut().ok_or(Refusal::NotEntitled)?;
-        let challenge = match entitlement.request {
+    pub fn challenge(&self, now: Time) -> Result<Bytes, Refusal> {
+        let ticket = self.ticket(now)?;
+        let challenge = self.rationed(now, || match self.entitlement.borrow().request {
             Some(_) => self.challenge_for_requests().public(),
-            None => ticket.challenge.get_or_insert_with(SecretKey::generate).public(),
-        };
+            None => ticket.borrow_mut().challenge.get_or_insert_with(SecretKey::generate).public(),
+        })?;
         Ok(Bytes::copy_from_slice(&challenge.0))
     }
 
@@ -92,25 +135,29 @@ impl Session {
     /// Answers `Ask::Prove`.
     pub fn prove(&self, now: Time, proof: &TicketProof) -> Result<Bytes, Refusal> {
         if self.entitlement.borrow().request.is_none() {
-            return self.prove_to(now, None, proof).map(|()| Bytes::new());
+            return self.take_proof(now, proof).map(|()| Bytes::new());
         }
         // An ordinary request is proved only by its headers, or the next on its connection would need no seal.
-        let is_proved = self.entitlement.borrow().ticket.as_ref().is_some_and(|it| it.is_proved);
+        let is_proved = self.ticket(now)?.borrow().is_proved;
         if is_proved { Ok(Bytes::new()) } else { Err(Refusal::NotEntitled) }
     }
 
-    /// Without a `challenge`, it is the session's own.
-    fn prove_to(
+    fn take_proof(&self, now: Time, proof: &TicketProof) -> Result<(), Refusal> {
+        let ticket = self.ticket(now)?;
+        self.rationed(now, || self.check_proof(now, &mut ticket.borrow_mut(), proof))?
+    }
+
+    fn check_proof(
         &self,
         now: Time,
-        challenge: Option<SecretKey>,
+        ticket: &mut Ticket,
         proof: &TicketProof,
     ) -> Result<(), Refusal> {
         self.shared().metrics.serve.ticket_proofs.inc();
-        let mut entitlement = self.entitlement.borrow_mut();
-        let ticket = entitlement.ticket.as_mut().ok_or(Refusal::NotEntitled)?;
-        let challenge =
-            challenge.or_else(|| ticket.challenge.clone()).ok_or(Refusal::NotEntitled)?;
+        let challenge = match self.entitlement.borrow().request {
+            Some(_) => self.challenge_for_requests(),
+            None => ticket.challenge.clone().ok_or(Refusal::NotEntitled)?,
+        };
         // A cache could pass an edge's challenge on to a launcher. It then gets a loan, which is no proof here.
         if self.directory().borrows_tickets() {
             let loan = ticket.shown.borrow(&challenge, proof).ok_or(Refusal::NotEntitled)?;
@@ -146,29 +193,62 @@ impl Session {
 
     /// Refuses a paid name, unless the asker is a child relay or its ticket opens the name.
     pub fn check_entitled(&self, now: Time, file: &BoundFile) -> Result<(), Refusal> {
-        let entitlement = &mut *self.entitlement.borrow_mut();
         let has_leave = |(name, until)| name == file.name_id() && now < until;
-        if entitlement.leave.is_some_and(has_leave) || self.asker.is_member() {
+        if self.entitlement.borrow().leave.is_some_and(has_leave) {
             return Ok(());
         }
-        let publisher = file.name.publisher();
-        let paywall = self.directory().paywall(&publisher).filter(|rules| rules.covers(&file.name));
-        if let Some(paywall) = paywall.filter(|_| !lab::planted("free-for-all")) {
-            let date = entitlement.request.map_or_else(unix_time, |(_, came)| came);
-            let ticket = entitlement.ticket.as_mut().ok_or(Refusal::NotEntitled)?;
-            let loan = ticket.loan_for(&file.name, date);
-            let is_open = (ticket.is_proved || loan.is_some())
-                && date < ticket.shown.expires()
-                && ticket.shown.covers(&file.name)
-                && self.is_signed(now, date, ticket, &paywall, &file.name);
-            if !is_open {
-                return Err(Refusal::NotEntitled);
-            }
-            if let Some(place) = loan {
-                self.directory().borrow(&ticket.loans[place]);
-            }
+        if let Some(paywall) = self.paywall_of(file) {
+            self.read_ticket(now)?;
+            let lend = |loan: &Held| self.directory().borrow(loan);
+            self.check_opens(now, &self.showing(), (&paywall, &file.name), lend)?;
         }
-        entitlement.leave = Some((file.name_id(), now + LEAVE_HOLDS_FOR));
+        self.entitlement.borrow_mut().leave = Some((file.name_id(), now + LEAVE_HOLDS_FOR));
+        Ok(())
+    }
+
+    /// What the asker shows at this moment.
+    pub fn showing(&self) -> Showing {
+        let entitlement = self.entitlement.borrow();
+        let date = || entitlement.request.map_or_else(unix_time, |(_, came)| came);
+        Showing(entitlement.ticket.clone().map(|ticket| (ticket, date())))
+    }
+
+    /// Whether today's rules would have refused `file` to that.
+    pub fn is_barred(&self, now: Time, file: &BoundFile, showing: &Showing) -> bool {
+        self.paywall_of(file).is_some_and(|paywall| {
+            self.check_opens(now, showing, (&paywall, &file.name), |_| {}).is_err()
+        })
+    }
+
+    /// The rules under which this asker needs a ticket for `file`, if it does.
+    fn paywall_of(&self, file: &BoundFile) -> Option<Arc<Paywall>> {
+        if self.asker.is_member() || lab::planted("free-for-all") {
+            return None;
+        }
+        self.directory().paywall(&file.name.publisher()).filter(|rules| rules.covers(&file.name))
+    }
+
+    /// On a cache, `lend` is given the loan that opens the name.
+    fn check_opens(
+        &self,
+        now: Time,
+        showing: &Showing,
+        (paywall, name): (&Arc<Paywall>, &Name),
+        lend: impl FnOnce(&Held),
+    ) -> Result<(), Refusal> {
+        let Showing(Some((ticket, date))) = showing else { return Err(Refusal::NotEntitled) };
+        let ticket = &mut *ticket.borrow_mut();
+        let loan = ticket.loan_for(name, *date);
+        let is_open = (ticket.is_proved || loan.is_some())
+            && *date < ticket.shown.expires()
+            && ticket.shown.covers(name)
+            && self.is_signed(now, *date, ticket, paywall, name)?;
+        if !is_open {
+            return Err(Refusal::NotEntitled);
+        }
+        if let Some(place) = loan {
+            lend(&ticket.loans[place]);
+        }
         Ok(())
     }
 
@@ -180,28 +260,32 @@ impl Session {
         ticket: &mut Ticket,
         paywall: &Arc<Paywall>,
         name: &Name,
-    ) -> bool {
+    ) -> Result<bool, Refusal> {
         let mut own_key = None;
         if let Some(key) = ticket.shown.signer() {
             match self.directory().granted(now, key) {
                 Ok(granted) if granted.may_sign(name) => own_key = Some(*granted.public()),
-                _ => return false,
+                _ => return Ok(false),
             }
         }
-        match &ticket.verdict {
-            Some((rules, holds)) if Arc::ptr_eq(rules, paywall) => *holds,
-            _ => {
-                let keys = match own_key {
-                    Some(key) => Keys::ed25519(&[key]),
-                    None => Keys::of_account(&paywall.keys),
-                };
-                let verdict = ticket.shown.check(&keys, date);
-                if verdict != Err(TicketError::Early) {
-                    ticket.verdict = Some((paywall.clone(), verdict.is_ok()));
-                }
-                verdict.is_ok()
+        let has_held = match &ticket.verdict {
+            Some((rules, holds)) if Arc::ptr_eq(rules, paywall) || rules.keys == paywall.keys => {
+                return Ok(*holds);
             }
-        }
+            earlier => matches!(earlier, Some((_, true))),
+        };
+        let check = || {
+            let keys = match own_key {
+                Some(key) => Keys::ed25519(&[key]),
+                None => Keys::of_account(&paywall.keys),
+            };
+            ticket.shown.check(&keys, date)
+        };
+        // New keys are the operator's doing, and must not cut off the buyers behind one address.
+        let verdict = if has_held { check() } else { self.rationed(now, check)? };
+        let is_final = verdict != Err(TicketError::Early);
+        ticket.verdict = is_final.then(|| (paywall.clone(), verdict.is_ok()));
+        Ok(verdict.is_ok())
     }
 }
 

@@ -37,6 +37,7 @@ mod settings;
 mod socket;
 mod splice;
 mod suspicion;
+mod ticket_ration;
 mod tls;
 mod trickle;
 mod turns;

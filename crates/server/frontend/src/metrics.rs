@@ -16,6 +16,8 @@ pub(crate) enum Cut {
     Revoked,
     /// It held or wanted bytes of a name that was retired.
     Retired,
+    /// It held or wanted bytes that its ticket does not open.
+    NotEntitled,
     /// It held bytes when the lease lapsed.
     NoLease,
     /// Nothing was sent on it for too long.
@@ -44,6 +46,7 @@ impl Cut {
         match why {
             Refusal::Revoked => Self::Revoked,
             Refusal::NotFound => Self::Retired,
+            Refusal::NotEntitled => Self::NotEntitled,
             _ => Self::NoLease,
         }
     }

@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{Role, Time};
+use ridgeline_proof::{BoundFile, Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
 use ridgeline_tcp::{RetransmitFloor, set_retransmit_floor, unacknowledged};
@@ -19,6 +19,7 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 use crate::connection::Connection;
+use crate::entitlement::Showing;
 use crate::frontend::Protocol;
 use crate::limits::{
     LAP_TIME, LONG_PATH, PUSHED_WHILE_STILL, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN,
@@ -111,14 +112,19 @@ impl Sender {
     }
 
     /// Records that `bytes` of `payload` are about to be written. Its name was live in `edition`.
-    pub fn note_payload(&self, payload: &Payload, bytes: usize, edition: u64) {
+    pub fn note_payload(&self, payload: &Payload, bytes: usize, edition: u64, showing: Showing) {
         if self.is_plain && bytes >= SPLICE_BYTES_MIN && payload.is_worth_exposing() {
             let mut offered = self.offered.borrow_mut();
             let is_full = offered.len() >= OFFERED_MAX;
             offered.pop_front_if(|_| is_full);
             offered.push_back(payload.clone());
         }
-        self.undelivered.borrow_mut().add(payload.file(), edition, || self.acknowledged());
+        self.undelivered.borrow_mut().add(payload.file(), edition, showing, || self.acknowledged());
+    }
+
+    /// Whether content that has yet to reach the peer `is_barred`.
+    pub fn holds_any(&self, is_barred: impl Fn(&BoundFile, &Showing) -> bool) -> bool {
+        self.undelivered.borrow_mut().has_any(is_barred, || self.acknowledged())
     }
 
     /// Whether it has something to write, and waits for the catalogue.

@@ -84,7 +84,7 @@ impl Session {
     /// Answers any ask but one for a run.
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
         let record = match ask {
-            Ask::Challenge => self.challenge().into(),
+            Ask::Challenge => self.challenge(now).into(),
             Ask::Prove(proof) => self.prove(now, &proof).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),
         };

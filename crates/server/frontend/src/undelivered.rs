@@ -2,7 +2,7 @@
 //!
 //! It may sit in hyper, in rustls or in the kernel for as long as the reader likes. So each file is
 //! remembered until the peer has acknowledged its last byte, and the connection is reset if the
-//! name, its key or the lease ends first.
+//! name, its key, the lease or the right to have it ends first.
 
 use std::sync::Arc;
 
@@ -10,12 +10,15 @@ use ridgeline_proof::{BoundFile, Time};
 use ridgeline_relay::{Directory, Fate};
 use ridgeline_wire::Refusal;
 
+use crate::entitlement::Showing;
 use crate::limits::{NEW_KEY_WAIT, STRETCHES_PER_RELEASE};
 use crate::metrics::Cut;
 
 /// Bytes of one file that may not have reached the peer.
 struct Stretch {
     file: Arc<BoundFile>,
+    /// What was shown for them. The connection's next request may show something else.
+    showing: Showing,
     /// Where in the stream they end. Unknown while some are still above the kernel.
     end: Option<u64>,
 }
@@ -40,15 +43,24 @@ pub(crate) struct Undelivered {
 impl Undelivered {
     /// Notes bytes of `file` that are about to be written, which was last known to be live in
     /// `edition`. `acknowledged` asks the kernel.
-    pub fn add(&mut self, file: &Arc<BoundFile>, edition: u64, acknowledged: impl FnOnce() -> u64) {
+    pub fn add(
+        &mut self,
+        file: &Arc<BoundFile>,
+        edition: u64,
+        showing: Showing,
+        acknowledged: impl FnOnce() -> u64,
+    ) {
         self.edition = if self.stretches.is_empty() { edition } else { self.edition.min(edition) };
         match self.stretches.last_mut() {
-            Some(last) if Arc::ptr_eq(&last.file, file) => last.end = None,
+            Some(last) if Arc::ptr_eq(&last.file, file) && last.showing.has_ticket_of(&showing) => {
+                last.showing = showing;
+                last.end = None;
+            }
             _ => {
                 if (self.stretches.len() + 1).is_multiple_of(STRETCHES_PER_RELEASE) {
                     self.release(acknowledged());
                 }
-                self.stretches.push(Stretch { file: file.clone(), end: None });
+                self.stretches.push(Stretch { file: file.clone(), showing, end: None });
             }
         }
     }
@@ -92,6 +104,19 @@ impl Undelivered {
             }
             Err(why) => Err(Cut::barred(why)),
         }
+    }
+
+    /// Whether any of it `is_barred`.
+    pub fn has_any(
+        &mut self,
+        is_barred: impl Fn(&BoundFile, &Showing) -> bool,
+        acknowledged: impl FnOnce() -> u64,
+    ) -> bool {
+        let last = self.stretches.iter().rfind(|it| is_barred(&it.file, &it.showing));
+        let Some(end) = last.map(|stretch| stretch.end) else { return false };
+        let acknowledged = acknowledged();
+        self.release(acknowledged);
+        end.is_none_or(|end| end > acknowledged)
     }
 
     fn release(&mut self, acknowledged: u64) {

@@ -28,6 +28,7 @@ use crate::metrics::Cut;
 use crate::scheduler::{Payer, Standing, Terms};
 use crate::served::Counts;
 use crate::splice::Pipe;
+use crate::ticket_ration::TicketRation;
 use crate::turns::Turns;
 use crate::{placement, protocols};
 
@@ -54,6 +55,7 @@ pub(crate) struct Local {
     pub reader: Rc<ridgeline_relay::Worker>,
     pub turns: Turns,
     pub served: Counts,
+    pub ticket_ration: RefCell<TicketRation>,
     /// `None` where every send has to copy.
     pub pipe: Option<Pipe>,
     /// The worker is about to stop, so askers are to go elsewhere.
@@ -115,6 +117,7 @@ impl Worker {
             reader: ridgeline_relay::Worker::start(shared.relay.clone()),
             turns: Turns::new(shared.uplink.clone()),
             served: Counts::default(),
+            ticket_ration: RefCell::default(),
             pipe: pipe.ok(),
             is_closing: false.into(),
             number,

@@ -280,6 +280,7 @@ impl Runs {
             };
             let failing_for = now - *self.failing_since.get_or_insert(now);
             match stage {
+                _ if why == Refusal::NotEntitled => break (why, Cut::NotEntitled),
                 Stage::Opening if is_about_keys(why) && failing_for < LEASE => {}
                 Stage::Begun if failing_for <= QUIET_MAX => {}
                 _ => break (why, Cut::NoContent),

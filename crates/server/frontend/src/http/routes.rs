@@ -32,9 +32,10 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.note_request();
-    ticket::show(connection, &request);
+    let shown = ticket::show(connection, &request);
     let outcome = match (request.method(), request.uri().path()) {
         _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
+        _ if shown.is_err() => Err(StatusCode::SERVICE_UNAVAILABLE),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
         (&Method::GET, path) if path.starts_with(ASK_PATH) => {
             connection.meter.set_level(level_in_query(request.uri().query()));

@@ -7,15 +7,19 @@ use hyper::header::AUTHORIZATION;
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::Time;
 use ridgeline_ticket::Shown;
-use ridgeline_wire::{Ask, PROOF_HEADER, SEAL_HEADER, TICKET_HEADER, TicketProof, frame};
+use ridgeline_wire::{Ask, PROOF_HEADER, Refusal, SEAL_HEADER, TICKET_HEADER, TicketProof, frame};
 
 use crate::connection::Connection;
 
 /// Makes the request's ticket, or its lack of one, that of the connection until the next request.
-pub(super) fn show<B>(connection: &Connection, request: &Request<B>) {
+pub(super) fn show<B>(connection: &Connection, request: &Request<B>) -> Result<(), Refusal> {
     let ticket = ticket(request).unwrap_or_default();
-    let proof = proof(request).filter(|_| is_sealed(request, &ticket));
-    connection.show_request(Time::now(), &ticket, proof);
+    let now = Time::now();
+    let mut proof = proof(request);
+    if proof.is_some() && !connection.rationed(now, || is_sealed(request, &ticket))? {
+        proof = None;
+    }
+    connection.show_request(now, &ticket, proof)
 }
 
 fn is_sealed<B>(request: &Request<B>, ticket: &[u8]) -> bool {

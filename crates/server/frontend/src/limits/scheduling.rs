@@ -90,3 +90,19 @@ pub const JUNK_ASKS_ALLOWED: u64 = 32;
 
 /// How long it may leave its content unread before that.
 pub const UNREAD_ALLOWED_FOR: Duration = LAP_TIME.saturating_mul(2);
+
+/// The tickets of one address may take one part in this many of a worker: some hundreds a second. Past
+/// that they give no priority, and paid names are refused as busy.
+pub const ADDRESS_TICKET_PARTS: u32 = 32;
+
+/// The same for a network, so that one bot leaves its neighbours as much.
+pub const NETWORK_TICKET_PARTS: u32 = ADDRESS_TICKET_PARTS / 2;
+
+/// The same for all together.
+pub const WORKER_TICKET_PARTS: u32 = 8;
+
+/// Each may use the part of so much time at once, as in a launch.
+pub const TICKET_BURST: Duration = Duration::from_secs(8);
+
+/// The checks that a payer gets in a row while the worker's part is used up. A launcher needs four.
+pub const TICKET_CHECKS_PER_TURN: u32 = 8;

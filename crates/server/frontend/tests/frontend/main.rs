@@ -10,4 +10,5 @@ mod memory;
 mod names;
 mod revocation;
 mod shelf;
+mod tickets;
 mod withdrawal;

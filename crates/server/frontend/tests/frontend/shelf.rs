@@ -10,7 +10,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use ridgeline_proof::testing::{TestFile, TestKey, name};
-use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Name, NameId, Tables, Time};
+use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
 use ridgeline_relay::{Directory, Listed, Lookup, Store};
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
@@ -27,6 +27,8 @@ pub struct State {
     channels: HashMap<NameId, Name>,
     pub revoked: HashSet<KeyId>,
     pub lease_lapsed: bool,
+    /// That of every publisher.
+    pub paywall: Option<Arc<Paywall>>,
     /// Acknowledged by the registry, and unknown here until the next round.
     pub unheard: Vec<Change>,
     /// Whether entries have arrived and are still being applied.
@@ -173,6 +175,10 @@ impl Directory for Shelf {
 
     fn tables(&self) -> Option<Tables> {
         Some(Tables::default())
+    }
+
+    fn paywall(&self, _: &Label) -> Option<Arc<Paywall>> {
+        self.state().paywall.clone()
     }
 
     fn file(&self, _: Time, name: NameId) -> Lookup<Listed> {

@@ -1,0 +1,133 @@
+//! How much of a worker's time the signatures of tickets may take.
+//!
+//! A ticket is checked before it is known who pays for the session, so turns do not bound that work.
+//! Here it counts against the address, whether the ticket is true or not. It is counted as time, since
+//! one ticket may be tried against many keys.
+
+use std::time::Duration;
+
+use quick_cache::unsync::Cache;
+use ridgeline_proof::Time;
+use ridgeline_wire::Refusal;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::limits::{
+    ADDRESS_TICKET_PARTS, CONNECTIONS_MAX, NETWORK_TICKET_PARTS, TICKET_BURST,
+    TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
+};
+use crate::scheduler::Payer;
+use crate::session::Session;
+
+pub(crate) struct TicketRation {
+    /// When all checks so far will have taken no more than their part.
+    paid_at: Time,
+    /// When it is full, the one that has been used least is forgotten.
+    shares: Cache<Payer, Share>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    /// When its own checks will have taken no more than their part.
+    paid_at: Time,
+    /// The same for everyone's checks, up to its last.
+    all_paid_at: Time,
+    /// Its checks since it last had no need to wait for that.
+    checks: u32,
+}
+
+impl Share {
+    fn is_turn_due(self, now: Time) -> bool {
+        self.all_paid_at - now < TICKET_BURST
+    }
+}
+
+impl Default for TicketRation {
+    fn default() -> Self {
+        Self { paid_at: Time::ZERO, shares: Cache::new(CONNECTIONS_MAX) }
+    }
+}
+
+impl TicketRation {
+    fn allows(&self, now: Time, address: Payer) -> bool {
+        [address, address.network()].iter().filter_map(|payer| self.shares.get(payer)).all(
+            |share| {
+                let has_turn = share.checks < TICKET_CHECKS_PER_TURN || share.is_turn_due(now);
+                has_turn && share.paid_at - now < TICKET_BURST
+            },
+        )
+    }
+
+    fn charge(&mut self, now: Time, address: Payer, time: Duration) {
+        self.paid_at = self.paid_at.max(now) + time * WORKER_TICKET_PARTS;
+        for (payer, parts) in
+            [(address, ADDRESS_TICKET_PARTS), (address.network(), NETWORK_TICKET_PARTS)]
+        {
+            let old = self.shares.get(&payer).copied().unwrap_or_default();
+            let share = Share {
+                paid_at: old.paid_at.max(now) + time * parts,
+                all_paid_at: self.paid_at,
+                checks: if old.is_turn_due(now) { 1 } else { old.checks + 1 },
+            };
+            self.shares.insert(payer, share);
+        }
+    }
+}
+
+impl Session {
+    /// Does `work` on a ticket, if the asker's address has any of its ration left.
+    pub fn rationed<T>(&self, now: Time, work: impl FnOnce() -> T) -> Result<T, Refusal> {
+        let address = Payer::at(self.peer);
+        if !self.local.ticket_ration.borrow().allows(now, address) {
+            return Err(Refusal::Busy);
+        }
+        // The wall's clock would charge it for the other threads of a busy host.
+        let began = clock_gettime(ClockId::ThreadCPUTime);
+        let outcome = work();
+        let time = (clock_gettime(ClockId::ThreadCPUTime) - began).try_into().unwrap_or_default();
+        self.local.ticket_ration.borrow_mut().charge(now, address, time);
+        Ok(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CHECK: Duration = Duration::from_millis(1);
+
+    /// Bots ask without a pause for ten minutes. Gives the part of the time that they took.
+    fn flood(bots: &[[u8; 4]], player: [u8; 4]) -> f64 {
+        const STEPS: u32 = 600_000;
+        let mut ration = TicketRation::default();
+        let mut check = |now, address: [u8; 4]| {
+            let is_allowed = ration.allows(now, Payer::at(address.into()));
+            if is_allowed {
+                ration.charge(now, Payer::at(address.into()), CHECK);
+            }
+            is_allowed
+        };
+        let mut taken = 0;
+        for (step, bot) in (0..STEPS).zip(bots.iter().cycle()) {
+            let now = Time::ZERO + CHECK * step;
+            taken += u32::from(check(now, *bot));
+            if step % 100_000 == 50_000 {
+                assert!((0..4).all(|_| check(now, player)), "a player is refused at step {step}");
+            }
+        }
+        f64::from(taken) / f64::from(STEPS)
+    }
+
+    #[test]
+    fn bots_take_only_their_part_and_a_player_beside_them_is_checked_at_once() {
+        let network = Vec::from_iter((1..=250).map(|host| [10, 0, 0, host]));
+        let botnet = Vec::from_iter((0..1000u16).map(|at| [10, (at >> 8) as u8, at as u8, 1]));
+        for (bots, player, parts) in [
+            (&network[..1], [10, 0, 0, 251], ADDRESS_TICKET_PARTS),
+            (&network, [10, 9, 0, 1], NETWORK_TICKET_PARTS),
+            (&botnet, [10, 9, 0, 1], WORKER_TICKET_PARTS),
+        ] {
+            let of_its_part = flood(bots, player) * f64::from(parts);
+            assert!((0.9..1.2).contains(&of_its_part), "{} bots: {of_its_part}", bots.len());
+        }
+    }
+}

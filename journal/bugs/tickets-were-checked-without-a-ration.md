@@ -1,0 +1,23 @@
+# One address could stop an edge with tickets
+
+## How it showed
+
+Sessions that only showed a ticket left other players a quarter of their rate. False tickets left nothing if an account had 50 keys.
+
+## Cause
+
+A ticket is checked as its session opens, before any turn. A true one then moves the cost to another payer, so the address never fell into debt.
+
+## Fix
+
+All work on tickets and their proofs, by UDP, TCP and HTTP, takes processor time from a ration of the address, the network and the worker. Past it the ticket stays unread until a paid name needs it.
+
+## Test
+
+`one_address_gets_only_so_many_tickets_checked_and_others_are_still_served` and `bots_take_only_their_part_and_a_player_beside_them_is_checked_at_once`.
+
+## Cost
+
+Two readings of the thread's clock for each check. A buyer who shares an address with a bot can be told that the edge is busy.
+
+Found by: a tester of limits.
