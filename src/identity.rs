@@ -18,6 +18,12 @@ pub fn become_owner_of(folder: &Path) -> Result<()> {
         })?;
         ASSUMED.get_or_init(|| owner.clone());
     }
+    #[cfg(target_os = "linux")]
+    if ridgeline_durable::other_users::is_root() {
+        // Root would refuse the folders that it had made for anyone to write.
+        use rustix::{fs::Mode, process::umask};
+        umask(umask(Mode::RWXG | Mode::RWXO) | Mode::WOTH);
+    }
     Ok(())
 }
 

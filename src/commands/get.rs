@@ -11,6 +11,7 @@ use bytes::Bytes;
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
+use ridgeline_durable::Destination;
 use ridgeline_install::{Address, Finder, Found, Install, Secret, SecretFile};
 use ridgeline_proof::{Kind, Label, Name};
 use serde_json::{Value, json};
@@ -275,10 +276,7 @@ async fn store(reader: Reader, path: &Path, bar: &ProgressBar) -> Result<()> {
 /// Opens `path` if it is a device or a pipe, which cannot be replaced by a rename.
 fn device(path: &Path) -> Result<Option<File>> {
     let is_device = path.metadata().is_ok_and(|found| !found.is_file() && !found.is_dir());
-    is_device
-        .then(|| File::options().write(true).open(path))
-        .transpose()
-        .map_err(cannot_write(path))
+    is_device.then(|| Destination::open_device(path)).transpose().map_err(cannot_write(path))
 }
 
 fn cannot_write(path: &Path) -> impl Fn(io::Error) -> anyhow::Error {

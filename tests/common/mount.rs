@@ -45,7 +45,11 @@ impl Mount {
     /// Mounts `AT.img`, which may be a copy of one that is mounted.
     pub fn image(overlay: &Overlay, system: &str, at: &str) -> Self {
         let image = overlay.path(&format!("{at}.img"));
-        let options = if system == "xfs" { "loop,nouuid" } else { "loop" };
+        let options = match system {
+            "xfs" => "loop,nouuid",
+            "ntfs" => "loop,umask=022",
+            _ => "loop",
+        };
         Self::new(overlay.path(at), &["-t", system, "-o", options, text(&image)])
     }
 
@@ -62,7 +66,7 @@ impl Mount {
         File::create(&image).and_then(|image| image.set_len(32 << 20)).unwrap();
         fs::create_dir_all(&at).unwrap();
         run("mkntfs", &["--force", "--quick", text(&image)]);
-        run("ntfs-3g", &["-o", "windows_names", text(&image), text(&at)]);
+        run("ntfs-3g", &["-o", "windows_names,umask=022", text(&image), text(&at)]);
         Self(at)
     }
 }

@@ -399,11 +399,34 @@ fn an_owner_who_swaps_a_folder_for_a_link_during_an_update_does_not_misdirect_ro
 }
 
 #[test]
-#[should_panic(expected = "known issue: root is misdirected")]
-fn a_user_whom_root_lets_write_in_its_own_install_does_not_misdirect_it() {
+fn root_enters_no_folder_in_which_a_user_could_swap_one_for_a_link() {
     let overlay = one_release_behind();
-    run("chmod", &["a+w", text(&overlay.path("game"))]);
-    assert!(survives_a_swap(&overlay), "known issue: root is misdirected");
+    for folder in ["", "game", "game/data", "game/.ridgeline"].map(|path| overlay.path(path)) {
+        for (owner, mode) in [("0:0", "757"), ("0:61000", "775")] {
+            run("chown", &[owner, text(&folder)]);
+            run("chmod", &[mode, text(&folder)]);
+            let error = overlay.line("update /studio/stable game").fails_with(1);
+            assert!(error.contains("other users may write"), "{error}");
+        }
+        run("chmod", &["755", text(&folder)]);
+    }
+    run("chown", &["61001", text(&overlay.path("game/data"))]);
+    assert!(overlay.line("update /studio/stable game").fails_with(1).contains("user 61001 owns"));
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn root_enters_no_folder_that_a_user_makes_meanwhile_in_its_sticky_install() {
+    let overlay = one_release_behind();
+    run("chmod", &["1777", text(&overlay.path("game"))]);
+    overlay.release("3", &[("new/a", file("3"))]);
+    let new = overlay.path("game/new");
+    let outcome = update_meanwhile(&overlay, move || {
+        fs::create_dir_all(&new).unwrap();
+        std::os::unix::fs::chown(&new, Some(61001), None).unwrap();
+    });
+    assert!(outcome.unwrap_err().to_string().contains("user 61001 owns"));
+    assert!(!overlay.path("game/new/a").exists());
 }
 
 #[test]

@@ -11,10 +11,14 @@ mod edits;
 mod every_step;
 mod faults;
 mod games;
+mod links;
 mod long_files;
 #[cfg(feature = "program-tests")]
 mod lost_writes;
 mod many_files;
+mod once;
+#[cfg(feature = "program-tests")]
+mod other_users;
 mod overlaps;
 pub mod parts;
 mod pauses;

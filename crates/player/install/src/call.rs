@@ -1,6 +1,6 @@
 //! The order of one call's steps.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use crate::kept::{Base, Kept};
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::local::Local;
+use crate::once::{Origins, Source};
 use crate::outcome::Outcome;
 use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
@@ -33,6 +34,7 @@ use crate::release::Release;
 use crate::replaced::Store;
 use crate::resemblance::resembles;
 use crate::rollout::Draw;
+use crate::scope::{Provenance, Scope};
 use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
 use crate::syncing::{settle_stage, sync_disks_for};
@@ -116,6 +118,7 @@ struct Findings {
     /// What the install is once they are made.
     game: Game,
     parts: Selection,
+    origins: Origins,
     is_passing: bool,
 }
 
@@ -123,6 +126,7 @@ struct Findings {
 struct Fetched {
     manifest: Arc<Manifest>,
     encoded: Arc<Vec<u8>>,
+    key: KeyId,
 }
 
 /// A call's manifests.
@@ -218,8 +222,11 @@ impl Call {
         .await?;
         // The folder is not touched until the secret is known to be right.
         let site = self.open_site(&watcher).await?;
-        let fetched =
-            Fetched { manifest: remote.manifest().clone(), encoded: remote.bound.take_encoded() };
+        let fetched = Fetched {
+            manifest: remote.manifest().clone(),
+            encoded: remote.bound.take_encoded(),
+            key: remote.bound.file().binding().key,
+        };
         let (work, mut findings) =
             match self.look(site.clone(), Some(fetched), &kept, kinship, watcher.clone()).await {
                 // It is better to download again than to refuse a game that fits.
@@ -321,6 +328,7 @@ impl Call {
         let fetched = Fetched {
             manifest: remote.manifest().clone(),
             encoded: remote.bound.encoded().clone(),
+            key: file.binding().key,
         };
         // A preload deletes no game, so only the update asks whose version it is.
         let (work, findings) =
@@ -458,48 +466,75 @@ impl Call {
         kinship: Kinship,
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
+        let provenance = self.provenance(&site, kept, fetched.as_ref(), kinship).await?;
         let (fetched, encoded) = fetched.map(|it| (it.manifest, it.encoded)).unzip();
         let manifests = Manifests { fetched, kept: kept.clone() };
         let call = self.clone();
-        let adopt = move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests)?, manifests));
-        let ((manifest, parts), manifests) = blocking(&site, adopt).await?;
+        let adopt = move |site: &Site| {
+            Ok::<_, Error>((call.adopt(site, &manifests, provenance)?, manifests))
+        };
+        let (scope, manifests) = blocking(&site, adopt).await?;
+        let manifest = scope.manifest.clone();
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
         let work = Arc::new(Work { site, release, manifest, watcher, launcher });
         let call = self.clone();
-        let examine = move |work: &Work| call.examine(work, &manifests, encoded, kinship, parts);
+        let examine = move |work: &Work| call.examine(work, &manifests, encoded, kinship, scope);
         let findings = blocking(&work, examine).await?;
         Ok((work, findings))
     }
 
-    /// Gives what the install is to have of the release, and which parts those are.
+    async fn provenance(
+        &self,
+        site: &Arc<Site>,
+        kept: &Kept,
+        fetched: Option<&Fetched>,
+        kinship: Kinship,
+    ) -> Result<Provenance, Error> {
+        let source = Source { release: self.release.clone(), key: fetched.map(|it| it.key) };
+        let mut origins = blocking(site, |site| Origins::read(&site.root)).await?;
+        let mut disowned = BTreeSet::new();
+        if let Some(fetched) = fetched {
+            let has_parts =
+                fetched.manifest.parts().is_some() || kept.record.parts.installed.is_some();
+            let installed = Source::installed(&kept.record).filter(|_| has_parts);
+            disowned = origins.disowned(&self.options.client, installed, &source).await?;
+        }
+        let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
+        Ok(Provenance { source, origins, disowned, is_other_game })
+    }
+
+    /// Gives what the install is to have of the release.
     fn adopt(
         &self,
         site: &Site,
         manifests: &Manifests,
-    ) -> Result<(Arc<Manifest>, Selection), Error> {
+        provenance: Provenance,
+    ) -> Result<Scope, Error> {
         let record = &manifests.kept.record;
         let unknown = || ridgeline_client::Error::NotFound(self.release.clone());
-        let mut manifest = manifests.whole().ok_or_else(unknown)?.clone();
+        let whole = manifests.whole().ok_or_else(unknown)?;
         let is_install = record.release.is_some() && !record.is_passing;
         let parts = match self.mode {
             Mode::Repair | Mode::Inspect => record.parts.clone(),
             Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
-                Selection::all(&manifest)
+                Selection::all(whole)
             }
-            _ => record.parts.next(&manifest, &self.options.parts, &site.root)?,
+            _ => Selection::next(
+                &site.root,
+                &manifests.kept,
+                &self.release,
+                whole,
+                &self.options.parts,
+            )?,
         };
-        if manifest.parts().is_some() {
-            let is_there = |path: &str| site.root.join(path).symlink_metadata().is_ok();
-            let chosen = parts.installed.clone().unwrap_or_default();
-            manifest = Arc::new(manifest.select(&chosen, is_there)?);
-        }
-        if manifests.fetched.is_none() && !manifests.record_lists(&manifest) {
+        let scope = Scope::of(&site.root, &manifests.kept, whole, parts, provenance)?;
+        if manifests.fetched.is_none() && !manifests.record_lists(&scope.manifest) {
             return Err(unknown().into());
         }
         if site.ignores_case() {
-            manifest.check_folded()?;
+            scope.manifest.check_folded()?;
         }
-        Ok((manifest, parts))
+        Ok(scope)
     }
 
     /// Surveys the folder, refuses what must be refused, and stages what the disk can lend.
@@ -509,7 +544,7 @@ impl Call {
         manifests: &Manifests,
         encoded: Option<Arc<Vec<u8>>>,
         kinship: Kinship,
-        parts: Selection,
+        scope: Scope,
     ) -> Result<Findings, Error> {
         let Work { site, manifest, watcher, .. } = work;
         let kept = &manifests.kept;
@@ -523,18 +558,10 @@ impl Call {
             unstored = None;
         }
         let old = kept.installed.as_ref().filter(|_| has_other_manifest).and_then(Base::manifest);
-        let mut record = kept.record.clone();
-        for whole in [manifests.whole(), old].into_iter().flatten() {
-            for path in whole.shipped_once() {
-                // A path that has no row is the player's.
-                if record.rows.contains_key(path) {
-                    Arc::make_mut(&mut record).rows.remove(path);
-                }
-            }
-        }
+        let mut record = scope.record(&kept.record);
         let installed = old.or(manifests.whole()).unwrap_or(manifest);
         let manifests = [&**manifest, installed];
-        let mut disk = Disk::list(site, &record, manifest)?;
+        let mut disk = Disk::list(site, &record, manifest, &scope.links)?;
         if self.mode.commits() {
             for log in UndoLog::all(site)? {
                 if let Some(Found::File { .. }) = disk.found.get(log.path()) {
@@ -553,6 +580,7 @@ impl Call {
         }
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
         changes.mend_rot_in_place(&record.rows, &disk, manifest);
+        changes.ship_once(&scope.once, manifest);
 
         let mut replaced = Store::read(&site.root)?;
         // Staged files are deleted or overwritten only after this, and only by a call that commits.
@@ -599,7 +627,8 @@ impl Call {
         // What is kept of replaced files is of no use without the install's manifest.
         let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
         let before = Before { record: kept.record.clone(), has_other_manifest };
-        Ok(Findings { before, changes, gaps, game, parts, is_passing })
+        let Scope { parts, once, .. } = scope;
+        Ok(Findings { before, changes, gaps, game, parts, origins: once.origins, is_passing })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.
@@ -642,7 +671,7 @@ impl Call {
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
-        let Findings { before, changes, game, parts, is_passing, .. } = findings;
+        let Findings { before, changes, game, parts, origins, is_passing, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
         if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
@@ -650,6 +679,10 @@ impl Call {
         }
         let signers = signer.map_or_else(|| before.record.signers.clone(), |key| vec![key]);
         let release = Some(self.release.clone());
+        let is_same = before.record.release == release && before.record.signers == signers;
+        if !is_same || !changes.actions.is_empty() {
+            origins.write(&work.site.root)?;
+        }
         let next = Record { release, signers, game, parts, is_passing, ..Record::default() };
         let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;
         committed.warnings.extend(spent.filter_map(|log| log.remove().err()));

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use ridgeline_durable::other_users::LINKS_FOLLOWED_MAX;
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{Entry, Manifest, Node, portable};
 
@@ -19,6 +20,7 @@ use crate::changes::{Action, Changes, Fate, parent};
 use crate::error::{Error, at};
 use crate::exclusive::Exclusive;
 use crate::limits::CLOCK_TICK;
+use crate::ownership;
 use crate::prepare::{Prepared, build_whole};
 use crate::progress::Meter;
 use crate::record::{Owner, Placed, Record, Row, Shipped, Stamp};
@@ -93,6 +95,9 @@ pub(crate) fn apply(
     let Commit { mut record, displaced, .. } = commit;
     let mut warnings = Vec::new();
     if std::mem::take(&mut record.is_unfinished) {
+        for path in &changes.given {
+            record.rows.remove(path);
+        }
         // Stamps from the tick in which the record is written are not believed.
         std::thread::sleep(CLOCK_TICK);
         warnings.extend(record.write(&site.root).err());
@@ -133,7 +138,7 @@ impl Commit<'_> {
         }
         if !changes.actions.is_empty() {
             let are_apart = || spelling::check_apart(&site.root, manifest);
-            let (apart, there) = rayon::join(are_apart, || self.check_all_are_there());
+            let (apart, there) = rayon::join(are_apart, || self.check_all_are_there(changes));
             apart?;
             there?;
         }
@@ -162,6 +167,12 @@ impl Commit<'_> {
             return Ok(());
         }
         let full = self.work.site.root.join(&entry.path);
+        if *fate == Fate::Stay && full.symlink_metadata().is_ok() {
+            self.record.rows.remove(&entry.path);
+            // The next call would delete it too.
+            let _ = self.prepared.file(number).map(|staged| fs::remove_file(&staged.path));
+            return Ok(());
+        }
         let staged = match self.prepared.file(number) {
             Some(part) if part.method != Method::Whole => return self.place_part(part, fate),
             whole => whole.map(|whole| (whole.path.as_path(), whole.stamp)),
@@ -245,7 +256,7 @@ impl Commit<'_> {
 
     /// On a disk that takes two names for one, placing or removing a path can take another away.
     /// This is also the first look at the files of a tree since their check.
-    fn check_all_are_there(&self) -> Result<(), Error> {
+    fn check_all_are_there(&self, changes: &Changes) -> Result<(), Error> {
         let Work { site, manifest, .. } = self.work;
         let entries = manifest.entries().par_iter().enumerate().with_min_len(512);
         entries.try_for_each_init(ShortNames::default, |short_names, (number, entry)| {
@@ -254,6 +265,7 @@ impl Commit<'_> {
             if let Some(file) = self.prepared.file(number)
                 && let Some(top) = self.prepared.trees.top_of(&entry.path)
                 && self.placed_trees.contains(top)
+                && changes.given.binary_search(&entry.path).is_err()
                 && !is_still(&Shipped::of(&entry.node, Some(file.stamp)), &full, &found)
             {
                 return Err(Error::changed(&full));
@@ -366,6 +378,7 @@ impl Commit<'_> {
         if !found.is_file() {
             return Err(io::Error::other("it is no longer a file; update again"));
         }
+        ownership::check_file(&full, &found).map_err(io::Error::other)?;
         let before = Stamp::of(&full, &found);
         self.undo.set_executable(&full, matches!(node, Node::File { executable: true, .. }))?;
         if let Some(stamp) = self.record.rows.get_mut(path).and_then(Row::stamp_mut)
@@ -377,13 +390,17 @@ impl Commit<'_> {
     }
 }
 
-/// Fails if `path` would be reached through a link that is not the player's.
+/// Fails if `path` would be reached through a link that is not the player's, or a folder that root may not enter.
 pub(crate) fn check_way(site: &Site, path: &str) -> io::Result<()> {
-    let mut folders = path.match_indices('/').map(|(at, _)| &path[..at]);
-    match folders.find(|it| site.root.join(it).is_symlink() && !site.is_players_link(it)) {
-        Some(link) => Err(io::Error::other(format!("{link} is a link, and should be a folder"))),
-        None => Ok(()),
+    for folder in path.match_indices('/').map(|(at, _)| &path[..at]) {
+        let full = site.root.join(folder);
+        let Ok(found) = full.symlink_metadata() else { break };
+        if found.is_symlink() && !site.is_players_link(folder) {
+            return Err(io::Error::other(format!("{folder} is a link, and should be a folder")));
+        }
+        ownership::check_folder(&full, &found).map_err(io::Error::other)?;
     }
+    Ok(())
 }
 
 /// The file at `path`, if it may be deleted, is what the survey saw, and is in nobody else's use.
@@ -441,7 +458,7 @@ fn leads_to_folder(manifest: &Manifest, path: &str) -> bool {
                 reached.push(name);
                 match manifest.get(&reached.join("/")) {
                     Some(Node::Folder) => {}
-                    Some(Node::Link(target)) if links < crate::limits::LINKS_FOLLOWED_MAX => {
+                    Some(Node::Link(target)) if links < LINKS_FOLLOWED_MAX => {
                         links += 1;
                         reached.pop();
                         rest.extend(target.rsplit('/'));

@@ -112,6 +112,12 @@ pub enum Error {
         /// Its owner's id.
         user: u32,
     },
+    /// The caller is root, and other users may write a folder of the install, or one on the way to it.
+    #[error(
+        "other users may write {0} and could misdirect root from there; run this as an ordinary \
+         user, or protect that folder with `chmod go-w`, `chmod +t` or the mount option `umask=022`"
+    )]
+    OthersMayWrite(PathBuf),
     /// The install is damaged, and its release can no longer be downloaded.
     #[error("{path} is damaged, and {release} is retired; an update will mend it")]
     Retired {

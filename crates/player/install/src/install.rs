@@ -10,13 +10,14 @@ use ridgeline_release::Secret;
 
 use crate::call::{Mode, Options};
 use crate::error::Error;
+use crate::kept::Kept;
 use crate::outcome::Outcome;
-use crate::parts::{PartList, Wish};
+use crate::parts::{PartList, Selection, Wish};
 use crate::progress::Progress;
 use crate::rate::RateLimit;
-use crate::record::Record;
 use crate::release::Release;
 use crate::request::{Request, Target};
+use crate::site::Site;
 
 /// One folder that holds a release, or is to.
 #[derive(Clone)]
@@ -149,8 +150,9 @@ impl Install {
         let name = self.release_for(channel).await?;
         let release = Release::open_with_any(&client, &name, &secrets).await?;
         blocking(move || {
-            let record = if folder.is_dir() { Record::read(&folder)? } else { Record::default() };
-            record.parts.describe(name, release.manifest(), &parts, &folder)
+            let kept = if folder.is_dir() { Site::read_kept(&folder)? } else { Kept::default() };
+            let next = Selection::next(&folder, &kept, &name, release.manifest(), &parts)?;
+            Ok(kept.record.parts.describe(name, release.manifest(), &next))
         })
         .await
     }

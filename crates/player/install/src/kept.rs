@@ -96,6 +96,12 @@ impl Kept {
         self.installed.as_ref().map(|base| base.kept.encoded()).unwrap_or_default()
     }
 
+    /// The installed release's manifest, if that has parts or ships files once. The first call blocks.
+    pub fn manifest_with_parts(&self) -> Option<&Manifest> {
+        self.record.parts.installed.as_ref()?;
+        self.installed.as_ref()?.manifest().map(Arc::as_ref)
+    }
+
     pub fn has_installed_manifest(&self) -> bool {
         self.installed.as_ref().is_some_and(|base| base.kept.length > 0)
     }

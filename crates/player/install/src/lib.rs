@@ -19,7 +19,7 @@
 //!
 //! A `request` locks the folder and finds out which release is meant.
 //! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
-//! one, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), find
+//! one, find its `scope`, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), find
 //! what the `local` files can lend to the `stage`, `plan` how to get the rest (from `lenders`, `deltas`
 //! or the `release`'s blocks), `supply` both, `prepare`, then `commit`, by renames or `in_place`.
 //! Every download goes through `fetch`, which knows
@@ -49,10 +49,12 @@ mod kept;
 mod layers;
 mod lenders;
 mod limits;
+mod links;
 mod local;
 mod lock;
 mod manifest;
 mod notice;
+mod once;
 mod outcome;
 mod ownership;
 mod parts;
@@ -71,6 +73,7 @@ mod request;
 mod resemblance;
 mod rollout;
 mod running;
+mod scope;
 mod secret_file;
 mod secrets;
 mod sections;

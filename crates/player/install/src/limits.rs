@@ -107,9 +107,6 @@ pub const PLAIN_NAME_BYTES_MAX: usize = 100;
 /// zero or another of the file's times, which are never finer. On other disks it is a rare chance.
 pub const COARSE_TIME_NANOS: i128 = 10_000_000;
 
-/// A longer chain of links is taken for a loop, as Linux does.
-pub const LINKS_FOLLOWED_MAX: usize = 40;
-
 /// The channels that an install remembers having followed. The oldest is forgotten first.
 pub const CHANNELS_REMEMBERED_MAX: usize = 16;
 

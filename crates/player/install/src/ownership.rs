@@ -1,101 +1,60 @@
 //! Keeps root out of installs that another user controls.
 //!
-//! Whoever owns a folder or link on the way to an install can swap what follows it for a link, at any
-//! moment. No check of paths wins that race, so the work must be done as that user, whom the kernel confines.
+//! Whoever owns or may write a folder of an install, or one on the way to it, can swap what follows it for a link,
+//! at any moment. No check of paths wins that race, so the work must be done as that user, whom the kernel confines.
 
-use std::path::{Path, PathBuf};
+use std::fs::{self, Metadata};
+use std::path::Path;
 
-use crate::error::Error;
+use ridgeline_durable::folder_of;
+pub use ridgeline_durable::other_users::PathOwner;
+use ridgeline_durable::other_users::{
+    Way, is_planted, is_root, is_shared, lets_others_rename, owner_of,
+};
 
-/// A user other than root who owns a folder or link on the way to an install.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct PathOwner {
-    /// The user's id.
-    pub user: u32,
-    /// The last thing on the way that is theirs.
-    pub path: PathBuf,
-    /// The id of its group.
-    pub group: u32,
-}
+use crate::error::{Error, at};
 
-/// The users who could misdirect this process in `folder`, which need not exist. There are none unless
-/// it runs as root. If there is one, only a process of that user can update the folder. Blocks.
-#[cfg_attr(not(unix), expect(unused_variables))]
+/// The users who own `folder`, which need not exist, or the way to it. There are none unless this
+/// process runs as root. If there is one, only a process of that user can update the folder. Blocks.
 pub fn other_owners(folder: &Path) -> Result<Vec<PathOwner>, Error> {
-    #[cfg(unix)]
-    if rustix::process::geteuid().is_root() && !folder.as_os_str().is_empty() {
-        return unix::owners(folder).map_err(crate::error::at(folder));
-    }
-    Ok(Vec::new())
+    Ok(way_to(folder)?.owners)
 }
 
-/// Fails if `folder` has [`other_owners`].
+fn way_to(folder: &Path) -> Result<Way, Error> {
+    if !is_root() || folder.as_os_str().is_empty() {
+        return Ok(Way::default());
+    }
+    Way::to(folder).map_err(at(folder))
+}
+
+/// Fails if another user could misdirect root on its way into `folder`.
 pub(crate) fn check(folder: &Path) -> Result<(), Error> {
-    match other_owners(folder)?.pop() {
-        Some(PathOwner { user, path, .. }) => Err(Error::OtherOwner { path, user }),
-        None => Ok(()),
+    let mut way = way_to(folder)?;
+    if let Some(PathOwner { user, path, .. }) = way.owners.pop() {
+        return Err(Error::OtherOwner { path, user });
     }
+    way.open_folder.map_or(Ok(()), |folder| Err(Error::OthersMayWrite(folder)))
 }
 
-#[cfg(unix)]
-mod unix {
-    use std::fs;
-    use std::io::{self, ErrorKind};
-    use std::os::unix::fs::MetadataExt;
-    use std::path::{self, Component, Path, PathBuf};
+/// As [`check`], but quick, for what was `found` in a folder that has passed.
+pub(crate) fn check_folder(path: &Path, found: &Metadata) -> Result<(), Error> {
+    let is_in_doubt = || owner_of(path, found).is_some() || lets_others_rename(path, found);
+    if found.is_dir() && is_root() && is_in_doubt() { check(path) } else { Ok(()) }
+}
 
-    use super::PathOwner;
-    use crate::limits::LINKS_FOLLOWED_MAX;
+/// The same for a file. In a sticky folder, its owner can swap it.
+pub(crate) fn check_file(path: &Path, found: &Metadata) -> Result<(), Error> {
+    if is_planted(path, found) { check(path) } else { Ok(()) }
+}
 
-    /// Resolves `folder` from the top, as the kernel does. So each step is taken in a folder that is
-    /// root's, or whose owner has been noted.
-    pub fn owners(folder: &Path) -> io::Result<Vec<PathOwner>> {
-        let mut owners = Vec::<PathOwner>::new();
-        let mut rest = path::absolute(folder)?;
-        'links: for _ in 0..=LINKS_FOLLOWED_MAX {
-            let mut here = PathBuf::new();
-            let mut parts = rest.components();
-            while let Some(part) = parts.next() {
-                if part == Component::ParentDir {
-                    here.pop();
-                    continue;
-                }
-                here.push(part);
-                let found = match here.symlink_metadata() {
-                    Err(error) if is_absent(&error) => continue,
-                    found => found?,
-                };
-                if found.uid() != 0 && is_mapped(found.uid()) {
-                    owners.retain(|owner| owner.user != found.uid());
-                    let path = here.clone();
-                    owners.push(PathOwner { user: found.uid(), path, group: found.gid() });
-                }
-                if found.is_symlink() {
-                    let target = here.read_link()?;
-                    here.pop();
-                    rest = here.join(target).join(parts.as_path());
-                    continue 'links;
-                }
-            }
-            return Ok(owners);
+/// Makes one of our own folders now if another user could do so later, and checks it.
+pub(crate) fn claim(own: &Path) -> Result<(), Error> {
+    let above = folder_of(own);
+    if is_root() && above.metadata().is_ok_and(|found| is_shared(above, &found)) {
+        match fs::create_dir_all(own) {
+            Err(error) if error.kind() == std::io::ErrorKind::ReadOnlyFilesystem => {}
+            made => made.map_err(at(own))?,
         }
-        Err(rustix::io::Errno::LOOP.into())
     }
-
-    fn is_absent(error: &io::Error) -> bool {
-        matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
-    }
-
-    /// In a user namespace, as under `unshare -r`, the real root's folders show an owner who does not
-    /// exist there. Its own root is an ordinary user to them.
-    fn is_mapped(user: u32) -> bool {
-        let Ok(map) = fs::read_to_string("/proc/self/uid_map") else { return true };
-        map.lines().any(|line| {
-            match Vec::from_iter(line.split_whitespace().flat_map(str::parse::<u64>))[..] {
-                [first, _, count] => (first..first + count).contains(&user.into()),
-                _ => true,
-            }
-        })
-    }
+    check(own)
 }

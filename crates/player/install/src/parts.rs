@@ -8,9 +8,7 @@ use ridgeline_release::{Manifest, OptionalPart};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::error::Error;
-
-/// How many of a part's files are looked for, to tell whether a folder has it.
-const SAMPLED_FILES_MAX: u32 = 32;
+use crate::kept::Kept;
 
 /// What a release's parts are, and how they stand with an install.
 #[derive(Clone, Debug, Serialize)]
@@ -81,10 +79,78 @@ impl Selection {
     }
 
     /// What the install at `root` is to have of a release. Blocks.
-    pub fn next(&self, manifest: &Manifest, wish: &Wish, root: &Path) -> Result<Self, Error> {
-        let had = self.installed.clone().unwrap_or_else(|| found_in(root, manifest));
-        let next = self.decide(list_of(manifest), &had, wish, std::env::consts::OS)?;
+    pub fn next(
+        root: &Path,
+        kept: &Kept,
+        release: &Name,
+        manifest: &Manifest,
+        wish: &Wish,
+    ) -> Result<Self, Error> {
+        let record = &kept.record;
+        let is_decided =
+            record.parts.installed.is_some() && record.release.as_ref() == Some(release);
+        let looks = !is_decided && root.is_dir();
+        let has_file = |path: &str| {
+            let is_ours = || record.release.is_none() || record.rows.contains_key(path);
+            looks && is_ours() && root.join(path).is_file()
+        };
+        let earlier = kept.manifest_with_parts().map_or(&[][..], list_of);
+        let next =
+            record.parts.keeping_files(manifest, earlier, has_file, wish, std::env::consts::OS)?;
         Ok(Self { installed: manifest.parts().and(next.installed), ..next })
+    }
+
+    /// As [`Selection::decide`], with the further parts that it takes to keep the files that the install has.
+    /// So a player loses no language when a game is divided anew, or when the record is damaged.
+    fn keeping_files(
+        &self,
+        manifest: &Manifest,
+        earlier: &[OptionalPart],
+        has_file: impl Fn(&str) -> bool,
+        wish: &Wish,
+        os: &str,
+    ) -> Result<Self, Error> {
+        let list = list_of(manifest);
+        let had = self.installed.clone().unwrap_or_default();
+        let mut next = self.decide(list, &had, wish, os)?;
+        let in_the_end =
+            self.decide(list, &had, &Wish { is_first_only: false, ..wish.clone() }, os)?;
+        let LeftOut { groups, shares } = LeftOut::of(manifest, &next, has_file);
+        let choice = |part: &OptionalPart| in_the_end.choices.get(&part.name).copied();
+        let is_being_dropped = |part: &OptionalPart| {
+            choice(part) == Some(false)
+                && !in_the_end.has(&part.name)
+                && (self.installed.is_none() || self.has(&part.name))
+        };
+        // A player may have asked for another system's files.
+        let asked = earlier.iter().filter(|part| choice(part) == Some(true));
+        let systems =
+            Vec::from_iter(asked.flat_map(|part| &part.os).map(Label::as_str).chain([os]));
+        let may_keep = |number: &usize| {
+            let part = &list[*number];
+            // A few files that move into a part which the player does without do not bring all of it.
+            let is_new = !earlier.iter().any(|known| known.name == part.name);
+            let is_open = choice(part).is_none() && systems.iter().any(|os| part.suits(os));
+            in_the_end.has(&part.name) || (is_open && (is_new || shares[*number].is_half_there()))
+        };
+        for group in groups {
+            let numbers = group.iter().map(|number| usize::from(*number));
+            let mut parts = numbers.clone().map(|number| &list[number]);
+            if parts.any(|part| next.has(&part.name) || is_being_dropped(part)) {
+                continue;
+            }
+            let cost = |number: &usize| {
+                let Share { there, missing } = shares[*number];
+                (!in_the_end.has(&list[*number].name), missing.bytes, there.bytes)
+            };
+            if let Some(part) = numbers.filter(may_keep).min_by_key(cost).map(|it| &list[it]) {
+                next.installed.get_or_insert_default().insert(part.name.clone());
+                if !part.suits(os) {
+                    next.choices.insert(part.name.clone(), true);
+                }
+            }
+        }
+        Ok(next)
     }
 
     fn decide(
@@ -118,15 +184,8 @@ impl Selection {
         Ok(Self { choices, installed: Some(installed) })
     }
 
-    /// Describes a release to the player of this install. Blocks.
-    pub fn describe(
-        &self,
-        release: Name,
-        manifest: &Manifest,
-        wish: &Wish,
-        root: &Path,
-    ) -> Result<PartList, Error> {
-        let next = self.next(manifest, wish, root)?;
+    /// Describes a release to the player of this install, who would have the `next` parts of it.
+    pub fn describe(&self, release: Name, manifest: &Manifest, next: &Self) -> PartList {
         let sizes = manifest.part_sizes();
         let describe = |(part, &(files, bytes)): (&OptionalPart, _)| PartInfo {
             part: part.clone(),
@@ -137,7 +196,7 @@ impl Selection {
         };
         let parts = list_of(manifest).iter().zip(&sizes[1..]).map(describe).collect();
         let (base_files, base_bytes) = sizes[0];
-        Ok(PartList { release, base_files, base_bytes, parts })
+        PartList { release, base_files, base_bytes, parts }
     }
 
     fn has(&self, part: &Label) -> bool {
@@ -145,23 +204,60 @@ impl Selection {
     }
 }
 
-/// The parts of which a folder has most files. So a player loses no language when a game is first divided,
-/// or when the record is damaged.
-fn found_in(root: &Path, manifest: &Manifest) -> BTreeSet<Label> {
-    let Some(parts) = manifest.parts().filter(|_| root.is_dir()) else { return BTreeSet::new() };
-    let mut counts = vec![(0, 0); parts.list.len()];
-    for (number, entry) in manifest.entries().iter().enumerate() {
-        if let [only] = parts.group(number).parts[..]
-            && entry.node.content().is_some()
-            && let (sampled @ ..SAMPLED_FILES_MAX, found) = &mut counts[usize::from(only)]
-        {
-            *sampled += 1;
-            *found += u32::from(root.join(&entry.path).is_file());
-        }
+/// The files of a release that a selection leaves out.
+struct LeftOut<'a> {
+    /// For those that the install has, the numbers of the parts of which any would keep them.
+    groups: BTreeSet<&'a [u16]>,
+    /// By part.
+    shares: Vec<Share>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Share {
+    there: Amount,
+    missing: Amount,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Amount {
+    files: u64,
+    bytes: u64,
+}
+
+impl Share {
+    fn is_half_there(&self) -> bool {
+        self.there.files > self.missing.files || self.there.bytes >= self.missing.bytes
     }
-    let mostly_there =
-        parts.list.iter().zip(counts).filter(|(_, (sampled, found))| 2 * found > *sampled);
-    mostly_there.map(|(part, _)| part.name.clone()).collect()
+}
+
+impl<'a> LeftOut<'a> {
+    fn of(manifest: &'a Manifest, selection: &Selection, has_file: impl Fn(&str) -> bool) -> Self {
+        let mut groups = BTreeSet::new();
+        let mut shares = vec![Share::default(); list_of(manifest).len()];
+        for (number, entry) in manifest.entries().iter().enumerate() {
+            let Some((parts, content)) = manifest.parts().zip(entry.node.content()) else {
+                continue;
+            };
+            let group = parts.group(number);
+            if group.parts.is_empty()
+                || group.is_once
+                || parts.names(number).any(|it| selection.has(it))
+            {
+                continue;
+            }
+            let is_there = has_file(&entry.path);
+            if is_there {
+                groups.insert(&group.parts[..]);
+            }
+            for part in &group.parts {
+                let share = &mut shares[usize::from(*part)];
+                let amount = if is_there { &mut share.there } else { &mut share.missing };
+                amount.files += 1;
+                amount.bytes += content.length();
+            }
+        }
+        Self { groups, shares }
+    }
 }
 
 #[cfg(test)]
@@ -195,6 +291,49 @@ mod tests {
         let choice =
             |word: &str| (word.trim_start_matches('-').parse().unwrap(), !word.starts_with('-'));
         words.split_whitespace().map(choice).collect()
+    }
+
+    /// `a:x+y b:x` has the file `a` in the parts `x` and `y`, and `b` in `x`.
+    fn divided(words: &str) -> Manifest {
+        use ridgeline_release::{Content, Entry, Group, Node, Parts};
+        let files = Vec::from_iter(words.split(' ').map(|word| word.split_once(':').unwrap()));
+        let names = BTreeSet::from_iter(files.iter().flat_map(|(_, parts)| parts.split('+')));
+        let part = |name: &&str| OptionalPart { name: name.parse().unwrap(), ..parts().remove(1) };
+        let number = |name| names.iter().position(|known| *known == name).unwrap() as u16;
+        let groups = files.iter().map(|(_, parts)| parts.split('+').map(number).collect());
+        let parts = Parts {
+            list: names.iter().map(part).collect(),
+            groups: groups.map(|parts| Group { parts, is_once: false }).collect(),
+            of_entries: (0..files.len() as u16).collect(),
+        };
+        let node = Node::File { executable: false, content: Content::of(&b"1"[..]).unwrap() };
+        let entries =
+            files.iter().map(|(path, _)| Entry { path: (*path).into(), node: node.clone() });
+        Manifest::new(entries.collect()).unwrap().with_parts(Some(parts)).unwrap()
+    }
+
+    #[test]
+    fn an_install_gets_the_least_parts_that_keep_its_files() {
+        for (before, had, files, now, asked, expected) in [
+            ("a:x b:y", "x", "a", "a:new b:y", "", "new"),
+            ("a:x b:y", "x", "a", "a:new b:new c:new", "", "new"),
+            ("a:x b:y", "x", "a", "a:all+new b:all+y", "", "new"),
+            ("a:x+y b:x c:y", "y", "a c", "a:new+x b:x c:new", "", "new"),
+            ("a:x b:y", "x", "a", "a:new b:y", "-new", ""),
+            ("a:x+y b:x", "x", "a b", "a:x+y b:x", "-x", ""),
+            ("a:x b:y", "x", "a", "a:y b:y", "", "y"),
+            ("b:y c:y", "", "a", "a:y b:y c:y", "", ""),
+        ] {
+            let installed = Some(choices(had).into_keys().collect());
+            let selection = Selection { installed, ..Selection::default() };
+            let wish = Wish { choices: choices(asked), is_first_only: false };
+            let has_file = |path: &str| files.contains(path);
+            let earlier = divided(before);
+            let next =
+                selection.keeping_files(&divided(now), list_of(&earlier), has_file, &wish, "linux");
+            let expected = Some(choices(expected).into_keys().collect());
+            assert_eq!(next.unwrap().installed, expected, "{before:?} to {now:?}");
+        }
     }
 
     #[test]

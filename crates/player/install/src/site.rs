@@ -29,14 +29,15 @@ pub(crate) const RECORD: &str = "record";
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const NEW_MANIFEST: &str = "manifest.new";
 pub(crate) const REPLACED: &str = "replaced";
+pub(crate) const ONCE: &str = "once";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const BOOKMARK: &str = "progress";
 const LOCK: &str = "install.lock";
 /// Where [`replace_file`] writes first. What a kill leaves there, the next write replaces.
 const UNFINISHED: &str = "unfinished.tmp";
 /// In the order to delete them.
-const FILES: [&str; 7] =
-    [MANIFEST, RECORD, NEW_MANIFEST, PREVIOUS_MANIFEST, UNFINISHED, BOOKMARK, LOCK];
+const FILES: [&str; 8] =
+    [MANIFEST, RECORD, ONCE, NEW_MANIFEST, PREVIOUS_MANIFEST, UNFINISHED, BOOKMARK, LOCK];
 
 /// An install's folder, locked for as long as this lives.
 #[derive(Debug)]
@@ -144,10 +145,15 @@ impl Site {
 
     /// Says which folders begin another volume. The install's top, `""`, is one if our own
     /// folder is on another. Only the first call counts.
-    pub fn set_volumes(&self, tops: impl Iterator<Item = String>) {
+    pub fn set_volumes(&self, tops: impl Iterator<Item = String>) -> Result<(), Error> {
         // By its real path, since the commit may take the player's link away.
         let volume = |top: &str| Volume::new(self.real(top).join(LOCAL_FOLDER));
-        self.others.get_or_init(|| tops.map(|top| (top.clone(), volume(&top))).collect());
+        let others = BTreeMap::from_iter(tops.map(|top| (top.clone(), volume(&top))));
+        if self.lock.is_some() {
+            others.values().try_for_each(|volume| ownership::claim(volume.own()))?;
+        }
+        self.others.get_or_init(|| others);
+        Ok(())
     }
 
     /// Runs [`Volume::clear_strays`] on the other volumes, unless this is a view.
@@ -314,6 +320,7 @@ impl Drop for Site {
     fn drop(&mut self) {
         if self.lock.is_some() {
             self.tidy();
+            self.volumes().skip(1).for_each(Volume::remove_if_empty);
         }
     }
 }

@@ -2,10 +2,9 @@
 //! that a release could have made.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::path::{Component, Path};
+use std::path::Path;
 
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
@@ -21,41 +20,45 @@ use crate::error::{Error, at};
 use crate::found::{Disk, Found, Standing};
 use crate::inode::{self, identity};
 use crate::limits::LONG_FILE_BYTES;
+use crate::links::Links;
 use crate::progress::{Step, Watcher};
 use crate::record::{Record, Row, Shipped, Stamp};
 use crate::sections;
-use crate::site::{Site, check_link};
+use crate::site::Site;
 use crate::sorted::{Cursor, paths_of_either};
 use crate::volume::mount_of;
 
 impl<'a> Disk<'a> {
     /// Finds what kind of thing is at each path, and the install's volumes. It reads no file.
-    pub fn list(site: &Site, record: &Record, new: &Manifest) -> Result<Self, Error> {
+    pub fn list(
+        site: &Site,
+        record: &Record,
+        new: &Manifest,
+        links: &Links,
+    ) -> Result<Self, Error> {
         let paths = paths_of_either(&record.rows, new);
         let beside = paths.chunk_by(|(a, _), (b, _)| parent(a) == parent(b));
         let mut folders: HashSet<_> = beside.map(|paths| parent(paths[0].0)).collect();
         let recorded =
             record.rows.iter().filter(|(_, row)| row.shipped() == Some(&Shipped::Folder));
-        folders.extend(recorded.map(|(path, _)| path.as_str()));
+        folders.extend(recorded.map(|(path, _)| path).chain(&links.followed).map(String::as_str));
         let (folders, others): (Vec<_>, Vec<_>) =
             paths.iter().map(|(path, _)| *path).partition(|path| folders.contains(path.as_str()));
         let mut disk = Self::default();
-        let mut moved = BTreeSet::new();
         for path in folders {
             disk.look(&site.root, path.clone())?;
-            if record.rows.get(path).and_then(Row::shipped) == Some(&Shipped::Folder)
-                && disk.follow(&site.root, path)?
-            {
-                moved.insert(path);
+            if links.followed.contains(path) {
+                disk.found.insert(path.clone(), Found::Folder);
             }
         }
         disk.look_at_all(&site.root, &others)?;
         let mount = |path: &str| mount_of(&site.root.join(path));
         let folders = disk.found.iter().filter(|(_, found)| matches!(found, Found::Folder));
         let tops = folders.map(|(path, _)| path);
-        let tops = tops.filter(|top| moved.contains(top) || mount(top) != mount(parent(top)));
+        let tops =
+            tops.filter(|top| links.followed.contains(*top) || mount(top) != mount(parent(top)));
         let top = (mount("") != mount(STATE_FOLDER)).then(String::new);
-        site.set_volumes(tops.cloned().chain(top));
+        site.set_volumes(tops.cloned().chain(top))?;
         disk.forget_own_folders(site, new)?;
         site.clear_other_volumes()?;
         // A copy of the game that we did not install may hold wanted chunks under other names.
@@ -132,22 +135,6 @@ impl<'a> Disk<'a> {
         }
         let full = root.join(path);
         if_present(inspect(&full)).map_err(at(&full))
-    }
-
-    /// If the player has moved our folder at `path` out of the install and left a link, takes the
-    /// link for the folder. Returns whether they have.
-    fn follow(&mut self, root: &Path, path: &str) -> Result<bool, Error> {
-        let Some(found @ Found::Link(_)) = self.found.get_mut(path) else { return Ok(false) };
-        let full = root.join(path);
-        let target = full.read_link().map_err(at(&full))?;
-        let parts = target.components().filter(|part| *part != Component::CurDir);
-        let up = parts.take_while(|part| *part == Component::ParentDir).count();
-        if !target.has_root() && up <= path.matches('/').count() {
-            return Ok(false);
-        }
-        check_link(&full)?;
-        *found = Found::Folder;
-        Ok(true)
     }
 
     /// Leaves out our own folders, however they are spelt. Fails if `new` has one.

@@ -73,12 +73,14 @@ impl Volume {
 
     /// Windows cannot delete a running launcher's old program, so a later call does.
     pub fn tidy(&self) {
-        let is_local = self.own.ends_with(LOCAL_FOLDER);
-        if is_local && self.own.is_symlink() {
-            return;
+        if !(self.own.ends_with(LOCAL_FOLDER) && self.own.is_symlink()) {
+            let _ = fs::remove_dir_all(self.all_scratch());
         }
-        let _ = fs::remove_dir_all(self.all_scratch());
-        if is_local {
+    }
+
+    /// Removes its own folder, unless anything is staged or displaced there.
+    pub fn remove_if_empty(&self) {
+        if !self.own.is_symlink() {
             let _ = fs::remove_dir(self.stage());
             let _ = fs::remove_dir(&self.own);
         }

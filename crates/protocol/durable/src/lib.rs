@@ -5,10 +5,12 @@
 
 #[cfg(unix)]
 mod cached_file;
+mod destination;
 #[cfg(target_os = "linux")]
 pub mod file_lease;
 #[cfg(target_os = "linux")]
 mod file_system;
+pub mod other_users;
 mod panics;
 mod reads;
 #[cfg(target_os = "linux")]
@@ -26,6 +28,7 @@ use tempfile::NamedTempFile;
 
 #[cfg(unix)]
 pub use crate::cached_file::CachedFile;
+pub use crate::destination::Destination;
 #[cfg(target_os = "linux")]
 pub use crate::file_system::FileSystem;
 pub use crate::panics::{catch_panic, panic_is_caught};

@@ -7,6 +7,7 @@ mod tests;
 use ridgeline_release::{Manifest, Node};
 
 use crate::found::{Disk, Standing};
+use crate::once::Once;
 use crate::record::{Owner, Placed, Row, Rows, Shipped};
 use crate::sorted::{Cursor, paths_of_either};
 use crate::stage::{Method, is_data};
@@ -20,6 +21,8 @@ pub(crate) enum Fate {
     Delete(Shipped),
     /// The same, once the chunks that the new release lacks are kept in `replaced`.
     KeepDifference(Shipped),
+    /// If anything is there by then, it stays and nothing is placed.
+    Stay,
 }
 
 /// One change. Entries are given by their numbers in the wanted set.
@@ -39,6 +42,8 @@ pub(crate) struct Changes {
     pub rows: Rows,
     /// Entries that are right, though no install put them there.
     pub adopted: Vec<usize>,
+    /// Paths that are the player's after the last action, and so lose their rows.
+    pub given: Vec<String>,
 }
 
 impl Changes {
@@ -89,7 +94,19 @@ impl Changes {
             rows.push((path.clone(), row));
         }
         let actions = removals.into_iter().rev().chain(placings).chain(modes).collect();
-        Self { actions, rows: rows.into_iter().collect(), adopted }
+        Self { actions, rows: rows.into_iter().collect(), adopted, given: Vec::new() }
+    }
+
+    /// Has the files that are shipped once written only where nothing is, and then given to the player.
+    pub fn ship_once(&mut self, once: &Once, wanted: &Manifest) {
+        for action in &mut self.actions {
+            if let Action::Place { entry, old } = action
+                && once.missing.contains(&wanted.entries()[*entry].path)
+            {
+                *old = Fate::Stay;
+            }
+        }
+        self.given = once.shipped.iter().cloned().collect();
     }
 
     /// Has each rotten file that can be mended in place kept as a difference, and not displaced whole.
@@ -132,7 +149,7 @@ impl Fate {
     /// What may be deleted.
     pub fn deleted(&self) -> Option<&Shipped> {
         match self {
-            Self::Displace => None,
+            Self::Displace | Self::Stay => None,
             Self::Delete(shipped) | Self::KeepDifference(shipped) => Some(shipped),
         }
     }

@@ -220,7 +220,7 @@ pub(crate) fn forget_times_of<'a>(path: &Path, rows: impl Iterator<Item = &'a mu
     }
 }
 
-fn stays_inside(path: &str) -> bool {
+pub(crate) fn stays_inside(path: &str) -> bool {
     Path::new(path).components().all(|part| matches!(part, Component::Normal(_)))
 }
 

@@ -1,16 +1,21 @@
 //! The hidden file in which a download gathers, and which takes the real name only when complete.
 
+mod privacy;
+
 use std::ffi::OsStr;
 use std::fs::{self, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use ridgeline_durable::{blocking, folder_of, forget_cached, if_present, sync_folder_if_able};
+use ridgeline_durable::{
+    Destination, blocking, folder_of, forget_cached, if_present, sync_folder_if_able,
+};
 use ridgeline_proof::{Hash, Time};
 use same_file::Handle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::privacy::{Finding, Stage};
 use crate::Turn;
 use crate::limits::LOCK_WAIT_MAX;
 
@@ -21,13 +26,8 @@ use crate::limits::LOCK_WAIT_MAX;
 pub struct Part {
     handle: Handle,
     path: PathBuf,
-    target: PathBuf,
+    target: Arc<Destination>,
     _turn: Arc<Turn>,
-}
-
-enum Stage {
-    Gathering,
-    Complete,
 }
 
 impl Part {
@@ -42,33 +42,38 @@ impl Part {
 
     /// Whether an earlier attempt has left bytes for `target`.
     pub(crate) fn is_begun(target: &Path) -> bool {
-        let Ok(target) = follow(target) else { return false };
+        let Ok(destination) = Destination::of(target) else { return false };
+        let target = destination.path();
         let hidden = target.file_name().map(|name| target.with_file_name(hidden_name(name)));
         hidden.is_some_and(|path| path.metadata().is_ok_and(|found| found.len() > 0))
     }
 
     fn lock(target: &Path, turn: &Arc<Turn>) -> io::Result<Self> {
-        let target = follow(target)?;
-        if target.to_string_lossy().ends_with(std::path::is_separator) || target.is_dir() {
+        let names_folder = |path: &Path| {
+            path.to_string_lossy().ends_with(std::path::is_separator) || path.is_dir()
+        };
+        let destination = Arc::new(Destination::of(target)?);
+        if names_folder(target) || names_folder(destination.path()) {
             return Err(io::Error::other("it names a folder, not a file"));
         }
+        let target = destination.path();
         let name = target.file_name().filter(|_| !target.exists() || target.is_file());
         let name = name.ok_or_else(|| io::Error::other("it is not a regular file"))?;
         let path = target.with_file_name(hidden_name(name));
-        if path.is_symlink() {
-            fs::remove_file(&path)?;
-        }
-        let (began, mut options) = (Time::now(), fs::File::options());
-        options.read(true).write(true).create(true).truncate(false);
+        let began = Time::now();
         loop {
-            let handle = Handle::from_file(options.open(&path)?)?;
-            let part =
-                Self { handle, path: path.clone(), target: target.clone(), _turn: turn.clone() };
-            // On a disk that has no locks, there is no telling.
-            let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
-            if !is_taken && part.is_in_place()? {
-                part.inherit(Stage::Gathering)?;
-                return part.settle().map(|()| part);
+            if let Some((file, finding)) = privacy::open(&path, target)? {
+                let (handle, target) = (Handle::from_file(file)?, destination.clone());
+                let part = Self { handle, path: path.clone(), target, _turn: turn.clone() };
+                // On a disk that has no locks, there is no telling.
+                let is_taken = matches!(part.file().try_lock(), Err(TryLockError::WouldBlock));
+                if !is_taken && part.is_in_place()? {
+                    if finding == Finding::Private {
+                        privacy::inherit(part.file(), part.target.path(), Stage::Gathering)?;
+                        return part.settle().map(|()| part);
+                    }
+                    privacy::remove(&path)?;
+                }
             }
             if Time::now() - began > LOCK_WAIT_MAX {
                 return Err(io::Error::other("another download is writing it"));
@@ -109,9 +114,9 @@ impl Part {
         if !self.is_in_place()? {
             return Err(io::Error::other("its partial file was deleted during the download"));
         }
-        self.inherit(Stage::Complete)?;
-        fs::rename(&self.path, &self.target)?;
-        sync_folder_if_able(folder_of(&self.target))
+        privacy::inherit(self.file(), self.target.path(), Stage::Complete)?;
+        fs::rename(&self.path, self.target.path())?;
+        sync_folder_if_able(folder_of(&self.path))
     }
 
     /// Deletes it after a failure, unless it holds something and another attempt `can_resume`.
@@ -127,45 +132,9 @@ impl Part {
     fn is_in_place(&self) -> io::Result<bool> {
         Ok(if_present(Handle::from_path(&self.path))?.is_some_and(|named| named == self.handle))
     }
-
-    /// Takes the mode, group and owner of the file that it replaces. New content is never set-user-ID.
-    #[cfg(unix)]
-    fn inherit(&self, stage: Stage) -> io::Result<()> {
-        use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
-
-        let Some(old) = if_present(self.target.metadata())? else { return Ok(()) };
-        let (file, mut mode) = (self.file(), old.mode() & 0o777);
-        // Only a member can give a file to a group, and only root to another user.
-        let _ = fchown(file, None, Some(old.gid()));
-        match stage {
-            // The next attempt must be able to open it.
-            Stage::Gathering => mode |= 0o600,
-            Stage::Complete => _ = fchown(file, Some(old.uid()), None),
-        }
-        // Disks that have no modes show the same for all files, and refuse any change.
-        let has_mode = [mode, old.mode() & 0o777].contains(&(file.metadata()?.mode() & 0o777));
-        let changed = file.set_permissions(fs::Permissions::from_mode(mode));
-        if has_mode { Ok(()) } else { changed }
-    }
-
-    #[cfg(not(unix))]
-    fn inherit(&self, _: Stage) -> io::Result<()> {
-        Ok(())
-    }
 }
 
 /// A hash, because the name itself may be as long as the disk allows.
 fn hidden_name(name: &OsStr) -> String {
     format!(".ridgeline-{:.16}.part", Hash::of(name.as_encoded_bytes()))
-}
-
-/// Where a link leads, though nothing may be there yet. A circle of links fails in `try_exists`.
-fn follow(path: &Path) -> io::Result<PathBuf> {
-    if !path.is_symlink() {
-        return std::path::absolute(path);
-    }
-    if path.try_exists()? {
-        return fs::canonicalize(path);
-    }
-    follow(&folder_of(path).join(path.read_link()?))
 }

@@ -1,0 +1,22 @@
+# Files that were shipped once had no history
+
+**How it showed.** A rollback to a release that shipped the settings as any file displaced the player's. So did an update during which the game wrote
+its profile. A library that a thief had marked `once` outlived `key undo`, and so did settings that a thief had shipped in place of the studio's.
+An update with nothing to do failed on a full disk.
+
+**Cause.** Only the two manifests at hand said which files were `once`, and nothing said who had written one. Whether it was there was asked
+before the download. Its row was dropped by the next update, which so had to write the record.
+
+**Fix.** `.ridgeline/once` has each such file's release, key and digest. A changed file stays the player's under any release. An unchanged one is
+replaced by a release that ships it as any file, which lets a studio mend a wrong mark. It is displaced if its key is revoked and its release is not
+served under another. The commit looks again before it writes one, and leaves no row.
+
+It is a file of its own, since a launcher of 0.4.0 that comes back with a rollback would refuse a record of a later format for good.
+
+**Tests.** `releases/once.rs`.
+
+**Cost.** A player cannot tell a thief's release from an honest one that was retired before its key was revoked. So unchanged files of that are
+also put back to today's defaults. For the same reason, a `once` file of a thief's stays if it has been changed since: it may be a save.
+An update asks about each key that is not the wanted release's.
+
+Found by: testers of installs, of rights and of a studio's week.

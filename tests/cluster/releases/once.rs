@@ -1,0 +1,152 @@
+//! Files that are shipped once, and parts that are new, through rollbacks and thefts.
+
+use std::fs;
+
+use serde_json::json;
+
+use super::player::update_meanwhile;
+use super::{CHANNEL, Thing, file, listing, make, small};
+use crate::common::Overlay;
+
+const ONCE: &str = "once = ['settings']\n";
+
+impl Overlay {
+    /// Publishes files whose text is the `version`, with this text as `parts.toml` unless it is empty.
+    pub(super) fn release_in_parts(&self, version: &str, paths: &str, parts: &str) {
+        make(&self.path(version), &Vec::from_iter(paths.split(' ').map(|it| (it, file(version)))));
+        fs::write(self.path("parts.toml"), parts).unwrap();
+        let option = if parts.is_empty() { "--allow-kind-change" } else { "--parts parts.toml" };
+        let publish = format!("publish {version} /studio/{version} --channel {CHANNEL} {option}");
+        self.line(&publish).succeeds();
+    }
+
+    pub(super) fn text_at(&self, path: &str) -> String {
+        fs::read_to_string(self.path("game").join(path)).unwrap()
+    }
+
+    fn replace_key(&self) {
+        self.revoke_key();
+        self.line("key add studio").succeeds();
+    }
+}
+
+#[test]
+fn the_players_settings_outlast_a_rollback_to_a_release_that_ships_them_as_any_file() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    for version in ["1", "2"] {
+        overlay.line(&format!("channel set {CHANNEL} /studio/{version}")).succeeds();
+        for line in ["update /studio/stable game", "verify game", "update /studio/stable game"] {
+            overlay.line(line).succeeds();
+            assert_eq!([overlay.text_at("game"), overlay.text_at("settings")], [version, "mine"]);
+        }
+    }
+}
+
+#[test]
+fn a_file_that_was_shipped_once_by_mistake_is_updated_again() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game pack", "");
+    overlay.update();
+    for (version, parts) in [("2", "once = ['pack']"), ("3", "once = ['pack']"), ("4", "")] {
+        overlay.release_in_parts(version, "game pack", parts);
+        overlay.update();
+        assert_eq!(overlay.text_at("pack"), if parts.is_empty() { "4" } else { "1" });
+    }
+    fs::write(overlay.path("game/pack"), "damaged").unwrap();
+    overlay.line("verify game").succeeds();
+    overlay.assert_installed("4");
+}
+
+#[test]
+fn settings_that_the_game_writes_during_their_download_stay() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game user/settings", ONCE);
+    let game = overlay.path("game");
+    update_meanwhile(&overlay, move || make(&game, &[("user/settings", file("mine"))])).unwrap();
+    assert_eq!(overlay.text_at("user/settings"), "mine");
+}
+
+#[test]
+fn an_update_with_nothing_to_do_writes_nothing_after_a_file_was_shipped_once() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    let state = listing(&overlay.path("game/.ridgeline"));
+    overlay.update();
+    assert_eq!(listing(&overlay.path("game/.ridgeline")), state);
+}
+
+#[test]
+fn what_a_thief_has_shipped_once_goes_and_the_players_settings_stay() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.release_in_parts("evil", "game settings plugins/hook", "once = ['*']");
+    overlay.update();
+    overlay.release_in_parts("later", "game settings", ONCE);
+    overlay.update();
+    overlay.replace_key();
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    make(&overlay.path("2"), &[("settings", file("mine"))]);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_thiefs_settings_go_though_the_game_has_saved_them_and_an_update_is_killed() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    overlay.release_in_parts("evil", "game settings", "");
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "evil, and louder").unwrap();
+    overlay.replace_key();
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.kill_update_at("game/game");
+    overlay.update();
+    overlay.assert_installed("2");
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    assert_eq!(overlay.update()["changed"], json!([]));
+}
+
+#[test]
+fn a_key_that_is_replaced_takes_away_no_file_of_a_release_that_is_signed_again() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "1");
+}
+
+#[test]
+fn parts_that_are_new_or_renamed_take_no_file_from_a_player() {
+    let overlay = small();
+    for (version, parts) in [
+        ("1", "part.en = { paths = ['en'], default = true }"),
+        ("2", "part.fr.paths = ['fr']\npart.voices.paths = ['en', 'fr']"),
+        ("3", "part.english.paths = ['en']\npart.french.paths = ['fr']"),
+        ("4", "part.maps = { paths = ['map'], required = true, later = true }"),
+    ] {
+        overlay.release_in_parts(version, "en fr game map", parts);
+        overlay.line("update /studio/stable game --first-parts").succeeds();
+        overlay.assert_installed(version);
+    }
+}
+
+#[test]
+fn settings_behind_a_link_that_is_displaced_are_written() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game user/settings", ONCE);
+    let own = [("other/settings", file("mine")), ("user", Thing::Link("other".into()))];
+    make(&overlay.path("game"), &own);
+    overlay.update();
+    assert_eq!(overlay.text_at("user/settings"), "1");
+}
