@@ -36,3 +36,14 @@ pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 /// How much of the control protocol this build knows. Each level only adds, so send a peer nothing
 /// above [`Link::level`]. Version 0.3.1 is level 2, 0.4 is level 3, and 0.5 is level 4.
 pub const LEVEL: u8 = 4;
+
+/// The highest level that this process offers: [`LEVEL`], unless the lab has it pass for an earlier version.
+pub fn own_level() -> u8 {
+    if ridgeline_proof::lab::switch("previous-level") {
+        2
+    } else if ridgeline_proof::lab::switch("level-3") {
+        3
+    } else {
+        LEVEL
+    }
+}

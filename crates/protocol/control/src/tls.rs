@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::pkcs8::{DecodePublicKey, EncodePrivateKey};
 use ed25519_dalek::{SigningKey, VerifyingKey};
-use ridgeline_proof::{PublicKey, SecretKey, lab};
+use ridgeline_proof::{PublicKey, SecretKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -34,14 +34,8 @@ impl Tls {
         let provider = Arc::new(aws_lc_rs::default_provider());
         let verifier = Arc::new(KeyHolder(provider.signature_verification_algorithms));
         let key = raw_key(secret);
-        let known = if lab::switch("previous-level") {
-            &ALPN[2..]
-        } else if lab::switch("level-3") {
-            &ALPN[1..]
-        } else {
-            &ALPN[..]
-        };
-        let protocols: Vec<_> = known.iter().map(|(_, name)| name.to_vec()).collect();
+        let known = ALPN.iter().filter(|(level, _)| *level <= crate::own_level());
+        let protocols: Vec<_> = known.map(|(_, name)| name.to_vec()).collect();
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&TLS13])

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::witnesses::minority;
 use crate::{Panel, Places, Rank, Seat, Seating};
 
 /// The witnesses of an earlier seating, by their places in [`Seating::witnesses_and_departed`] of a
@@ -27,30 +28,46 @@ impl FormerPanel {
 
     /// Whether these could give a lease under the earlier seating, with no honest word of another.
     pub fn can_be_misled_by(&self, unaware: Places) -> bool {
-        self.panel.can_be_misled_by(self.panel.first(self.among(unaware)))
+        self.panel.can_be_misled_by(self.among(unaware))
     }
 
     /// Whether these could acknowledge a change under the earlier seating.
     pub fn acknowledges(&self, holders: Places) -> bool {
-        self.panel.acknowledges(self.panel.first(self.among(holders)))
+        self.panel.acknowledges(self.among(holders))
     }
 
-    /// Whether these could have the last copies of a change that was acknowledged under the earlier
-    /// seating, because its other holders have lost their disks.
+    /// Whether these could have the last copies of a change that was acknowledged under the earlier seating.
     pub fn may_depend_on(&self, unheard: Places) -> bool {
-        let Panel { seats, origins } = self.among(unheard);
-        let minority = |all: usize| all.saturating_sub(1) / 2;
-        let holders = Panel {
-            seats: seats + minority(self.panel.seats),
-            origins: origins + minority(self.panel.origins),
-        };
-        self.panel.acknowledges(self.panel.first(holders))
+        self.panel.may_depend_on(self.among(unheard))
     }
 
-    fn among(&self, places: Places) -> Panel {
-        Panel {
-            seats: self.seats.intersection(places).count(),
-            origins: self.origins.intersection(places).count(),
+    /// Whether these could begin to count under the earlier seating, with others that have gone back to it by
+    /// losing their disks. That seating allowed for fewer such losses, if the overlay has grown to the `present` one.
+    pub fn can_be_revived_by(&self, unaware: Places, present: Panel) -> bool {
+        let Panel { seats, origins, losable_origins } = self.panel;
+        let count = |kind: Places| kind.intersection(unaware).count();
+        let gone_back = self.panel.first(
+            count(self.seats) + minority(seats),
+            count(self.origins) + present.losable_origins,
+        );
+        // One that is unaware may also have missed an earlier growth.
+        present.losable_origins > losable_origins
+            && Panel::new(seats, origins).starts_from(gone_back)
+    }
+
+    /// As many places of each kind in the earlier panel as these had.
+    fn among(&self, places: Places) -> Places {
+        let count = |kind: Places| kind.intersection(places).count();
+        self.panel.first(count(self.seats), count(self.origins))
+    }
+
+    /// A panel with no witnesses, which only carries a number. See [`Seating::listed_panels`].
+    fn note(losable_origins: usize) -> Self {
+        Self {
+            rank: Rank::default(),
+            panel: Panel::new(0, losable_origins),
+            seats: Places::default(),
+            origins: Places::default(),
         }
     }
 
@@ -103,9 +120,43 @@ impl Seating {
         let places = self.panel().size()..self.panel().size() + self.departed.len();
         let departed = Places::from_iter(places.clone());
         let mut open = self.former.clone();
-        open.retain(|former| former.can_be_misled_by(departed) || former.may_depend_on(departed));
+        open.retain(|former| {
+            former.can_be_misled_by(departed)
+                || former.may_depend_on(departed)
+                || former.can_be_revived_by(departed, self.panel())
+        });
         let is_awaited = |(place, _): &(usize, _)| open.iter().any(|it| it.contains(*place));
         places.zip(&self.departed).filter(is_awaited).map(|(_, witness)| witness).collect()
+    }
+
+    /// The former panels as they are encoded. Shipped launchers must go on reading seatings, so numbers
+    /// of losable origins have no field, and travel as panels with no seats, which those ignore. Each
+    /// is that of the next panel in the list, and one at the end is the seating's own.
+    pub fn listed_panels(&self) -> Vec<FormerPanel> {
+        let mut listed = Vec::new();
+        for former in &self.former {
+            if former.panel.losable_origins > minority(former.panel.origins) {
+                listed.push(FormerPanel::note(former.panel.losable_origins));
+            }
+            listed.push(*former);
+        }
+        listed.extend(self.losable_origins.map(FormerPanel::note));
+        listed
+    }
+
+    /// Undoes [`Seating::listed_panels`].
+    pub(crate) fn reading_notes(mut self) -> Self {
+        let mut note = None;
+        for listed in std::mem::take(&mut self.former) {
+            if listed.panel.seats == 0 {
+                note = Some(listed.panel.origins);
+            } else {
+                let panel = listed.panel.losing(note.take().unwrap_or(0));
+                self.former.push(FormerPanel { panel, ..listed });
+            }
+        }
+        self.losable_origins = note;
+        self
     }
 
     fn as_former(&self) -> FormerPanel {

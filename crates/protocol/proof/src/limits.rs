@@ -77,6 +77,9 @@ pub const WITNESS_ORIGINS_MAX: usize = LEASE_WITNESSES_MAX + 1;
 /// any two down.
 pub const LEASE_WITNESSES_MAX: usize = 3;
 
+/// The most witnesses in one of several origin groups, so that changes go on while it is down.
+pub const WITNESSES_OF_A_GROUP: usize = LEASE_WITNESSES_MAX - 1;
+
 /// The revocations that a bulletin can carry beside its tables, within a record of 16 KiB. A witness
 /// that knows of more gives no word until the registry has logged them.
 pub const UNLOGGED_REVOCATIONS_MAX: usize = 80;

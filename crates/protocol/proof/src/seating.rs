@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::catalogue::Head;
 use crate::limits::{DEPARTED_MAX, FORMER_PANELS_MAX, SEATS_MAX, WITNESS_ORIGINS_MAX};
@@ -83,6 +83,7 @@ pub struct EraPermit {
 
 /// Who speaks for the registry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Seating {
     /// `None` until the first restore or recovery under seats.
     pub era: Option<Era>,
@@ -105,6 +106,22 @@ pub struct Seating {
     /// The earlier panels that might still have given leases when this was signed, oldest first.
     #[serde(deserialize_with = "codec::at_most::<FORMER_PANELS_MAX, _, _>")]
     pub former: Vec<FormerPanel>,
+    /// How many of the witnessing origins are a minority of all origins. The operator states it once
+    /// every node runs version 0.5, and until then fewer than half of them may fail.
+    #[serde(skip)]
+    pub losable_origins: Option<usize>,
+}
+
+impl Serialize for Seating {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(&Self { former: self.listed_panels(), ..self.clone() }, to)
+    }
+}
+
+impl<'de> Deserialize<'de> for Seating {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        Self::deserialize(from).map(Self::reading_notes)
+    }
 }
 
 impl Record for Seating {
@@ -127,6 +144,7 @@ impl Seating {
             origins: Vec::new(),
             departed: Vec::new(),
             former: Vec::new(),
+            losable_origins: None,
         };
         for replica in members.into_iter().filter(|member| member.role == Role::Registry) {
             match replica.standing {
@@ -141,6 +159,11 @@ impl Seating {
     /// How many seats must sign.
     pub fn quorum(&self) -> usize {
         if lab::planted("one-seat-is-a-quorum") { 1 } else { self.seats.len() / 2 + 1 }
+    }
+
+    /// Whether the operator has signed that every node runs version 0.5 or later.
+    pub fn is_upgraded(&self) -> bool {
+        self.losable_origins.is_some()
     }
 
     /// The number of its era, or zero if it names none.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::limits::{
     DEPARTED_MAX, LEASE_WITNESSES_MAX, SEATS_MAX, UNLOGGED_REVOCATIONS_MAX, WITNESS_ORIGINS_MAX,
+    WITNESSES_OF_A_GROUP,
 };
 use crate::{
     Bulletin, Hash, KeyId, Member, PublicKey, Record, Role, Seat, Seating, SecretKey, Signature,
@@ -80,9 +81,31 @@ pub struct Panel {
     pub seats: usize,
     /// The origins.
     pub origins: usize,
+    /// How many of those are a minority of all the overlay's origins, and so may fail together.
+    #[serde(skip)]
+    pub(crate) losable_origins: usize,
+}
+
+/// The most of `all` that are fewer than half.
+pub(crate) fn minority(all: usize) -> usize {
+    all.saturating_sub(1) / 2
 }
 
 impl Panel {
+    /// That of an overlay whose origins are all witnesses.
+    pub fn new(seats: usize, origins: usize) -> Self {
+        Self { seats, origins, losable_origins: minority(origins) }
+    }
+
+    /// The same witnesses, in an overlay that has so many origins in all.
+    pub fn among(self, all_origins: usize) -> Self {
+        self.losing(minority(all_origins))
+    }
+
+    pub(crate) fn losing(self, origins: usize) -> Self {
+        Self { losable_origins: origins.clamp(minority(self.origins), self.origins), ..self }
+    }
+
     /// The number of witnesses.
     pub fn size(self) -> usize {
         self.seats + self.origins
@@ -95,14 +118,20 @@ impl Panel {
     }
 
     /// Whether the words of these give a lease. They must also include half of the seats or half of
-    /// the origins, so that most seats with most origins can always acknowledge.
+    /// the origins, so that most seats with most origins can always acknowledge. Where all of the
+    /// witnessing origins may fail together, all the seats give one too.
     pub fn gives_lease(self, places: Places) -> bool {
         self.spare(places).is_some() || lab::planted("one-seat-is-a-quorum") && places.count() > 0
     }
 
     /// How many of these may fail, whichever they are, so that the rest still give a lease.
     pub fn spare(self, places: Places) -> Option<usize> {
-        self.spare_if_honest(places)?.checked_sub(self.liars_max())
+        let spare = self.spare_if_honest(places)?;
+        // Most seats then hold each change, so two of these do.
+        if self.losable_origins == self.origins && self.kinds(places).0 == self.seats {
+            return Some(spare.saturating_sub(self.liars_max()));
+        }
+        spare.checked_sub(self.liars_max())
     }
 
     /// How many false words a lease can bear. It takes one word more for each, which only four origins
@@ -116,30 +145,48 @@ impl Panel {
         self.spare_if_honest(places).is_some()
     }
 
-    /// Whether a change is safe with these: they are most, and every lease has an honest word of theirs.
+    /// Whether a change is safe with these: they are most, every lease has an honest word of theirs, and
+    /// they cannot all lose their disks.
     pub fn acknowledges(self, holders: Places) -> bool {
         let lacking = self.others(holders);
-        2 * lacking.count() < self.size() && !self.can_be_misled_by(lacking)
+        let (seats, origins) = self.kinds(holders);
+        2 * lacking.count() < self.size()
+            && !self.can_be_misled_by(lacking)
+            && (seats > minority(self.seats) || origins > self.losable_origins)
+    }
+
+    /// Whether these could have the last copies of an acknowledged change, because its other holders
+    /// have lost their disks.
+    pub fn may_depend_on(self, places: Places) -> bool {
+        let (seats, origins) = self.kinds(places);
+        self.acknowledges(self.first(seats + minority(self.seats), origins + self.losable_origins))
+    }
+
+    /// Whether these can begin to count when none does, as after a power cut or under an overlay's first
+    /// seating. They must be nearly all, and include a holder of each acknowledged change.
+    pub fn starts_from(self, heard: Places) -> bool {
+        let unheard = self.others(heard);
+        let unheard_max = usize::from(self.size() >= 4 && self.origins > 0);
+        unheard.count() <= unheard_max && !self.may_depend_on(unheard)
     }
 
     /// The places of up to so many witnesses of each kind.
-    pub(crate) fn first(self, some: Self) -> Places {
-        let origins = (self.seats..self.size()).take(some.origins);
-        (0..self.seats).take(some.seats).chain(origins).collect()
+    pub(crate) fn first(self, seats: usize, origins: usize) -> Places {
+        (0..self.seats).take(seats).chain((self.seats..self.size()).take(origins)).collect()
+    }
+
+    /// How many of these are seats, and how many origins.
+    fn kinds(self, places: Places) -> (usize, usize) {
+        let below = |end: usize| Places(places.0 & ((1 << end) - 1)).count();
+        (below(self.seats), below(self.size()) - below(self.seats))
     }
 
     fn spare_if_honest(self, places: Places) -> Option<usize> {
-        let origins = Places(places.0 >> self.seats).count();
-        let seats = places.count() - origins;
+        let (seats, origins) = self.kinds(places);
         let to_lose_half =
             |here: usize, all: usize| (here + 1).saturating_sub(all.div_ceil(2).max(1));
         let to_lose_both = to_lose_half(seats, self.seats) + to_lose_half(origins, self.origins);
-        Some(places.count().checked_sub(self.lease_size())?.min(to_lose_both.checked_sub(1)?))
-    }
-
-    /// How many may be down when none counts yet, as after a power cut or under an overlay's first seating.
-    pub fn unheard_max(self) -> usize {
-        usize::from(self.size() >= 4 && self.origins > 0)
+        Some((seats + origins).checked_sub(self.lease_size())?.min(to_lose_both.checked_sub(1)?))
     }
 
     /// All but these.
@@ -161,11 +208,40 @@ impl Seating {
 
     /// The numbers of its witnesses.
     pub fn panel(&self) -> Panel {
-        Panel { seats: self.seats.len(), origins: self.origins.len() }
+        Panel::new(self.seats.len(), self.origins.len()).losing(self.losable_origins.unwrap_or(0))
+    }
+
+    /// States [`Seating::losable_origins`], for the witnesses that it has.
+    pub fn counting_origins(mut self, members: &[Member]) -> Self {
+        let all = members.iter().filter(|it| it.role == Role::Origin && !it.is_expelled()).count();
+        self.losable_origins = Some(self.panel().among(all).losable_origins);
+        self
+    }
+
+    /// The same witnesses, but that a group which has too many of them gives up places to other groups.
+    pub fn spread_over_groups(mut self, members: &[Member]) -> Self {
+        let group = |origin: &WitnessOrigin| {
+            members.iter().find(|member| member.id == origin.seat.id)?.group.as_ref()
+        };
+        let is_crowded = |seating: &Self, origin: &WitnessOrigin| {
+            let in_group = seating.origins.iter().filter(|other| group(other) == group(origin));
+            in_group.count() > WITNESSES_OF_A_GROUP
+        };
+        while let Some(at) = self.origins.iter().rposition(|origin| is_crowded(&self, origin)) {
+            let mut fewer = self.clone();
+            fewer.origins.remove(at);
+            let next = self.clone().with_witnesses(members, Some(&fewer));
+            match next.origins.get(fewer.origins.len()) {
+                Some(newcomer) if !is_crowded(&next, newcomer) => self = next,
+                _ => break,
+            }
+        }
+        self
     }
 
     /// Names the origins among `members` that witness. Those of the `last` seating stay until they are
-    /// expelled. Others fill the free places, from the regions that have the fewest witnesses.
+    /// expelled. Others fill the free places, from the regions that have the fewest witnesses, and
+    /// from several groups if there are.
     /// Follow it with [`Seating::succeeding`].
     pub fn with_witnesses(mut self, members: &[Member], last: Option<&Self>) -> Self {
         let record = |seat: &Seat| members.iter().find(|member| member.id == seat.id);
@@ -189,7 +265,9 @@ impl Seating {
                 let near = self.witnesses().filter_map(record);
                 let near = Vec::from_iter(near.filter(|other| other.region == origin.region));
                 let origins = near.iter().filter(|other| other.role == Role::Origin).count();
-                (near.len(), origins, origin.id.clone())
+                let in_group = self.witnesses().filter_map(record);
+                let in_group = in_group.filter(|other| other.group == origin.group).count();
+                (in_group >= WITNESSES_OF_A_GROUP, near.len(), origins, origin.id.clone())
             };
             let Some(origin) = members.iter().filter(is_free).min_by_key(crowding) else { break };
             self.origins.push(WitnessOrigin::of(origin));

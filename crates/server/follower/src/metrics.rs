@@ -63,6 +63,11 @@ impl Collector for Gauges {
                 "Since the latest bulletin's nonce was drawn.",
                 age.as_secs_f64(),
             ),
+            (
+                "link_level",
+                "The latest protocol of control links that it knows.",
+                ridgeline_control::own_level().into(),
+            ),
             ("keys_revoked", "Revoked keys that have been purged.", purged as f64),
             ("catalogue_entries", "Catalogue entries applied.", applied as f64),
             ("catalogue_kept", "Those on disk, which compaction reduces.", kept as f64),

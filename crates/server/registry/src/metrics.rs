@@ -65,6 +65,8 @@ metrics! {
         round_trip_milliseconds: Gauge,
         /// Replicas that vote.
         voters: Gauge,
+        /// 1 while this replica is one of them.
+        votes: Gauge,
         /// The registry's identity: drawn at its founding, and higher after each restore or recovery.
         era: Gauge,
         /// Which rules are in force. It rises once every replica has been upgraded.
@@ -105,6 +107,7 @@ impl Metrics {
         // Until a change of voters is committed whole, the registry cannot do without the old ones.
         let voters = ledger.membership.get_joint_config().first();
         self.voters.set(voters.map_or(0, |voters| voters.len()) as i64);
+        self.votes.set(voters.is_some_and(|voters| voters.contains(&report.id)).into());
         self.era.set(ledger.era as i64);
         self.level.set(ledger.level().into());
         self.sequence.set(ledger.sequence() as i64);

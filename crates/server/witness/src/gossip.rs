@@ -14,8 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Witness;
 use crate::limits::{
-    DISK_RETRY_PAUSE, GOSSIP_INTERVAL, GOSSIP_INTERVAL_URGENT, REPORT_AGE_MAX,
-    TABLES_SAVE_INTERVAL, URGENCY_MAX,
+    DISK_RETRY_PAUSE, GOSSIP_INTERVAL, GOSSIP_INTERVAL_URGENT, REPORT_AGE_MAX, URGENCY_MAX,
 };
 use crate::memory::{Kept, Memory};
 use crate::message::Want;
@@ -27,7 +26,6 @@ impl Witness {
             biased;
             never = self.keep_stored() => never,
             never = self.gossip() => never,
-            never = self.keep_tables_stored() => never,
         }
     }
 
@@ -143,15 +141,23 @@ impl Witness {
     }
 
     async fn keep_stored(&self) -> Infallible {
-        let unstored = |memory: &Memory| {
-            let is_named = self.is_named_in(memory.kept()) || self.is_named_in(&memory.stored);
-            Some(memory.kept()).filter(|kept| is_named && **kept != memory.stored).cloned()
-        };
+        let mut stored_tables = None;
         loop {
-            let kept = self.until(unstored).await;
+            let unstored = |memory: &Memory| {
+                let is_named = self.is_named_in(memory.kept()) || self.is_named_in(&memory.stored);
+                // A replica has them in its own state.
+                let held = memory.held().filter(|_| self.me.role == Role::Origin);
+                let head = held.as_ref().map(|held| held.head.bulletin.tables);
+                let has_changed = *memory.kept() != memory.stored || head != stored_tables;
+                (is_named && has_changed).then(|| (memory.kept().clone(), held, head))
+            };
+            let (kept, held, tables_head) = self.until(unstored).await;
+            let tables = held.map(|held| held.tables);
             let store = self.store.clone();
-            match blocking(move || store.lock().write(&kept).map(|()| kept)).await {
+            match blocking(move || store.lock().write(&kept, tables.as_ref()).map(|()| kept)).await
+            {
                 Ok(kept) => {
+                    stored_tables = tables_head;
                     self.metrics.saves.inc();
                     self.update(|memory| memory.stored = kept);
                 }
@@ -161,26 +167,6 @@ impl Witness {
                     sleep(DISK_RETRY_PAUSE).await;
                 }
             }
-        }
-    }
-
-    /// With these, delivery resumes after a power cut that the registry does not come back from.
-    async fn keep_tables_stored(&self) -> Infallible {
-        if self.me.role != Role::Origin {
-            return std::future::pending().await;
-        }
-        let mut saved = None;
-        loop {
-            let unsaved = |memory: &Memory| {
-                let tables = memory.held().filter(|_| self.is_named_in(&memory.stored))?.tables;
-                Some(tables).filter(|tables| Some(tables.head()) != saved)
-            };
-            let tables = self.until(unsaved).await;
-            let folder = self.folder.clone();
-            let write =
-                move || crate::store::write_tables(&folder, &tables).map(|()| tables.head());
-            saved = blocking(write).await.ok();
-            sleep(TABLES_SAVE_INTERVAL).await;
         }
     }
 }

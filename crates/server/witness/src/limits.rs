@@ -25,6 +25,9 @@ pub const CALL_STALL_MAX: Duration = HOLD_WAIT_MAX.saturating_mul(2);
 /// How long a round waits for words. A link to the farthest witness can open and answer in it.
 pub const WORDS_WAIT_MAX: Duration = Duration::from_secs(3);
 
+/// How long it waits for an origin's word once the seats alone give a lease: the longest round trip, and slack.
+pub const ORIGINS_WORD_WAIT_MAX: Duration = Duration::from_secs(1);
+
 /// Calls under way on one link. Further ones fail at once, or wait unread.
 pub const CALLS_MAX: usize = 64;
 
@@ -36,9 +39,6 @@ pub const REDIAL_PAUSE: Duration = Duration::from_millis(100);
 
 /// The states that wait for their entries to be copied. Past it, the latest replaces the one before.
 pub const WAITING_STATES_MAX: usize = 16;
-
-/// How often an origin saves changed tables. Only a start with no other witness running needs them.
-pub const TABLES_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The pause after the disk refused a write.
 pub const DISK_RETRY_PAUSE: Duration = Duration::from_millis(500);

@@ -3,8 +3,9 @@
 //! The rules keep one fact true: *the witnesses that count and lack an acknowledged change are too few
 //! to give a lease*, under the present seating and under every earlier one.
 //!
-//! 1. A change is acknowledged once most witnesses have stored it, and the others give no lease. Nor
-//!    may they give one under an earlier seating, together with those that have left and do not know it.
+//! 1. A change is acknowledged once most witnesses have stored it, more than may lose their disks, and the
+//!    others give no lease. Nor may they give one under an earlier seating, together with those that have
+//!    left and do not know it.
 //! 2. One that may have forgotten counts again once it has copied from enough for a lease. One of those
 //!    has each acknowledged change.
 //! 3. A change that is on its way may not have reached any of them, while its sender has counted the
@@ -79,8 +80,10 @@ impl Rule {
             return self.panel.others(informed).count() <= self.panel.lease_size();
         }
         let unaware = informed.complement();
-        self.panel.acknowledges(informed)
-            && !self.former.iter().any(|former| former.can_be_misled_by(unaware))
+        let could_hide_it = |former: &FormerPanel| {
+            former.can_be_misled_by(unaware) || former.can_be_revived_by(unaware, self.panel)
+        };
+        self.panel.acknowledges(informed) && !self.former.iter().any(could_hide_it)
     }
 
     /// Whether these, which count, include a holder of every acknowledged change. A relay can check only
@@ -102,10 +105,10 @@ impl Rule {
             || (self.panel.origins > 0 || heard.has_registry) && self.includes_a_holder(heard.all)
     }
 
-    /// After a power cut, none counts. Few can have lost their disks, so nearly all include a holder of
-    /// each acknowledged change.
+    /// After a power cut, none counts. Those that are heard must include a holder of each acknowledged
+    /// change, whichever minority of the replicas and of all origins has lost its disks.
     fn includes_a_holder(&self, heard: Places) -> bool {
-        self.panel.others(heard).count() <= self.panel.unheard_max()
+        self.panel.starts_from(heard)
             && !self.former.iter().any(|former| former.may_depend_on(heard.complement()))
     }
 }

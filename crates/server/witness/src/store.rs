@@ -2,7 +2,7 @@
 //!
 //! | File | Holds |
 //! |---|---|
-//! | `head` | The head, the seating under which it counts, and the digest of the revocations |
+//! | `head` | The head, the seating under which it counts, the digest of the revocations, and the rows that `tables` lacks |
 //! | `revocations` | Every revoked key's row |
 //! | `tables` | On an origin, the tables of a recent head |
 //!
@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use ridgeline_durable::seal::{Seal, Stamp};
 use ridgeline_durable::{folder_of, state_file, sync_folder};
-use ridgeline_proof::{Hash, Rank, SignedSeating, Tables, random_bytes};
+use ridgeline_proof::{Hash, Rank, SignedSeating, Tables, TablesChanges, TablesHead, random_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,9 @@ use crate::head::Head;
 use crate::memory::{Kept, Revocations, digest};
 
 pub(crate) const FORMAT: u8 = 1;
+
+/// That of a `head` in which rows follow the [`HeadFile`]. Version 0.4 wrote none.
+const FORMAT_WITH_ROWS: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeadFile {
@@ -46,16 +49,23 @@ pub(crate) struct Store {
     seal: Option<(Seal, Stamp)>,
     /// Those in the file, and their digest.
     revocations: (Revocations, Hash),
+    /// The era and the head of what `tables` holds, if this process has written it.
+    tables: Option<(u64, TablesHead)>,
 }
 
 impl Store {
     /// What is damaged counts as forgotten. It writes nothing, so a full disk does not stop it.
     pub fn open(folder: PathBuf) -> io::Result<(Self, Kept, Option<Tables>)> {
-        let revocations: Revocations = read(&folder.join("revocations"))?.unwrap_or_default();
+        let revocations: Revocations =
+            read(&folder.join("revocations"), FORMAT)?.unwrap_or_default();
         let mut kept = Kept { revocations: revocations.clone(), ..Kept::default() };
-        let mut store =
-            Self { folder, seal: None, revocations: (revocations, digest(&kept.revocations)) };
-        let Some(file) = read::<HeadFile>(&store.folder.join("head"))? else {
+        let mut store = Self {
+            folder,
+            seal: None,
+            tables: None,
+            revocations: (revocations, digest(&kept.revocations)),
+        };
+        let Some((file, later_rows)) = read_head(&store.folder.join("head"))? else {
             return Ok((store, kept, None));
         };
         let (seal, found) = Seal::open(&store.folder, file.stamps)?;
@@ -65,13 +75,15 @@ impl Store {
         }
         kept.head = file.head;
         kept.settled = file.settled;
-        let rows = read(&store.folder.join("tables"))?.zip(kept.head.as_ref());
-        let tables =
-            rows.and_then(|(rows, head)| Tables::default().apply(rows, &head.bulletin.tables).ok());
+        let rows = read(&store.folder.join("tables"), FORMAT)?.zip(kept.head.as_ref());
+        let tables = rows.and_then(|(rows, head)| {
+            Tables::default().merge(rows).ok()?.apply(later_rows, &head.bulletin.tables).ok()
+        });
         Ok((store, kept, tables))
     }
 
-    pub fn write(&mut self, kept: &Kept) -> io::Result<()> {
+    /// With the `tables` of the head, delivery resumes after a restart that the registry does not come back from.
+    pub fn write(&mut self, kept: &Kept, tables: Option<&Tables>) -> io::Result<()> {
         if !self.folder.exists() {
             std::fs::create_dir(&self.folder)?;
             sync_folder(folder_of(&self.folder))?;
@@ -83,7 +95,11 @@ impl Store {
         let stamp = random_bytes();
         let before = self.seal.as_ref().map_or(stamp, |(_, sealed)| *sealed);
         let file = HeadFile::of(kept, [before, stamp], self.revocations.1);
-        state_file::write(&self.folder.join("head"), FORMAT, &file)?;
+        let rows = match kept.head.as_ref().zip(tables) {
+            Some((head, tables)) => self.unwritten_rows(head.bulletin.era, tables),
+            None => TablesChanges::default(),
+        };
+        state_file::write(&self.folder.join("head"), FORMAT_WITH_ROWS, &(&file, rows))?;
         match &mut self.seal {
             Some((seal, sealed)) => {
                 seal.update(stamp)?;
@@ -97,18 +113,82 @@ impl Store {
         }
         Ok(())
     }
+
+    /// The few rows that the file of tables lacks. If they would be many, it writes that anew.
+    fn unwritten_rows(&mut self, era: u64, tables: &Tables) -> TablesChanges {
+        if let Some((written_era, written)) = &self.tables
+            && *written_era == era
+            && !tables.is_far_ahead_of(written)
+        {
+            return tables.changes_since(written);
+        }
+        // A disk that has no room for them may still have room for the head.
+        let outcome = state_file::write(&self.folder.join("tables"), FORMAT, &tables.all_rows());
+        self.tables = outcome.ok().map(|()| (era, tables.head()));
+        TablesChanges::default()
+    }
 }
 
-pub(crate) fn write_tables(folder: &Path, tables: &Tables) -> io::Result<()> {
-    state_file::write(&folder.join("tables"), FORMAT, &tables.all_rows())
+fn read_head(path: &Path) -> io::Result<Option<(HeadFile, TablesChanges)>> {
+    match read(path, FORMAT_WITH_ROWS) {
+        Err(error) if error.kind() == ErrorKind::Unsupported => {
+            Ok(read(path, FORMAT)?.map(|file| (file, TablesChanges::default())))
+        }
+        read => read,
+    }
 }
 
-fn read<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
-    match state_file::read(path, FORMAT) {
+fn read<T: DeserializeOwned>(path: &Path, format: u8) -> io::Result<Option<T>> {
+    match state_file::read(path, format) {
         Err(error) if error.kind() == ErrorKind::InvalidData => {
             tracing::warn!("{error}; asking the other witnesses");
             Ok(None)
         }
         read => read,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::ChannelRow;
+    use ridgeline_proof::limits::FEW_ROWS_MAX;
+    use ridgeline_proof::testing::{bulletin, certificate, name, seating};
+
+    use super::*;
+
+    fn kept_with(tables: &Tables) -> Kept {
+        let bulletin = bulletin(Hash::ZERO, 1, tables);
+        let endorsements = certificate(&bulletin, &seating(0, 1, &[0]), []).endorsements;
+        Kept { head: Some(Arc::new(Head { bulletin, endorsements })), ..Kept::default() }
+    }
+
+    fn tables_in(folder: &Path) -> Option<TablesHead> {
+        Store::open(folder.to_owned()).unwrap().2.map(|tables| tables.head())
+    }
+
+    #[test]
+    fn each_stored_head_has_its_tables() {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut store, ..) = Store::open(folder.path().to_owned()).unwrap();
+        let mut tables = Tables::default();
+        for (turn, moves) in [1, 1, 2, 2 * FEW_ROWS_MAX, 1].into_iter().enumerate() {
+            let row = |at| ChannelRow {
+                channel: name(&format!("/studio/channel-{at}")),
+                release: name(&format!("/studio/{turn}")),
+            };
+            tables.channels = tables.channels.with_all((0..moves).map(row)).unwrap();
+            store.write(&kept_with(&tables), Some(&tables)).unwrap();
+            assert_eq!(tables_in(folder.path()), Some(tables.head()), "turn {turn}");
+        }
+    }
+
+    #[test]
+    fn a_folder_of_version_0_4_opens() {
+        let folder = tempfile::tempdir().unwrap();
+        let tables = Tables::default();
+        let head = HeadFile::of(&kept_with(&tables), Default::default(), Hash::ZERO);
+        state_file::write(&folder.path().join("head"), 1, &head).unwrap();
+        state_file::write(&folder.path().join("tables"), 1, &tables.all_rows()).unwrap();
+        assert_eq!(tables_in(folder.path()), Some(tables.head()));
     }
 }

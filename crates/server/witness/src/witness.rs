@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fmt, io};
@@ -24,7 +24,6 @@ use crate::store::Store;
 pub struct Witness {
     pub(crate) identity: Identity,
     pub(crate) me: Member,
-    pub(crate) folder: PathBuf,
     /// Change it with [`Witness::update`].
     pub(crate) memory: Mutex<Memory>,
     changed: Notify,
@@ -53,10 +52,9 @@ impl Witness {
     pub fn open(identity: Identity, data_dir: &Path, metrics: Metrics) -> io::Result<Self> {
         let me = identity.member().ok_or(io::Error::other("the credential is not a node's"))?;
         let folder = data_dir.join(Self::FOLDER);
-        let (store, kept, tables) = Store::open(folder.clone())?;
+        let (store, kept, tables) = Store::open(folder)?;
         Ok(Self {
             me: me.clone(),
-            folder,
             memory: Mutex::new(Memory::new(me.key, random_bytes(), kept, tables)),
             changed: Notify::new(),
             opened: Instant::now(),

@@ -136,6 +136,22 @@ impl Reading {
         matches!(self.health, Health::Healthy | Health::Degraded(_))
     }
 
+    /// Whether a replica votes, and how many do, if it says.
+    pub fn vote(&self) -> Option<(bool, usize)> {
+        let metrics = self.metrics.as_ref()?;
+        Some((metrics.get("registry_votes")? > 0.0, metrics.get("registry_voters")? as usize))
+    }
+
+    /// Whether it says that its word counts towards a lease.
+    pub fn counts_as_witness(&self) -> bool {
+        self.metrics.as_ref().is_some_and(|metrics| metrics.sum("witness_counts") > 0.0)
+    }
+
+    /// The level of an origin's or a relay's control links, if its metrics were read. Versions before 0.5 give zero.
+    pub fn link_level(&self) -> Option<u8> {
+        Some(self.metrics.as_ref()?.sum("follower_link_level") as u8)
+    }
+
     /// How long the catalogue is, by its latest bulletin.
     pub fn known_entries(&self) -> Option<u64> {
         self.metrics.as_ref()?.known_entries()

@@ -146,3 +146,25 @@ fn a_replica_that_once_had_the_only_seat_misleads_nobody_who_has_missed_the_grow
     assert!(!misled.contains(&1));
     assert!(misled.is_empty(), "known issue: a former only seat");
 }
+
+#[test]
+fn a_seating_keeps_its_numbers_of_losable_origins_in_the_layout_that_shipped_launchers_read() {
+    use ridgeline_proof::{Era, FormerPanel, Role, Seat, WitnessOrigin, codec, testing};
+    type Seats = Vec<Seat>;
+    type Shipped =
+        (Option<Era>, u64, Seats, Seats, bool, Vec<WitnessOrigin>, Seats, Vec<FormerPanel>);
+
+    let among = |origins: usize| {
+        let origin =
+            |at| testing::member(&format!("origin-{at}"), Role::Origin, ([127, 0, 0, 1], 1).into());
+        let members = Vec::from_iter((0..3).map(replica).chain((0..origins).map(origin)));
+        let seating = Seating::of(None, origins as u64, &members);
+        seating.with_witnesses(&members, None).counting_origins(&members)
+    };
+    let grown = among(7).succeeding(&among(4), (0, 0), &[]);
+    let grown = among(9).succeeding(&grown, (0, 0), &[]);
+    assert_eq!((grown.losable_origins, grown.former.len()), (Some(4), 2));
+    let bytes = codec::encode(&grown);
+    assert_eq!(codec::decode::<Seating>(&bytes).unwrap(), grown);
+    assert_eq!(codec::decode::<Shipped>(&bytes).unwrap().5, grown.origins);
+}

@@ -91,8 +91,7 @@ impl Ledger {
             let staying = in_force.witnesses().filter_map(|seat| offered.witness_place(&seat.key));
             let panel = offered.panel();
             // A newcomer counts once it has copied from enough for a lease, or from nearly all.
-            let can_count = panel.gives_lease(staying.collect())
-                || panel.others(ready).count() <= panel.unheard_max();
+            let can_count = panel.gives_lease(staying.collect()) || panel.starts_from(ready);
             let are_too_few = !can_count || !panel.acknowledges(ready);
             // An expulsion or a new key must not wait.
             let ends_a_key = in_force.witnesses().any(|seat| {

@@ -11,6 +11,10 @@ use super::*;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Variant {
     Real,
+    /// Only a minority of the witnessing origins is expected to lose disks, however many origins there are.
+    OwnMinority,
+    /// Earlier seatings are taken to bear the losses that added origins allow.
+    IgnoreGrowth,
     /// One witness fewer acknowledges.
     FewerHolders,
     /// A witness that comes back goes on counting.
@@ -74,6 +78,8 @@ impl Witness {
 struct World {
     /// Sorted, since witnesses of one kind are interchangeable.
     witnesses: Vec<Witness>,
+    /// How many origins each seating says that the overlay has, if those are more than its witnesses.
+    stated_origins: [usize; 3],
     /// The seating under which a poll is under way.
     poll: Option<usize>,
     settled: usize,
@@ -90,6 +96,11 @@ fn rank(seating: usize) -> Rank {
 fn is_informed(rule: &Rule, seating: usize, place: usize, witness: &Witness) -> bool {
     witness.counts_under(seating)
         || witness.counted_under.is_some() && rule.has_left(place, Some(rank(witness.held)))
+}
+
+fn acknowledges_ignoring_growth(rule: &Rule, informed: Places) -> bool {
+    let is_misled = |former: &FormerPanel| former.can_be_misled_by(informed.complement());
+    rule.panel.acknowledges(informed) && !rule.former.iter().any(is_misled)
 }
 
 impl World {
@@ -112,7 +123,8 @@ impl World {
 
     fn panel(&self, seating: usize) -> Panel {
         let seats = self.places(seating, |witness| !witness.is_origin).count();
-        Panel { seats, origins: self.places(seating, |witness| witness.is_origin).count() }
+        let origins = self.places(seating, |witness| witness.is_origin).count();
+        Panel::new(seats, origins).among(self.stated_origins[seating])
     }
 
     fn rule(&self, seating: usize, settled: usize) -> Rule {
@@ -133,11 +145,15 @@ impl World {
         Rule { panel: self.panel(seating), rank: rank(seating), former }
     }
 
-    /// Fewer than half of the seats, and fewer than half of the origins, may be without their disks.
-    fn is_within_fault_model(&self) -> bool {
+    /// Fewer than half of the seats, and fewer than half of all origins, may be without their disks. Added
+    /// origins count once something has been acknowledged with them.
+    fn is_within_fault_model(&self, all_origins: [usize; 3]) -> bool {
         (0..3).all(|seating| {
             [false, true].into_iter().all(|is_origin| {
-                let all = self.places(seating, |one| one.is_origin == is_origin).count();
+                let mut all = self.places(seating, |one| one.is_origin == is_origin).count();
+                if is_origin {
+                    all = all.max(all_origins[seating.max(self.settled)]);
+                }
                 let lost =
                     self.places(seating, |one| one.is_origin == is_origin && one.has_lost_disk);
                 lost.count() == 0 || 2 * lost.count() < all
@@ -190,12 +206,18 @@ struct Witnesses {
     copying: Copying,
     first: World,
     seatings: usize,
+    /// How many origins the overlay has under each seating, if those are more than its witnesses.
+    all_origins: [usize; 3],
 }
 
 impl Witnesses {
     /// `panel` has `r` for each replica and `o` for each origin. One after `-` leaves, and one after `+` joins.
     /// One after `!` leaves and is declared stopped. For three seatings, a prefix such as `101` says which name it.
+    /// An ending such as `of 9` gives the number of all origins, and `of 4 then 9` a change of that.
     fn new(panel: &str, variant: Variant, copying: Copying) -> Self {
+        let (panel, counts) = panel.split_once(" of ").unwrap_or((panel, "0"));
+        let (before, after) = counts.split_once(" then ").unwrap_or((counts, counts));
+        let all_origins = [before, after, after].map(|count| count.parse().unwrap());
         let witness = |word: &str| {
             let is_named = match word.as_bytes() {
                 [b'+', _] => [false, true, true],
@@ -215,10 +237,20 @@ impl Witnesses {
         };
         let mut witnesses = Vec::from_iter(panel.split(' ').map(witness));
         witnesses.sort();
-        let first =
-            World { witnesses, poll: None, settled: 0, settled_before: 0, is_acknowledged: false };
-        let changes = if panel.contains('1') { 2 } else { panel.contains(['+', '-', '!']).into() };
-        Self { variant, copying, first, seatings: 1 + changes }
+        let first = World {
+            witnesses,
+            stated_origins: if variant == Variant::OwnMinority { [0; 3] } else { all_origins },
+            poll: None,
+            settled: 0,
+            settled_before: 0,
+            is_acknowledged: false,
+        };
+        let changes = if panel.contains('1') {
+            2
+        } else {
+            (panel.contains(['+', '-', '!']) || before != after).into()
+        };
+        Self { variant, copying, first, seatings: 1 + changes, all_origins }
     }
 
     fn answer(&self, world: &mut World, at: usize) -> Option<()> {
@@ -241,6 +273,7 @@ impl Witnesses {
         }
         world.is_acknowledged = match self.variant {
             Variant::FewerHolders => lacking <= rule.panel.lease_size(),
+            Variant::IgnoreGrowth => acknowledges_ignoring_growth(&rule, informed),
             Variant::AllSuffice if lacking == 0 => true,
             _ => rule.acknowledges(informed),
         };
@@ -319,8 +352,10 @@ impl Model for Witnesses {
         }
         steps.extend((world.settled + 1..self.seatings).map(Step::Settle));
         let is_anyone_copying = world.witnesses.iter().any(|witness| witness.is_copying);
+        let is_twin = |at: &usize| world.witnesses[at - 1] == world.witnesses[*at];
+        let twins: u16 = (1..world.witnesses.len()).filter(is_twin).map(|at| 1 << at).sum();
         for (at, witness) in world.witnesses.iter().enumerate() {
-            if witness.is_stopped || at > 0 && world.witnesses[at - 1] == *witness {
+            if witness.is_stopped || twins >> at & 1 == 1 {
                 continue;
             }
             steps.extend([
@@ -332,7 +367,9 @@ impl Model for Witnesses {
             // One that knows that it has left for good asks nobody.
             let may_count = witness.is_named[witness.held..].contains(&true);
             if !is_anyone_copying && may_count && !witness.counts_under(witness.held) {
-                let sets = 1..1 << world.witnesses.len();
+                // Of witnesses that are alike, it asks the first ones.
+                let sets =
+                    (1..1 << world.witnesses.len()).filter(|set| set & twins & !(set << 1) == 0);
                 match self.copying {
                     Copying::CallByCall => steps.push(Step::BeginCopying(at)),
                     Copying::AtOnce => {
@@ -359,7 +396,7 @@ impl Model for Witnesses {
                 let witness = &mut world.witnesses[at];
                 *witness =
                     Witness { held: 0, has_revocation: false, has_lost_disk: true, ..*witness };
-                if !world.is_within_fault_model() {
+                if !world.is_within_fault_model(self.all_origins) {
                     return None;
                 }
             }
@@ -374,7 +411,10 @@ impl Model for Witnesses {
                             || self.variant == Variant::SettleUnlevel;
                         agrees && is_informed(&rule, seating, place, one)
                     };
-                    if rule.acknowledges(world.all_places(seating, informed)) {
+                    let informed = world.all_places(seating, informed);
+                    let is_lax = self.variant == Variant::IgnoreGrowth
+                        && acknowledges_ignoring_growth(&rule, informed);
+                    if is_lax || rule.acknowledges(informed) {
                         world.settled = seating;
                     }
                 }
@@ -447,6 +487,14 @@ fn nor_in_a_small_overlay() {
 }
 
 #[test]
+fn nor_if_the_witnessing_origins_are_a_minority_of_all() {
+    holds_for(
+        Copying::AtOnce,
+        &["r r r o of 3", "r r r o o of 3", "r r r o o of 5", "r r r o of 1 then 3"],
+    );
+}
+
+#[test]
 fn nor_while_the_witnesses_change() {
     holds_for(Copying::CallByCall, &["r +r", "r -r", "r r -r", "r r +r"]);
     holds_for(Copying::AtOnce, &["r r +r +o", "r r r -o", "r r r +o"]);
@@ -484,6 +532,9 @@ fn nor_in_a_larger_panel() {
 #[test]
 fn each_weaker_rule_lets_one_be_hidden() {
     for (variant, panel) in [
+        (Variant::OwnMinority, "r r r o o o o of 7"),
+        (Variant::OwnMinority, "r r r o o o o of 9"),
+        (Variant::IgnoreGrowth, "r r r o of 1 then 3"),
         (Variant::FewerHolders, "r r r o o o"),
         (Variant::TrustTheDisk, "r r r o o o"),
         (Variant::NoStamps, "r r r o o o"),
@@ -539,7 +590,7 @@ fn any_two_may_be_down_and_so_may_a_minority_of_each_kind() {
         ((3, 1), (3, 0), true, Some(1)),
         ((1, 0), (1, 0), true, Some(0)),
     ] {
-        let panel = Panel { seats: all.0, origins: all.1 };
+        let panel = Panel::new(all.0, all.1);
         let places = Places::from_iter((0..up.0).chain(all.0..all.0 + up.1));
         assert_eq!(
             (panel.acknowledges(places), panel.spare(places)),

@@ -67,7 +67,7 @@ fn unaware(last: &Seating, next: &Seating, informed: &[usize]) -> Places {
 fn assert_exact(history: &[&Seating]) {
     let next = history[history.len() - 1];
     let rule = Rule::new(next, history[0].rank());
-    for informed in subsets(Panel { seats: next.witnesses_and_departed().count(), origins: 0 }) {
+    for informed in subsets(Panel::new(next.witnesses_and_departed().count(), 0)) {
         let hides = |last: &&Seating| last.panel().can_be_misled_by(unaware(last, next, &informed));
         let is_safe = next.panel().acknowledges(places(&informed)) && !history.iter().any(hides);
         assert_eq!(rule.acknowledges(places(&informed)), is_safe, "{informed:?} of {history:?}");
@@ -134,7 +134,7 @@ fn can_a_thief_hide(panel: Panel) -> bool {
 #[test]
 fn a_stolen_witness_hides_nothing_among_four_origins() {
     for seats in 3..=7 {
-        let panel = Panel { seats, origins: 4 };
+        let panel = Panel::new(seats, 4);
         assert!(!can_a_thief_hide(panel), "{panel:?}");
         assert!(panel.gives_lease((seats..panel.size()).collect()), "every replica may be down");
         for down in subsets(panel) {
@@ -148,22 +148,93 @@ fn a_stolen_witness_hides_nothing_among_four_origins() {
 /// No rule can mend this. Three origins must give a lease while every replica is down, and a revocation
 /// must be acknowledged while two of them are. Those quorums share only the third origin.
 #[test]
-#[should_panic(expected = "known issue")]
+#[should_panic(expected = "known issue: a stolen witness hides a change")]
 fn a_stolen_witness_hides_nothing_beside_two_that_are_cut_off() {
-    assert!(!can_a_thief_hide(Panel { seats: 3, origins: 3 }), "known issue");
+    let panels = [Panel::new(3, 3), Panel::new(5, 3)];
+    for panel in panels {
+        assert!(
+            panel.gives_lease((panel.seats..panel.size()).collect()),
+            "every replica may be down"
+        );
+        for down in subsets(panel).filter(|down| down.len() == 2) {
+            assert!(panel.acknowledges(panel.others(places(&down))), "any two may be down");
+        }
+    }
+    assert!(
+        !panels.into_iter().any(can_a_thief_hide),
+        "known issue: a stolen witness hides a change"
+    );
+}
+
+/// Nor can this be mended. The replicas and this origin may have been the only holders of a revocation, and
+/// nothing tells a reboot from a disk that was rolled back.
+#[test]
+#[should_panic(expected = "known issue: a rebooted origin waits for the registry")]
+fn an_origin_that_reboots_counts_again_while_every_replica_is_down() {
+    let rule = Rule::new(&seat(&[0, 1, 2], &[0, 1, 2], None), Rank::default());
+    let heard = Heard { all: places(&[3, 4, 5]), counting: places(&[4, 5]), ..Heard::default() };
+    assert!(rule.lets_count(&heard), "known issue: a rebooted origin waits for the registry");
+}
+
+/// Each first panel in overlays of up to twelve origins, with every loss that the fault model allows.
+fn panels_and_losses() -> Vec<(Panel, Vec<Places>)> {
+    let mut found = Vec::new();
+    for panel in first_seatings().map(|seating| seating.panel()) {
+        for all_origins in panel.origins..=12 {
+            let is_minority = |some: usize, all: usize| some == 0 || 2 * some < all;
+            let is_allowed = |lost: &Vec<usize>| {
+                let seats = lost.iter().filter(|&&place| place < panel.seats).count();
+                is_minority(seats, panel.seats) && is_minority(lost.len() - seats, all_origins)
+            };
+            let losses = subsets(panel).filter(is_allowed).map(|lost| places(&lost));
+            found.push((panel.among(all_origins), losses.collect()));
+        }
+    }
+    found.dedup();
+    found
 }
 
 #[test]
 fn after_a_power_cut_a_holder_is_heard_whichever_disks_are_lost() {
-    for seating in first_seatings() {
-        let panel = seating.panel();
-        for holders in subsets(panel) {
-            let replicas = holders.iter().filter(|&&place| place < panel.seats).count();
-            let left = |held: usize, all: usize| held.saturating_sub(all.saturating_sub(1) / 2);
-            let copies =
-                left(replicas, panel.seats) + left(holders.len() - replicas, panel.origins);
-            let is_acknowledged = panel.acknowledges(places(&holders));
-            assert!(!is_acknowledged || copies > panel.unheard_max(), "{holders:?} of {panel:?}");
+    for (panel, losses) in panels_and_losses() {
+        let all = Vec::from_iter(subsets(panel).map(|some| places(&some)));
+        let enough = Vec::from_iter(all.iter().filter(|heard| panel.starts_from(**heard)));
+        assert!(!enough.is_empty(), "{panel:?} never starts");
+        for holders in all.iter().filter(|holders| panel.acknowledges(**holders)) {
+            for lost in &losses {
+                let copies = holders.intersection(lost.complement());
+                let is_heard = enough.iter().all(|heard| heard.intersection(copies).count() > 0);
+                assert!(is_heard, "{holders:?} of {panel:?}, without {lost:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn delivery_outlasts_the_crash_of_any_minority_of_all_origins() {
+    for (panel, losses) in panels_and_losses() {
+        for lost in losses {
+            let origins = lost.intersection((panel.seats..panel.size()).collect());
+            assert!(panel.gives_lease(panel.others(origins)), "{origins:?} of {panel:?}");
+        }
+    }
+}
+
+#[test]
+fn more_origins_let_no_thief_hide_a_change_and_delivery_still_outlives_the_registry() {
+    for (panel, _) in panels_and_losses().into_iter().filter(|(panel, _)| panel.origins == 4) {
+        assert!(!can_a_thief_hide(panel), "{panel:?}");
+        assert!(panel.gives_lease((panel.seats..panel.size()).collect()), "{panel:?}");
+    }
+}
+
+#[test]
+fn any_two_may_be_down_but_for_two_of_three_replicas_beside_nine_origins() {
+    for (seats, all_origins) in [(3, 8), (3, 9), (4, 9), (5, 9)] {
+        let panel = Panel::new(seats, 4).among(all_origins);
+        for down in subsets(panel).filter(|down| down.len() == 2) {
+            let is_exception = (seats, all_origins) == (3, 9) && down[1] < seats;
+            assert_eq!(panel.acknowledges(panel.others(places(&down))), !is_exception);
         }
     }
 }
