@@ -56,6 +56,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             let whole = |_| Exit::Usage.because(anyhow!("give a folder under {path}/"));
             let folder: Name = path.parse().map_err(whole)?;
             let (client, tables) = registry::connect_for(config, &folder).await?;
+            client.fence(&folder).await.map_err(failed)?;
             match args.never {
                 true => remove(&client, folder).await?,
                 false => client.set_expiry(folder, args.after).await.map_err(explain)?,

@@ -115,6 +115,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }
+    if args.revive && !args.dry_run {
+        publisher.registry().fence(&args.name).await.map_err(registry::failed)?;
+    }
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
     if args.each {
         let Args { path, name: folder, checks, release, .. } = args;

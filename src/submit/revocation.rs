@@ -1,6 +1,8 @@
-//! A revocation goes to the registry and to every witness at once. Either can acknowledge it.
+//! A revocation goes to the registry and to every witness at once. Most seats can acknowledge it, or two
+//! witnesses that have each seen enough of the others store it. One alone might be stolen, and have dropped it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
@@ -21,6 +23,9 @@ const GRACE: Duration = Duration::from_secs(3);
 
 /// The pause before a witness that could not acknowledge is asked again.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The witnesses that must say that a revocation is acknowledged.
+const ACKNOWLEDGERS: usize = 2;
 
 /// Who has acknowledged a revocation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,16 +52,24 @@ pub async fn deliver(
     revocation: &Signed<Revocation>,
 ) -> Result<Acknowledged> {
     let holders = Cell::new(0);
+    let acknowledgers = RefCell::new(BTreeSet::new());
+    let needed = ACKNOWLEDGERS.min(client.replicas().len() + origins.len());
     let tell = async |address: &SocketAddr| {
         let mut holds = false;
         loop {
             match tell_witness(client.identity(), *address, revocation).await {
-                Ok(Witnessed::Acknowledged) => return,
-                Ok(Witnessed::Held) if !holds => {
-                    holds = true;
-                    holders.set(holders.get() + 1);
+                Ok((_, Witnessed::Refused)) => {}
+                Ok((key, answer)) => {
+                    if !std::mem::replace(&mut holds, true) {
+                        holders.set(holders.get() + 1);
+                    }
+                    if answer == Witnessed::Acknowledged {
+                        acknowledgers.borrow_mut().insert(key);
+                    }
+                    if acknowledgers.borrow().len() >= needed {
+                        return;
+                    }
                 }
-                Ok(_) => {}
                 Err(error) => tracing::debug!("the witness at {address}: {error}"),
             }
             sleep(RETRY_PAUSE).await;

@@ -10,11 +10,12 @@ use ridgeline_control::Identity;
 use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::{
     Binding, Challenge, Label, Member, Name, Publisher, Receipt, Revocation, Signed, SignedSeating,
-    Tables, UploadId, random_bytes,
+    Tables, UploadId,
 };
 use tokio::time::Instant;
 
 use crate::limits::{NAMES_MAX, PATIENCE, name_batches};
+use crate::reading::tables_in;
 use crate::transport::Transport;
 use crate::{
     Answer, Change, ChangeId, Commit, Error, Finding, Listing, Moment, NameState, Query, Refusal,
@@ -53,7 +54,7 @@ impl RegistryClient {
     }
 
     /// With a seating, whose signature the caller has checked, no one replica is believed that a
-    /// change is done, or that a name which is looked up is bound or retired.
+    /// change is done, or on any answer that [needs backing](Query::backing).
     pub fn with_seating(self, seating: Option<SignedSeating>) -> Self {
         // Version 0.3.1 knows of no seats.
         Self {
@@ -135,10 +136,7 @@ impl RegistryClient {
 
     /// Reads the keys, channels, members and publishers.
     pub async fn tables(&self) -> Result<Tables, Error> {
-        match self.query(Query::Tables).await? {
-            Answer::Tables(rows) => Tables::default().merge(rows).map_err(|_| Error::Unexpected),
-            _ => Err(Error::Unexpected),
-        }
+        tables_in(self.read(Query::Tables).await?)
     }
 
     /// The state of each of any number of names. A publisher may ask only about its own.
@@ -189,9 +187,8 @@ impl RegistryClient {
         self.transport.download(&Request::Query(Query::Backup), self.patience, to).await
     }
 
-    pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
+    pub(crate) async fn change_once(&self, id: ChangeId, change: Change) -> Result<(), Error> {
         self.check_may_change()?;
-        let id = ChangeId(random_bytes());
         let last = *self.last_moment.lock();
         let outcome = self.send(id, change.clone()).await;
         // Within an era it is signed only once, or a stolen leader could have it done twice.
@@ -205,7 +202,7 @@ impl RegistryClient {
 
     async fn send(&self, id: ChangeId, change: Change) -> Result<(), Error> {
         let is_urgent = change.is_urgent();
-        let is_record = change.is_record();
+        let backing = change.backing();
         let revocation = match &change {
             Change::Revoke(signed) => signed.peek_unverified().ok(),
             _ => None,
@@ -227,7 +224,7 @@ impl RegistryClient {
                 Answer::Confirmed(said) => {
                     let is_done =
                         matches!(&said.finding, Finding::Done(all) if all.contains(&mark));
-                    Ok((is_done && self.believes(&said, is_record)).then_some(()))
+                    Ok((is_done && self.believes(&said, backing)).then_some(()))
                 }
                 _ => Err(Error::Unexpected),
             }
@@ -236,7 +233,7 @@ impl RegistryClient {
     }
 
     pub(crate) async fn query(&self, query: Query) -> Result<Answer, Error> {
-        self.ask(&Request::Query(query)).await
+        self.read(query).await.map(Answer::from)
     }
 
     pub(crate) async fn ask(&self, request: &Request) -> Result<Answer, Error> {

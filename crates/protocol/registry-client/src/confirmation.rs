@@ -13,7 +13,7 @@ use crate::limits::{
     CONFIRMED_CHANGES_MAX, NAMES_MAX, QUESTION_BYTES, QUESTIONS_MAX, RETRY_PAUSE, back_off,
 };
 use crate::{
-    Answer, ChangeId, Error, Life, NameState, Query, RegistryClient, Request, Span, Survey,
+    Answer, Backing, ChangeId, Error, Life, NameState, Query, RegistryClient, Request, Span, Survey,
 };
 
 const UNCONFIRMED: &str = "too few of its seats confirm what one replica says. `ridgeline status` \
@@ -73,14 +73,13 @@ pub struct Confirmation {
 }
 
 impl Confirmation {
-    /// After a recovery, the operator may have to change records before there can be a quorum. The
-    /// replica that the root key began the era for is believed on those.
-    fn suffices(&self, seating: &Seating, is_of_record: bool) -> bool {
+    fn suffices(&self, seating: &Seating, backing: Backing) -> bool {
         let has_signed =
             |key: &PublicKey| self.signatures.0.iter().any(|it| it.is_by(key, &self.finding));
         let signers = seating.seats.iter().filter(|seat| has_signed(&seat.key));
         signers.count() >= seating.quorum()
-            || is_of_record && seating.era.is_some_and(|era| has_signed(&era.replica))
+            || backing == Backing::QuorumOrErasReplica
+                && seating.era.is_some_and(|era| has_signed(&era.replica))
     }
 }
 
@@ -101,12 +100,12 @@ impl ChangeId {
 
 impl RegistryClient {
     /// Whether enough have signed, of the seating that this client has or of a later one.
-    pub(crate) fn believes(&self, said: &Confirmation, is_of_record: bool) -> bool {
+    pub(crate) fn believes(&self, said: &Confirmation, backing: Backing) -> bool {
         let Some(known) = &self.seating else { return true };
-        said.suffices(known, is_of_record)
+        said.suffices(known, backing)
             || said.seating.is_later_than(Some(known))
                 && said.seating.check(self.identity().anchor()).is_ok()
-                && said.suffices(&said.seating, is_of_record)
+                && said.suffices(&said.seating, backing)
     }
 
     /// Whether a quorum of the seats has this answer to `question`. While the leader has it and only
@@ -123,7 +122,9 @@ impl RegistryClient {
         let attempt = || async {
             match self.query(Query::Confirm(question.clone())).await? {
                 Answer::Confirmed(said) if said.finding != finding => Ok(Some(false)),
-                Answer::Confirmed(said) => Ok(self.believes(&said, false).then_some(true)),
+                Answer::Confirmed(said) => {
+                    Ok(self.believes(&said, Backing::Quorum).then_some(true))
+                }
                 _ => Err(Error::Unexpected),
             }
         };

@@ -1,7 +1,7 @@
 //! The messages of `Purpose::Registry` links, and a client that finds the leader and sends them.
 //!
 //! The client signs its changes, so that no replica can make one up. If it is given a seating, it takes
-//! only a quorum's word that a change is done, or that a name is bound or retired.
+//! only a quorum's word that a change is done, and on all that a command plans from.
 //! Every change carries an id that the registry remembers, so a retry never applies it twice.
 
 mod acts;
@@ -12,11 +12,13 @@ mod client;
 mod confirmation;
 mod dials;
 mod facts;
+mod fence;
 pub mod limits;
 mod message;
 mod order;
 mod outlook;
 mod quota;
+mod reading;
 mod records;
 mod refusal;
 mod retention;
@@ -39,6 +41,7 @@ pub use message::{
 pub use order::{Moment, Order, SignedOrder};
 pub use outlook::Outlook;
 pub use quota::{Balance, Quota, Usage};
+pub use reading::{Backing, End, Reading, ReadingNonce};
 pub use records::{
     ChannelStart, Form, Members, Membership, Placements, PublishId, PublishRecord, Run, Secrecy,
     Statement, Terms,

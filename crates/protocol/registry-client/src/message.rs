@@ -37,6 +37,8 @@ pub enum Request {
     Checked(#[serde(deserialize_with = "codec::at_most::<CHECKS_MAX, _, _>")] Vec<Query>, Query),
     /// Like [`Request::Change`], but answered with [`Answer::Confirmed`].
     Confirmed(ChangeId, Change),
+    /// Like [`Request::Query`], but answered with [`Answer::Read`].
+    Reading(crate::ReadingNonce, Query),
 }
 
 impl Request {
@@ -44,7 +46,7 @@ impl Request {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Change(_, change) | Self::Confirmed(_, change) => change.into(),
-            Self::Query(query) | Self::Checked(_, query) => query.into(),
+            Self::Query(query) | Self::Checked(_, query) | Self::Reading(_, query) => query.into(),
         }
     }
 
@@ -58,6 +60,7 @@ impl Request {
                 checks.iter().chain([query]).map(Query::level).fold(3, u8::max)
             }
             Self::Confirmed(_, change) => change.level().max(3),
+            Self::Reading(_, query) => query.level().max(4),
         }
     }
 }
@@ -175,6 +178,8 @@ pub enum Change {
     GrantFull(Signed<FullGrant>),
     /// Sets a channel's target, its rollout and the share at once.
     SetChannelState(StateChange),
+    /// Voids the orders about this name, and those under it, that were signed before now.
+    Fence(Name),
 }
 
 /// A deletion of channels that is refused if one channel's log has grown.
@@ -401,6 +406,15 @@ pub enum Query {
     StartedOrigins,
     /// Asks for [`Answer::ChannelState`].
     ChannelState(Name),
+    /// Asks for [`Answer::Done`] once a change has been acknowledged under this seating or a later one.
+    CheckSettled(Rank),
+    /// Asks for [`Answer::Done`] if an order has been refused for good, and was never done.
+    CheckVoid {
+        /// The order's.
+        id: ChangeId,
+        /// Its [mark](ChangeId::mark).
+        mark: ChangeId,
+    },
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -561,6 +575,8 @@ pub enum Answer {
     StartedOrigins(Vec<Label>),
     /// A channel with its rollout.
     ChannelState(StateSighting),
+    /// An encoded [`Reply::Answered`], and what the seats say of it. They may be fewer than a quorum.
+    Read(bytes::Bytes, Confirmation),
 }
 
 /// One page of the names that stand for some content, in byte order.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::limits::MOMENT_AGE_MAX;
-use crate::{Answer, Change, ChangeId, Error, Query, Refusal, RegistryClient, Request};
+use crate::{Answer, Backing, Change, ChangeId, Error, Query, Refusal, RegistryClient, Request};
 
 /// How far the registry has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,9 +99,12 @@ impl Change {
         }
     }
 
-    /// Whether it is about accounts, keys or nodes, and not about names.
-    pub fn is_record(&self) -> bool {
-        !self.needs_order() || matches!(self, Self::GrantAddOnly(_) | Self::GrantFull(_))
+    /// Whose word it takes to show that it is done.
+    pub(crate) fn backing(&self) -> Backing {
+        match self {
+            Self::SetMember(_) | Self::OfferSeating(_) => Backing::QuorumOrErasReplica,
+            _ => Backing::Quorum,
+        }
     }
 
     /// Whether it is sent in an order. The others are records whose signature every replica checks.

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use ridgeline_proof::{Binding, Hash, KeyId, Kind, Label, Name, UploadId, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{DELTA_BASES_MAX, NAMES_MAX, name_batches};
+use crate::limits::{DELTA_BASES_MAX, NAMES_MAX, QUESTION_BYTES, name_batches};
 use crate::{
     Answer, Change, Commit, Error, Known, Query, Refusal, RegistryClient, Span, starts_log,
 };
@@ -238,7 +238,9 @@ impl RegistryClient {
     /// bound, or has been freed.
     pub async fn records(&self, names: &[Name]) -> Result<Vec<Option<PublishRecord>>, Error> {
         let mut records = Vec::with_capacity(names.len());
-        while let Some(batch) = names[records.len()..].chunks(NAMES_MAX).next() {
+        let longest = names.iter().map(|name| name.as_str().len()).max().unwrap_or(1);
+        let most = QUESTION_BYTES.div_ceil(longest).min(NAMES_MAX);
+        while let Some(batch) = names[records.len()..].chunks(most).next() {
             match self.query(Query::Records(batch.to_vec())).await? {
                 Answer::Records(more) if (1..=batch.len()).contains(&more.len()) => {
                     records.extend(more);

@@ -236,6 +236,12 @@ pub enum Refusal {
          before the restore"
     )]
     AwaitsRedo,
+    #[error("later commands about the same names keep overtaking this one")]
+    Overtaken,
+    #[error(
+        "the overlay's table of channels is nearly full: delete channels that are no longer needed"
+    )]
+    ChannelsCrowded,
 }
 
 impl Refusal {

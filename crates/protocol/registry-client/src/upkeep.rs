@@ -134,7 +134,13 @@ impl RegistryClient {
         Ok(self.seats_and_settled().await?.0)
     }
 
-    /// The same, and the latest seating under which a change is known to have been acknowledged.
+    /// Succeeds once most seats know that a change has been acknowledged under this seating or a later one.
+    pub async fn check_settled(&self, seating: Rank) -> Result<(), Error> {
+        self.query(Query::CheckSettled(seating)).await.map(drop)
+    }
+
+    /// Like [`RegistryClient::seats`], with the latest seating under which one replica says that a change
+    /// has been acknowledged.
     pub async fn seats_and_settled(&self) -> Result<(Seats, Rank), Error> {
         match self.query(Query::Seats).await? {
             Answer::Seats(seats, settled) => Ok((seats, settled)),
@@ -166,7 +172,8 @@ impl RegistryClient {
                 return Ok(Some(None));
             };
             let life = Some((&known.binding, known.life));
-            let is_true = self.confirms(Question::Life(name.clone()), &life).await?;
+            let is_true = self.confirms_readings()
+                || self.confirms(Question::Life(name.clone()), &life).await?;
             Ok(is_true.then_some(Some(known)))
         };
         self.until_confirmed(attempt).await
@@ -176,7 +183,7 @@ impl RegistryClient {
     pub async fn survey(&self, span: Span, visit: impl FnMut(Known)) -> Result<(), Error> {
         let span = &span;
         let read = |after| async move {
-            if self.seating.is_none() {
+            if self.seating.is_none() || self.confirms_readings() {
                 return self.survey_page(Query::Survey { span: span.clone(), after }).await;
             }
             self.until_confirmed(|| self.confirmed_page(span, &after)).await
@@ -205,7 +212,7 @@ impl RegistryClient {
     }
 
     /// Visits a log's entries for `span` with their positions: by name, and then oldest first. It
-    /// may leave out those before the position `since`.
+    /// leaves out those before the position `since`.
     pub async fn log(
         &self,
         log: Log,
@@ -232,7 +239,10 @@ impl RegistryClient {
             };
             let Some((position, last)) = page.last() else { return Ok(()) };
             after = Some((Log::of(last).ok_or(Error::Unexpected)?.1.clone(), *position));
-            page.into_iter().for_each(|(position, entry)| visit(position, entry));
+            // The seats confirm no earlier ones.
+            for (position, entry) in page.into_iter().filter(|(position, _)| *position >= since) {
+                visit(position, entry);
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use ridgeline_control::{Identity, LinkError, Purpose, dial, within};
-use ridgeline_proof::{Revocation, Role, Signed};
+use ridgeline_proof::{PublicKey, Revocation, Role, Signed};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::PATIENCE;
@@ -20,15 +20,17 @@ pub enum Witnessed {
     Acknowledged,
 }
 
-/// Gives a revocation to the witness that has this publish port.
+/// Gives a revocation to the witness that has this publish port. Returns its key with its answer.
 pub async fn tell_witness(
     identity: &Identity,
     address: SocketAddr,
     revocation: &Signed<Revocation>,
-) -> Result<Witnessed, LinkError> {
+) -> Result<(PublicKey, Witnessed), LinkError> {
     let mut link = dial(identity, address, Purpose::Revocation).await?;
-    match link.peer().member().map(|member| member.role) {
-        Some(Role::Registry | Role::Origin) => within(PATIENCE, link.call(revocation)).await,
+    match link.peer().member().map(|member| (member.key, member.role)) {
+        Some((key, Role::Registry | Role::Origin)) => {
+            Ok((key, within(PATIENCE, link.call(revocation)).await?))
+        }
         _ => Err(LinkError::Stranger),
     }
 }

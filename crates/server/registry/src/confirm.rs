@@ -11,14 +11,15 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::KeyId;
 use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
 use ridgeline_registry_client::limits::CONFIRMED_CHANGES_MAX;
-use ridgeline_registry_client::{ChangeId, Confirmation, Finding, Life, Question};
+use ridgeline_registry_client::{ChangeId, Confirmation, Finding, Life, Question, Reading};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::timeout;
 
 use crate::cosign::Subject;
 use crate::limits::{
-    CALL_TIMEOUT, CONFIRMATIONS_MAX, CONFIRMED_LAG_MAX, CONFIRMED_PAGES_MAX, TRANSFER_TIMEOUT,
+    CALL_TIMEOUT, CONFIRMATIONS_MAX, CONFIRMED_LAG_MAX, CONFIRMED_PAGES_MAX, READINGS_MAX,
+    TRANSFER_TIMEOUT,
 };
 use crate::node::Node;
 use crate::state::{Names, State};
@@ -33,7 +34,12 @@ pub(crate) enum Matter {
         Vec<ChangeId>,
     ),
     Question(Question),
+    /// In the state after this entry of the log.
+    Reading(u64, Reading),
 }
+
+/// A matter, with what this replica has found if it has looked already.
+type Case = (Matter, Option<Finding>);
 
 type Waiting<T> = (T, oneshot::Sender<Confirmation>);
 
@@ -58,8 +64,14 @@ impl<T> Queue<T> {
         timeout(2 * TRANSFER_TIMEOUT, replied).await.ok()?.ok()
     }
 
-    /// Takes up to `most` requests at a time, and confirms them as one matter.
-    async fn serve(&self, node: &Node, most: usize, matter: fn(Vec<T>) -> Matter) -> Infallible {
+    /// Each worker takes up to `most` requests at a time, and confirms them as one matter.
+    async fn serve(
+        &self,
+        node: &Node,
+        workers: usize,
+        most: usize,
+        case: fn(Vec<T>) -> Case,
+    ) -> Infallible {
         let worker = |_| async {
             loop {
                 let mut batch = Vec::new();
@@ -67,7 +79,7 @@ impl<T> Queue<T> {
                 let (subjects, replies): (Vec<_>, Vec<_>) =
                     batch.into_iter().filter(|(_, reply)| !reply.is_closed()).unzip();
                 if !replies.is_empty()
-                    && let Some(said) = node.gather_confirmation(matter(subjects)).await
+                    && let Some(said) = node.gather_confirmation(case(subjects)).await
                 {
                     for reply in replies {
                         let _ = reply.send(said.clone());
@@ -75,7 +87,7 @@ impl<T> Queue<T> {
                 }
             }
         };
-        join_all((0..CONFIRMATIONS_MAX).map(worker)).await.remove(0)
+        join_all((0..workers).map(worker)).await.remove(0)
     }
 }
 
@@ -84,6 +96,7 @@ impl<T> Queue<T> {
 pub(crate) struct Confirmer {
     changes: Queue<ChangeId>,
     questions: Queue<Question>,
+    readings: Queue<Case>,
 }
 
 impl Confirmer {
@@ -95,24 +108,40 @@ impl Confirmer {
     pub(crate) async fn question(&self, question: Question) -> Option<Confirmation> {
         self.questions.ask(question).await
     }
+
+    /// The word on what this replica has found in the state after the entry at `sequence`.
+    pub(crate) async fn reading(
+        &self,
+        sequence: u64,
+        reading: Reading,
+        found: Finding,
+    ) -> Option<Confirmation> {
+        self.readings.ask((Matter::Reading(sequence, reading), Some(found))).await
+    }
 }
 
 pub(crate) async fn run(node: &Node) -> Infallible {
-    let Confirmer { changes, questions } = &node.confirmer;
+    let Confirmer { changes, questions, readings } = &node.confirmer;
+    let done = |marks| (Matter::Done(marks), None);
+    let question = |mut one: Vec<_>| (Matter::Question(one.remove(0)), None);
     tokio::select! {
         biased;
-        never = changes.serve(node, CONFIRMED_CHANGES_MAX, Matter::Done) => never,
-        never = questions.serve(node, 1, |mut one| Matter::Question(one.remove(0))) => never,
+        never = changes.serve(node, CONFIRMATIONS_MAX, CONFIRMED_CHANGES_MAX, done) => never,
+        never = questions.serve(node, CONFIRMATIONS_MAX, 1, question) => never,
+        never = readings.serve(node, READINGS_MAX, 1, |mut one| one.remove(0)) => never,
     }
 }
 
 impl Node {
-    async fn gather_confirmation(&self, matter: Matter) -> Option<Confirmation> {
+    async fn gather_confirmation(&self, (matter, found): Case) -> Option<Confirmation> {
         let limit = match matter {
             Matter::Done(_) => self.patience(CALL_TIMEOUT),
-            Matter::Question(_) => TRANSFER_TIMEOUT,
+            Matter::Question(_) | Matter::Reading(..) => TRANSFER_TIMEOUT,
         };
-        let finding = self.find(matter.clone()).await?;
+        let finding = match found {
+            Some(finding) => finding,
+            None => self.find(matter.clone()).await?,
+        };
         let ledger = self.state.ledger();
         let seating = ledger.seats().in_force.clone()?;
         let subject = Subject::Finding { sequence: ledger.sequence(), matter };
@@ -139,6 +168,7 @@ impl Node {
                 });
                 Some(Finding::Done(marks))
             }
+            Matter::Reading(sequence, reading) => self.find_reading(sequence, reading).await,
             Matter::Question(question) => {
                 let state = self.state.clone();
                 blocking(move || state.read(|_, names| answer(&state, names, &question)))

@@ -84,7 +84,7 @@ pub const fn install_timeout(entries: u64) -> Duration {
 
 /// Links kept open to each other replica: for reads, endorsements, confirmations, heartbeats, entries,
 /// votes and probes. Any more are closed.
-pub const IDLE_LINKS_MAX: usize = 2 * READS_MAX + CONFIRMATIONS_MAX + 5;
+pub const IDLE_LINKS_MAX: usize = 2 * READS_MAX + CONFIRMATIONS_MAX + READINGS_MAX + 5;
 
 /// How long a replica waits for a leader, or for the entries that the others reported, before it
 /// asks again. The only copy of an entry that was never committed may be gone.
@@ -270,6 +270,28 @@ pub const SCANS_KEPT: usize = 8;
 /// Gatherings of the seats' word on changes that are under way at once, and as many on look-ups.
 /// Changes that wait share the next.
 pub const CONFIRMATIONS_MAX: usize = ridgeline_registry_client::limits::QUESTIONS_MAX;
+
+/// Gatherings of the seats' word on other answers that are under way at once. Each takes a round trip.
+pub const READINGS_MAX: usize = COSIGN_CALLS_MAX / 2;
+
+/// A seat confirms no answer from a state that it left longer ago. It is time for the leader to read a
+/// page, and for its call to arrive.
+pub const READING_LAG_MAX: Duration = Duration::from_secs(10);
+
+/// The names of all channels and their targets. The other tables and the deleted channels need the rest of a frame.
+pub const CHANNEL_BYTES_MAX: usize = ridgeline_control::limits::FRAME_BYTES_MAX / 8 * 3;
+
+/// The part of those bytes that any publisher may fill.
+pub const OPEN_CHANNEL_BYTES: usize = CHANNEL_BYTES_MAX / 2;
+
+/// The same for the number of channels.
+pub const OPEN_CHANNELS: usize = ridgeline_proof::limits::CHANNELS_MAX / 4 * 3;
+
+/// A publisher with at most so many channels may use the rest.
+pub const CHANNELS_OF_SMALL_PUBLISHER: usize = 64;
+
+/// The fences that are kept apart for each key. Past it, its two oldest become one around both.
+pub const FENCES_PER_KEY_MAX: usize = 4;
 
 /// A seat confirms no listing of a state that it left longer ago. It is time for a page to reach a
 /// client on a slow line.

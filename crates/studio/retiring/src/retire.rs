@@ -60,6 +60,9 @@ impl Retire {
     /// Does it. Up to a few thousand names go in one change, and more in several, a release before
     /// its files. A purge needs a `client` with the root key.
     pub async fn run(&self, client: &RegistryClient) -> Result<Retired, Error> {
+        if !self.dry_run {
+            client.fence(&self.name).await?;
+        }
         let tables = client.tables().await?;
         let mut reader = Reader::new(client);
         reader.around(&self.name).await?;

@@ -47,6 +47,9 @@ impl Revive {
     /// Does it. A name under a revoked key is also signed again with a key of `config`, but only if
     /// that machine's record has it.
     pub async fn run(&self, config: &Config, client: &RegistryClient) -> Result<Revived, Error> {
+        if !self.dry_run {
+            client.fence(&self.name).await?;
+        }
         let tables = client.tables().await?;
         let is_revoked = |item: &Recorded| tables.is_revoked(item.binding.key);
         let mut reader = Reader::new(client);

@@ -294,8 +294,7 @@ impl Log {
         if in_memory.is_empty() { self.read_purged((0..end).rev()) } else { Ok(in_memory) }
     }
 
-    /// Keeps entries that led up to a snapshot, latest first, and says whether it took any. They are not
-    /// checked here: a replica that is later sent them checks them like any others.
+    /// Keeps entries that led up to a snapshot, latest first, and says whether it took any.
     pub(super) async fn archive(&self, entries: Vec<LogEntry>) -> io::Result<bool> {
         let before = self.archived();
         let (durable, waiting) = oneshot::channel();

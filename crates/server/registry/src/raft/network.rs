@@ -106,6 +106,8 @@ pub(super) enum Call {
     Archive(Vec<LogEntry>),
     /// Gets the index of the first entry on the receiver's disk, if it has room for earlier ones. Since level 3.
     ArchiveStart,
+    /// Gets the hash of these committed entries, if the receiver has them all. Since level 4.
+    ArchiveHash(std::ops::Range<u64>),
 }
 
 /// The links to the other replicas. Clones share them.

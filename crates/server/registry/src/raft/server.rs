@@ -16,7 +16,7 @@ use super::network::{Call, Envelope, FORMAT, Request};
 use super::screening::screen;
 use super::startup::{self, Progress};
 use super::vouching::{self, Decision, Vouched};
-use super::{Report, Types, Vote, campaigns, forks, overdue, placement, usage};
+use super::{Report, Types, Vote, archive, campaigns, forks, overdue, placement, usage};
 use crate::limits::{CALL_TIMEOUT, TRANSFER_TIMEOUT};
 use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
@@ -150,6 +150,10 @@ async fn answer(
         }
         Call::CopyServed => Ok(usage::send_copy(node, link).await.map(|()| Vec::new())?),
         Call::ArchiveStart => Ok(codec::encode(&node.log.start_if_room())),
+        Call::ArchiveHash(indexes) => Ok(codec::encode(&archive::hash(node, indexes).await)),
+        Call::Archive(entries) if !archive::is_vouched_for(node, peer, &entries).await => {
+            Ok(codec::encode(&false))
+        }
         Call::Archive(entries) => {
             // Raft may answer for a snapshot before it has cut the log.
             let latest = entries.first().map(|entry| entry.log_id.clone());

@@ -164,6 +164,19 @@ impl Thief {
         Some(Confirmation { finding, seating, signatures })
     }
 
+    /// Sends a lie as the entry just before those on the victim's disk. Says whether it was taken.
+    pub async fn archive(&self, victim: &Member, lie: Lie) -> Option<bool> {
+        let Node { peers, state, .. } = &*self.node;
+        let request = |call| Request::Raft(state.ledger().era, call);
+        let (_, start) = peers
+            .call::<Option<u64>>(victim, CALL_TIMEOUT, &request(Call::ArchiveStart))
+            .await
+            .ok()?;
+        let entry = lie.entry(LogId::new(self.vote.leader_id.clone(), start?.checked_sub(1)?));
+        let call = request(Call::Archive(vec![entry]));
+        Some(peers.call(victim, crate::limits::TRANSFER_TIMEOUT, &call).await.ok()?.1)
+    }
+
     /// Offers its state as a snapshot, and sends it whatever the answer. Says whether it was taken.
     pub async fn send_snapshot(&self, victim: &Member) -> io::Result<bool> {
         let ledger = self.node.state.ledger();

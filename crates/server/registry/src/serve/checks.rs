@@ -78,6 +78,8 @@ impl Checker<'_> {
             | Query::AwaitedOrigins
             | Query::StartedOrigins
             | Query::Seats
+            | Query::CheckSettled(_)
+            | Query::CheckVoid { .. }
             | Query::Challenge
             | Query::OlderThan(_) => Ok(()),
             Query::Outlook(names) => names.iter().try_for_each(|name| self.may_read(name.as_str())),
@@ -246,6 +248,11 @@ impl Checker<'_> {
             Change::SetExpiry(folder, seconds) => {
                 let inside = folder.join("x").or(Err(Refusal::Malformed))?;
                 self.may_change(&inside).map(|()| Step::SetExpiry(folder, seconds))
+            }
+            Change::Fence(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
+            Change::Fence(name) => {
+                let inside = name.join("x").unwrap_or_else(|_| name.clone());
+                self.may_change(&inside).map(|()| Step::Fence(name))
             }
             Change::DeleteChannelsIf(deletion) => {
                 self.may_change_all(&deletion.channels)?;

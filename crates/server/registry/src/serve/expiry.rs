@@ -79,6 +79,14 @@ pub(super) fn older_than(node: &Node, ledger: &Ledger, age: Duration) -> Older {
     Older { position: ages.older_than(age), counted: ages.now }
 }
 
+/// Which entries are so many seconds old by the clocks of this replica and of a quorum.
+pub(super) async fn agreed_ages(node: &Node, ledger: &Ledger, seconds: u64) -> Older {
+    let own = older_than(node, ledger, Duration::from_secs(seconds));
+    let mut due = Due { before: own.position, words: None };
+    due.cut_to_quorum(node, seconds).await;
+    Older { position: due.before, ..own }
+}
+
 /// This seat's word on which entries are so many seconds old.
 pub(crate) fn sign_age(node: &Node, seconds: u64) -> Signed<Age> {
     let ledger = node.state.ledger();
@@ -96,11 +104,14 @@ struct Due {
 impl Due {
     /// Cuts it back to what a quorum of seats agrees to, if the overlay needs that.
     async fn ask_seats(&mut self, node: &Node, seconds: u64) {
+        if node.state.ledger().needs_orders() {
+            self.cut_to_quorum(node, seconds).await;
+        }
+    }
+
+    async fn cut_to_quorum(&mut self, node: &Node, seconds: u64) {
         let ledger = node.state.ledger();
         let Some(seating) = &ledger.seats().in_force else { return };
-        if !ledger.needs_orders() {
-            return;
-        }
         let others = seating.seats.iter().filter(|seat| seat.id != node.me.id);
         let others = others.filter_map(|seat| ledger.tables.members.get(&seat.id));
         let mut answers = FuturesUnordered::from_iter(

@@ -13,6 +13,7 @@ mod lines;
 mod outlook;
 mod paid_bases;
 mod parts;
+mod readings;
 mod requests;
 mod room;
 mod rounds;

@@ -214,6 +214,8 @@ impl Desk {
             Request::Query(Query::EntriesBeforeSeats) => self.node.trusted_ledger()?,
             // An order may be from any recent moment, so this need not wait for the other replicas.
             Request::Query(Query::Moment) if self.node.leads() => self.node.trusted_ledger()?,
+            // It makes sure of that while it asks the seats.
+            Request::Reading(..) if self.node.leads() => self.node.trusted_ledger()?,
             _ => self.node.confirm().await?,
         };
         if let Peer::Publisher(key) = &asker.peer
@@ -238,6 +240,7 @@ impl Desk {
         }
         match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
+            Request::Reading(nonce, query) => self.reading(asker, nonce, query).await,
             Request::Checked(checks, query) => {
                 for check in checks {
                     self.query(asker, &ledger, check).await?;
@@ -288,6 +291,9 @@ impl Desk {
         if asker.level < 3 && ledger.level() >= 2 && reads_dates(&query) {
             return Err(Refusal::NotUpgraded.into());
         }
+        if let Some(answer) = read_ledger(ledger, &query) {
+            return Ok(encode(answer));
+        }
         Ok(encode(match query {
             Query::Tables if asker.level < 3 && has_newer_accounts(&ledger.tables) => {
                 Answer::Tables(with_plain_accounts(&ledger.tables))
@@ -315,21 +321,10 @@ impl Desk {
                 let said = asker.wait(self.node.confirmer.question(question)).await?;
                 Answer::Confirmed(said.ok_or(NotLeading)?)
             }
-            Query::AwaitedOrigins => {
-                Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
-            }
-            Query::StartedOrigins => Answer::StartedOrigins(ledger.started_origins()),
             Query::Seats => Answer::Seats(ledger.seats().clone(), self.node.witness.settled()),
-            Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
-            Query::Expiries { prefix } => {
-                let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));
-                let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(&prefix);
-                Answer::Expiries(all.filter(is_wanted).collect())
-            }
             Query::OlderThan(seconds) => {
                 Answer::Ages(expiry::older_than(&self.node, ledger, Duration::from_secs(seconds)))
             }
-            Query::Restrictions(publisher) => Answer::Restrictions(ledger.restrictions(&publisher)),
             Query::Usage(publisher) => ledger
                 .account(&publisher)
                 .map(|_| Answer::Usage(ledger.balance(&publisher).live))?,
@@ -370,7 +365,7 @@ impl Desk {
         }))
     }
 
-    fn encoded_tables(&self, tables: &Tables) -> Bytes {
+    pub(super) fn encoded_tables(&self, tables: &Tables) -> Bytes {
         let mut last = self.tables.lock();
         last.take_if(|(head, _)| *head != tables.head());
         let fresh = || (tables.head(), encode(Answer::Tables(tables.all_rows())));
@@ -446,11 +441,13 @@ fn for_older_command(refusal: Refusal) -> Refusal {
         | Refusal::NotAlone { name: taken, .. }
         | Refusal::ForeignPart { part: taken, .. } => Refusal::Conflict(taken),
         Refusal::OtherGame { channel, from, to } => Refusal::KindChange { channel, from, to },
+        // A publisher then commits again.
+        Refusal::Overtaken => Refusal::StaleReceipts,
         _ => Refusal::Forbidden,
     }
 }
 
-fn encode(answer: Answer) -> Bytes {
+pub(super) fn encode(answer: Answer) -> Bytes {
     codec::encode(&Reply::Answered(answer)).into()
 }
 
@@ -475,6 +472,7 @@ fn is_costly(request: &Request) -> bool {
             names_in(change).is_some_and(|it| it >= MOVE_COST_NAMES)
         }
         Request::Query(query) => is_costly_query(query),
+        Request::Reading(..) => true,
         Request::Checked(checks, query) => !checks.is_empty() || is_costly_query(query),
     }
 }
@@ -491,8 +489,27 @@ fn is_costly_query(query: &Query) -> bool {
     }
 }
 
+/// Answers a query that the ledger alone decides, and that seats confirm.
+pub(super) fn read_ledger(ledger: &Ledger, query: &Query) -> Option<Answer> {
+    Some(match query {
+        Query::AwaitedOrigins => {
+            Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
+        }
+        Query::StartedOrigins => Answer::StartedOrigins(ledger.started_origins()),
+        Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
+        Query::Expiries { prefix } => {
+            let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));
+            let is_wanted = |(folder, _): &(_, _)| format!("{folder}/").starts_with(prefix);
+            Answer::Expiries(all.filter(is_wanted).collect())
+        }
+        Query::Restrictions(publisher) => Answer::Restrictions(ledger.restrictions(publisher)),
+        Query::CheckVoid { id, mark } if ledger.is_void(*id, *mark) => Answer::Done,
+        _ => return None,
+    })
+}
+
 /// Answers a query that needs the disk.
-fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure> {
+pub(super) fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answer, Failure> {
     Ok(match query {
         Query::LookUp(wanted) => Answer::Names(names.look_up(wanted)?),
         Query::List { prefix, after } => Answer::Listing(names.list(prefix, after.as_ref())?),

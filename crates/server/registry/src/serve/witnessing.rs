@@ -17,6 +17,8 @@ pub(super) enum Duty {
     StateIfPossible,
     /// Only the revocation, which must not wait for a long commit to be copied.
     Revocation(KeyId),
+    /// Nothing that a relay serves depends on it.
+    Nothing,
 }
 
 impl Duty {
@@ -38,12 +40,14 @@ impl Duty {
                 Ok(revocation) => Self::Revocation(revocation.key),
                 Err(_) => Self::StateIfPossible,
             },
+            Change::Fence(_) => Self::Nothing,
             _ => Self::State,
         }
     }
 
     pub(super) async fn fulfil(self, node: &Node) -> Result<(), Unwitnessed> {
         match self {
+            Self::Nothing => Ok(()),
             Self::State => node.until_witnessed().await,
             Self::StateIfPossible => node.until_witnessed().await.or(Ok(())),
             Self::Revocation(key) => {

@@ -5,6 +5,7 @@
 //! logs after a crash, when readers ignore the rows past their ends, and it can be rebuilt from
 //! them at any time. Every page is checked as it is read from the disk.
 
+use std::cell::Cell;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
@@ -223,7 +224,13 @@ impl Index {
         try_redb(|| {
             let read = self.0.begin_read()?;
             let (names, aborts) = (Sheets(read.open_table(NAMES)?), read.open_table(ABORTS)?);
-            Ok(Rows { names, aborts, read, size, facts_size: logs.facts.size() })
+            Ok(Rows {
+                names,
+                aborts,
+                read,
+                size: size.into(),
+                facts_size: logs.facts.size().into(),
+            })
         })
     }
 }
@@ -233,11 +240,17 @@ pub(super) struct Rows {
     names: Sheets,
     read: ReadTransaction,
     aborts: ReadOnlyTable<[u8; 16], u64>,
-    size: u64,
-    facts_size: u64,
+    size: Cell<u64>,
+    facts_size: Cell<u64>,
 }
 
 impl Rows {
+    /// Ignores the rows past so many entries and facts from now on.
+    pub(super) fn rewind(&self, entries: u64, facts: u64) {
+        self.size.set(self.size.get().min(entries));
+        self.facts_size.set(self.facts_size.get().min(facts));
+    }
+
     /// The entries about a name that come before `end`, newest first, up to the first that `is_last`.
     pub(super) fn history(
         &self,
@@ -246,7 +259,7 @@ impl Rows {
         mut is_last: impl FnMut(Mention) -> bool,
     ) -> io::Result<Vec<Mention>> {
         let mut mentions = Vec::new();
-        self.names.visit_back((bytes(name), end.min(self.size)), |mention| {
+        self.names.visit_back((bytes(name), end.min(self.size.get())), |mention| {
             mentions.push(mention);
             go_on_if(!is_last(mention))
         })?;
@@ -256,7 +269,7 @@ impl Rows {
     /// The positions of the last `count` entries of a channel's log, newest first.
     pub(super) fn last_moves(&self, channel: &Name, count: usize) -> io::Result<Vec<u64>> {
         let mut positions = Vec::new();
-        self.table(Log::Channels)?.visit_back((bytes(channel), self.size), |mention| {
+        self.table(Log::Channels)?.visit_back((bytes(channel), self.size.get()), |mention| {
             positions.push(mention.position);
             go_on_if(positions.len() < count)
         })?;
@@ -280,7 +293,7 @@ impl Rows {
     ) -> io::Result<Vec<u64>> {
         let key = reference.key();
         let table = self.sheets(REFERENCES)?;
-        positions_in(&table, (&key, from), |other| other == key, self.size, count)
+        positions_in(&table, (&key, from), |other| other == key, self.size.get(), count)
     }
 
     /// The positions of up to `count` facts past `after` that are filed under the names of `span`.
@@ -301,7 +314,7 @@ impl Rows {
         };
         let next = after.map(|(name, at)| (fact_key(topic, name.as_str()), at.saturating_add(1)));
         let (key, position) = next.unwrap_or_default().max((start.clone(), 0));
-        positions_in(&self.sheets(FACTS)?, (&key, position), within, self.facts_size, count)
+        positions_in(&self.sheets(FACTS)?, (&key, position), within, self.facts_size.get(), count)
     }
 
     /// The position of the last fact whose entries begin at or before this one.
@@ -316,15 +329,18 @@ impl Rows {
     /// The position of the last entry of a channel's log that comes before `end`.
     pub(super) fn last_move_before(&self, channel: &Name, end: u64) -> io::Result<Option<u64>> {
         let mut last = None;
-        self.table(Log::Channels)?.visit_back((bytes(channel), end.min(self.size)), |mention| {
-            last = Some(mention.position);
-            ControlFlow::Break(())
-        })?;
+        self.table(Log::Channels)?.visit_back(
+            (bytes(channel), end.min(self.size.get())),
+            |mention| {
+                last = Some(mention.position);
+                ControlFlow::Break(())
+            },
+        )?;
         Ok(last)
     }
 
     pub(super) fn is_aborted(&self, upload: UploadId) -> io::Result<bool> {
-        try_redb(|| Ok(self.aborts.get(upload.0)?.is_some_and(|at| at.value() < self.size)))
+        try_redb(|| Ok(self.aborts.get(upload.0)?.is_some_and(|at| at.value() < self.size.get())))
     }
 
     /// Up to `count` names of `span` past `after` that the catalogue mentions, and whether those are
@@ -387,9 +403,14 @@ impl Rows {
         let next = after.map(|(name, position)| (bytes(name), position.saturating_add(1)));
         let within = |name: &[u8]| if is_exact { name == start } else { name.starts_with(start) };
         let from = next.unwrap_or_default().max((start, 0));
-        table.visit_from(from, within, since.min(self.size), |name, Mention { position, .. }| {
-            go_on_if(position >= self.size || visit(name, position))
-        })
+        table.visit_from(
+            from,
+            within,
+            since.min(self.size.get()),
+            |name, Mention { position, .. }| {
+                go_on_if(position >= self.size.get() || visit(name, position))
+            },
+        )
     }
 }
 

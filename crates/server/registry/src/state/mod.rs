@@ -9,6 +9,7 @@
 //! | `set-aside/` | A state that differed from the other replicas', kept for a post-mortem |
 
 mod authority;
+mod fences;
 mod fingerprint;
 mod image;
 mod index;
@@ -122,6 +123,7 @@ struct Applied {
     /// With no nonces.
     bulletin: Bulletin,
     audience: Audience,
+    facts: u64,
     at: Time,
 }
 
@@ -240,6 +242,14 @@ impl State {
         let place = digests.iter().rposition(|kept| kept.bulletin.sequence == sequence)?;
         let replaced = digests.get(place + 1).map(|next| next.at);
         Some((Bulletin { nonces, ..digests[place].bulletin }, digests[place].audience, replaced))
+    }
+
+    /// The bulletin of the state after this entry and its number of facts, unless it was left over `age` ago.
+    pub(crate) fn recent_state(&self, sequence: u64, age: Duration) -> Option<(Bulletin, u64)> {
+        let digests = self.digests.lock();
+        let place = digests.iter().rposition(|kept| kept.bulletin.sequence == sequence)?;
+        let is_recent = digests.get(place + 1).is_none_or(|next| Time::now() < next.at + age);
+        is_recent.then_some((digests[place].bulletin, digests[place].facts))
     }
 
     /// The catalogue's size so long ago, or in the earliest state that is remembered.
@@ -384,6 +394,7 @@ impl State {
                 outline,
                 bulletin,
                 audience: ledger.audience(),
+                facts: ledger.sections.facts.size,
                 at: Time::now(),
             });
         }

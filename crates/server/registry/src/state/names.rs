@@ -26,6 +26,11 @@ impl<'a> Names<'a> {
         Ok(Self { catalogue: &logs.catalogue, logs, rows: index.rows(logs)? })
     }
 
+    /// Reads the names from now on as they were with so many entries and facts.
+    pub(crate) fn rewind(&self, entries: u64, facts: u64) {
+        self.rows.rewind(entries, facts);
+    }
+
     /// The states of the first names: as many as fit one reply.
     pub(crate) fn look_up(&self, names: &[Name]) -> io::Result<Vec<NameState>> {
         let (mut states, mut room) = (Vec::new(), Room::default());

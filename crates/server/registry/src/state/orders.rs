@@ -75,6 +75,7 @@ fn obey<'a>(
     if order.redoes.is_some() && !(author == Peer::Operator && ledger.holds_back_delivery()) {
         return Err(Refusal::Forbidden.into());
     }
+    ledger.check_not_overtaken(names, &order)?;
     let lengths_max = match Demand::of(&ledger, &author, &order.change) {
         Some(demand) => demand.check_bound(&ledger, names, lengths_max)?,
         None => None,
@@ -166,6 +167,11 @@ impl Ledger {
         if !self.has_done(refusal_of(order)) {
             self.recent.push(refusal_of(order));
         }
+    }
+
+    /// Whether the order with this id and mark was never done, and never can be.
+    pub(crate) fn is_void(&self, order: ChangeId, mark: ChangeId) -> bool {
+        self.has_done(refusal_of(order)) && !self.has_done(mark)
     }
 
     /// Whether the expiry of `folder` is the one that acts on `name`. Only the nearest does, so that the

@@ -87,6 +87,7 @@ pub(crate) enum Step {
     SettleEra { era: u64, origin: Option<Label> },
     DeleteChannelsIf(Deletion),
     SetChannelState(StateChange),
+    Fence(Name),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

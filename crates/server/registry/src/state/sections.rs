@@ -12,6 +12,7 @@ use ridgeline_proof::{KeyId, Label, Name, Seats};
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
+use super::fences::Fence;
 
 /// Each entry of the log clones this, so put what is large behind an `Arc`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +30,8 @@ pub(crate) struct Sections {
     pub(super) awaited_origins: Arc<BTreeSet<Label>>,
     /// The size of the catalogue when the first seats took over.
     pub(super) entries_before_seats: u64,
+    /// Oldest first.
+    pub(super) fences: Arc<Vec<Fence>>,
 }
 
 /// New variants go at the end.
@@ -41,6 +44,7 @@ enum Section {
     Signatures(Arc<Signatures>),
     AwaitedOrigins(Arc<BTreeSet<Label>>),
     EntriesBeforeSeats(u64),
+    Fences(Arc<Vec<Fence>>),
 }
 
 impl Default for Sections {
@@ -53,6 +57,7 @@ impl Default for Sections {
             awaited_origins: Arc::default(),
             signatures: Arc::default(),
             entries_before_seats: 0,
+            fences: Arc::default(),
         }
     }
 }
@@ -66,6 +71,7 @@ impl From<Vec<Section>> for Sections {
                 Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
                 Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
+                Section::Fences(fences) => sections.fences = fences,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -97,6 +103,9 @@ impl From<Sections> for Vec<Section> {
         }
         if sections.entries_before_seats > 0 {
             stored.push(Section::EntriesBeforeSeats(sections.entries_before_seats));
+        }
+        if !sections.fences.is_empty() {
+            stored.push(Section::Fences(sections.fences));
         }
         stored
     }

@@ -1,5 +1,7 @@
 //! A long look-up, of which the seats confirm one piece at a time.
 
+mod readings;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 

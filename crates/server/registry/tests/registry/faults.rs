@@ -172,6 +172,9 @@ async fn a_replica_that_is_behind_the_archive_catches_up_while_another_is_down()
     group.start_each([2]);
     let change = group.operator().set_publisher(crate::group::account("studio", 2, u64::MAX)).await;
     change.expect("known issue: nobody vouches for the snapshot");
+    group.wait_until_healthy().await;
+    assert_bound(&group, &bulk[bulk.len() - 10..]).await;
+    assert!(group.metric(2, "catalogue_entries") > bulk.len() as u64);
 }
 
 /// Plain Raft would let replicas 2, 3 and 4 elect a leader that has never heard of the revocation.

@@ -1,5 +1,7 @@
 //! Commits that a retire has overtaken, and whose sender does nothing more.
 
+mod fences;
+
 use ridgeline_proof::{Binding, Challenge, Kind};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Refusal, commit_batches};

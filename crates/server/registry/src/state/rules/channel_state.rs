@@ -116,6 +116,8 @@ impl Draft<'_> {
             check_count(&self.ledger, &self.quota(&row.publisher())?)?;
         }
         self.log(row.clone(), from, Some(to.clone()));
-        Ok(put(&mut self.ledger.tables.channels, ChannelRow { channel: row.clone(), release: to })?)
+        let row = ChannelRow { channel: row.clone(), release: to };
+        super::channel_room::check_room(&self.ledger.tables.channels, &row)?;
+        Ok(put(&mut self.ledger.tables.channels, row)?)
     }
 }

@@ -184,6 +184,9 @@ pub(crate) fn check_channel(
     kind: Kind,
     allow_kind_change: bool,
 ) -> Result<(), Failure> {
+    if ledger.level() >= 3 {
+        super::channel_room::check_room(&ledger.tables.channels, row)?;
+    }
     let channel = row.channel.clone();
     match ledger.tables.channels.get(&channel.id()) {
         None => check_new_channel(ledger, names, row)?,

@@ -6,6 +6,7 @@
 //! change depends on the ledger's level, which the log raises.
 
 pub(crate) mod add_only;
+mod channel_room;
 pub(crate) mod channel_state;
 mod channels;
 mod claims;
@@ -189,6 +190,10 @@ impl<'a> Draft<'a> {
             Step::Hold(names) => self.withdraw(names, Withdrawal::Hold),
             Step::Purge(names) => self.withdraw(names, Withdrawal::Purge),
             Step::Free(names) => self.withdraw(names, Withdrawal::Free),
+            Step::Fence(name) => {
+                self.ledger.put_up_fence(self.by.key, &name);
+                Ok(())
+            }
             Step::Restore(names) => self.restore(names),
             Step::EndHolds(positions) => self.end_holds(positions),
             Step::MoveChannel { row, allow_kind_change } => {

@@ -1,0 +1,41 @@
+//! Fences: a command that is cancelled or times out may leave an order on its way, which would land later
+//! and undo the next command's work.
+//!
+//! So a command that could be undone first puts up a fence, and only then reads. The fence voids every order
+//! about its names that was signed before it. An author that still waits signs its order again.
+
+use ridgeline_proof::{Name, random_bytes};
+use tokio::time::Instant;
+
+use crate::{Change, ChangeId, Error, Query, Refusal, RegistryClient};
+
+impl RegistryClient {
+    /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
+    /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
+    pub async fn fence(&self, name: &Name) -> Result<(), Error> {
+        let outcome = self.change(Change::Fence(name.clone())).await;
+        *self.last_moment.lock() = None;
+        match outcome {
+            Err(Error::Refused(Refusal::NotUpgraded)) if !self.confirms_readings() => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
+        let mut first_refusal = None;
+        loop {
+            let id = ChangeId(random_bytes());
+            match self.change_once(id, change.clone()).await {
+                Err(Error::Refused(Refusal::Overtaken)) => {}
+                outcome => return outcome,
+            }
+            // A stolen leader could otherwise have it done twice.
+            self.query(Query::CheckVoid { id, mark: id.mark(&change) }).await?;
+            *self.last_moment.lock() = None;
+            let waited = first_refusal.get_or_insert_with(Instant::now).elapsed();
+            if waited >= self.patience {
+                return Err(Error::Unavailable { waited, cause: Refusal::Overtaken.to_string() });
+            }
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! An order whose author has given up, and that arrives after a later command.
+
+use ridgeline_control::{Purpose, dial};
+use ridgeline_proof::testing::name;
+use ridgeline_proof::{UploadId, random_bytes};
+use ridgeline_registry_client::{Change, ChangeId, Commit, NameState, Refusal, Reply, Request};
+
+use crate::group::{Group, file, key_identity, receipt, refusal};
+
+async fn sign(group: &Group, change: Change) -> Request {
+    group.publisher(&group.key).request(ChangeId(random_bytes()), change).await.unwrap()
+}
+
+async fn is_void(group: &Group, late: &Request) -> bool {
+    let leader = group.replica_record(group.leader().await).addresses.publish.unwrap();
+    let mut link = dial(&key_identity(&group.key), leader, Purpose::Registry).await.unwrap();
+    link.send(late).await.unwrap();
+    match Reply::receive(&mut link).await.unwrap() {
+        Reply::Refused(Refusal::Overtaken) => true,
+        Reply::Answered(_) => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
+    let group = &Group::start(3).await;
+    let client = group.publisher(&group.key);
+    let kept = group.publish("/studio/replays/kept").await.name;
+    let ended = group.publish("/studio/replays/ended").await.name;
+    let beside = group.publish("/studio/replays-2/a").await.name;
+    client.retire(std::slice::from_ref(&ended)).await.unwrap();
+    let bindings = vec![file(&group.key, "/studio/replays/new", b"new")];
+    let challenge = client.challenge().await.unwrap();
+    let receipts = ["origin-0", "origin-1"].map(|id| receipt(id, challenge, &bindings)).into();
+    let mut cancelled = Vec::new();
+    for change in [
+        Change::Retire(vec![kept]),
+        Change::Restore(vec![ended]),
+        Change::SetExpiry(name("/studio/replays"), Some(1)),
+        Change::Commit(Commit { upload: UploadId([1; 16]), bindings, receipts }),
+    ] {
+        cancelled.push(sign(group, change).await);
+    }
+    let unrelated = sign(group, Change::Retire(vec![beside])).await;
+
+    group.operator().fence(&name("/studio/replays")).await.unwrap();
+    assert!(!is_void(group, &unrelated).await);
+    // Later fences may widen it, but never push it out.
+    for number in 0..10 {
+        group.operator().fence(&name(&format!("/studio/other-{number}"))).await.unwrap();
+    }
+    for (at, late) in cancelled.iter().enumerate() {
+        assert!(is_void(group, late).await, "order {at} has landed");
+    }
+}
+
+#[tokio::test]
+async fn a_cancelled_deletion_of_a_channel_undoes_no_later_move() {
+    let group = &Group::start(3).await;
+    let channel = name("/studio/stable");
+    let release = group.publish("/studio/a").await.name;
+    let cancelled = sign(group, Change::DeleteChannels(vec![channel.clone()])).await;
+    group.publisher(&group.key).move_channel(channel, release).await.unwrap();
+    assert!(is_void(group, &cancelled).await);
+}
+
+#[tokio::test]
+async fn an_author_that_still_waits_signs_its_order_again() {
+    let group = Group::start(3).await;
+    let client = group.publisher(&group.key);
+    let names = [group.publish("/studio/a/1").await.name, group.publish("/studio/a/2").await.name];
+    // The second order is signed from the same moment as the first.
+    client.retire(&names[..1]).await.unwrap();
+    group.operator().fence(&name("/studio/a")).await.unwrap();
+    client.retire(&names[1..]).await.unwrap();
+    assert!(matches!(client.look_up(&names).await.unwrap()[1], NameState::Retired(_)));
+    assert_eq!(refusal(client.fence(&name("/rival/a")).await), Refusal::Forbidden);
+}
