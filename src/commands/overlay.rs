@@ -6,6 +6,7 @@ mod overdue;
 mod roster;
 mod seats;
 mod votes;
+mod witnesses;
 
 use std::net::IpAddr;
 use std::path::{Path, PathBuf};
@@ -80,7 +81,7 @@ enum Action {
     },
     /// Send every node's record again, after a change that did not reach the registry
     Sync,
-    /// Switch an overlay that version 0.3 made to bulletins that most replicas sign. It cannot be undone
+    /// Finish an upgrade: sign the seats, and that every node has this version. It cannot be undone
     Seat(seats::Args),
     /// Deliver changes that were signed offline
     #[cfg(unix)]
@@ -189,7 +190,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 fn create(layout: &Path, dir: &Path, data_root: &Path) -> Result<Report> {
     let specs = read_layout(layout)?;
     let operator = Operator::create(dir, &specs, data_root)?;
-    warn_of_weak_points(&operator.members()?);
+    warn_of_weak_points(&operator, &operator.members()?);
     let (config, anchor) = (operator.config().path(), operator.config().anchor);
     let text = format!(
         "Issued {} nodes. Copy each folder of {} to its host.\nConfig: {}",
@@ -231,7 +232,7 @@ fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Res
     let (id, folder) = (&member.id, operator.node_folder(&member.id));
     let delivery = announce(operator, [member], context)
         .with_context(|| format!("{id} is issued; send its record with `overlay sync`"))?;
-    warn_of_weak_points(&operator.members()?);
+    warn_of_weak_points(operator, &operator.members()?);
     if member.role != Role::Registry {
         seats::warn_of_pending(operator);
     }
@@ -240,8 +241,11 @@ fn report_issued(operator: &Operator, member: &Member, context: &Context) -> Res
     Ok(Report::new(text, json!({"member": member, "folder": folder, "parcel": delivery.parcel})))
 }
 
-fn warn_of_weak_points(members: &[Member]) {
-    ridgeline_overlay::weak_points(members).iter().for_each(|weak| tracing::warn!("{weak}"));
+fn warn_of_weak_points(operator: &Operator, members: &[Member]) {
+    let latest = operator.seating().unwrap_or_default();
+    for weak in ridgeline_overlay::weak_points(members, latest.as_deref()) {
+        tracing::warn!("{weak}");
+    }
 }
 
 /// A replica that lost its disk asks its seeds. If they lack the others, it waits to be called.
@@ -305,7 +309,7 @@ fn set_standing(operator: &Operator, member: Member, context: &Context) -> Resul
         _ => error,
     })?;
     votes::await_expulsions(operator, std::slice::from_ref(&member), &delivery, context)?;
-    warn_of_weak_points(&operator.members()?);
+    warn_of_weak_points(operator, &operator.members()?);
     let text = format!("{id} is {standing}.\n{}{delivery}", seeds_advice(&member));
     Ok(Report::new(text, json!({"member": member, "parcel": delivery.parcel})))
 }
@@ -315,6 +319,7 @@ fn sync(context: &Context) -> Result<Report> {
     let _turn = operator.take_turn()?;
     let members = operator.members()?;
     seats::note_in_force(&operator, context);
+    witnesses::spread(&operator, context)?;
     operator.refresh()?;
     let delivery = announce_again(&operator, &members, context)?;
     votes::await_expulsions(&operator, &members, &delivery, context)?;

@@ -1,6 +1,8 @@
 //! `ridgeline status`: whether players are being served, a line for the registry, each origin
 //! group and each region's cores and edges, then each node that needs a look.
 
+mod reboots;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
@@ -54,13 +56,20 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     for id in &unrotated {
         troubles += &format!("{id}: its new key has not reached the registry\n");
     }
-    let text = [verdict.sentence.clone(), summary(&nodes, spread), rows, troubles].join("\n");
+    let seating = context.config()?.seating()?;
+    let safe = reboots::safe(&nodes, &fleet.members(), seating.as_deref());
+    if seating.is_none_or(|seating| !seating.is_upgraded()) && context.config()?.root_key.is_some()
+    {
+        troubles += "The upgrade is not finished: run `ridgeline overlay seat` once every node has this version.\n";
+    }
+    let text =
+        [verdict.sentence.clone(), summary(&nodes, &safe, spread), rows, troubles].join("\n");
     let json = json!({
         "delivery": verdict,
         "healthy": healthy,
         "total": nodes.len(),
         "revocation": spread,
-        "replicas_safe_to_reboot": safe_to_reboot(&nodes),
+        "replicas_safe_to_reboot": safe,
         "witnesses": Witnesses::of(&nodes),
         "expulsions_not_in_force": unexpelled,
         "rotations_not_in_force": unrotated,
@@ -85,6 +94,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     } else if let Some(id) = unrotated.first().filter(|_| args.check) {
         Err(Exit::Unavailable
             .because(anyhow!("the old key of {id} is still admitted: run `overlay sync`")))
+    } else if args.check && verdict.state == Delivery::Stopped {
+        Err(Exit::Unavailable.because(anyhow!("players are not being served")))
     } else {
         printed.map(|()| Report::silent())
     }
@@ -105,17 +116,7 @@ fn count_healthy<'a>(nodes: impl IntoIterator<Item = &'a Reading>) -> usize {
     nodes.into_iter().filter(|node| node.health == Health::Healthy).count()
 }
 
-/// The others must be a majority without it. It then also hears from enough of them to rejoin.
-fn safe_to_reboot(nodes: &[Reading]) -> Vec<&str> {
-    let votes = |node: &&Reading| (node.role, node.standing) == (Role::Registry, Standing::Active);
-    let voters = || nodes.iter().filter(votes);
-    let is_spare = |node: &&Reading| {
-        2 * count_healthy(voters().filter(|other| other.id != node.id)) > voters().count()
-    };
-    voters().filter(is_spare).map(|node| node.id.as_str()).collect()
-}
-
-fn summary(nodes: &[Reading], spread: &Spread) -> String {
+fn summary(nodes: &[Reading], safe: &[&str], spread: &Spread) -> String {
     let figures = || nodes.iter().filter_map(|node| Some((&node.id, node.figures.as_ref()?)));
     let leader = figures().find(|(_, figures)| figures.leader).map(|(id, _)| id.as_str());
     let may_lead = |it: &Reading| it.role == Role::Registry && it.figures.is_none() && it.serves();
@@ -126,9 +127,8 @@ fn summary(nodes: &[Reading], spread: &Spread) -> String {
         nodes.len(),
         leader.unwrap_or(if nodes.iter().any(may_lead) { "not known" } else { "none" })
     );
-    let safe = safe_to_reboot(nodes);
     text += &match safe.len() {
-        0 => " No replica can reboot without stopping the registry.".to_owned(),
+        0 => " No replica can reboot without stopping changes or delivery.".to_owned(),
         _ => format!(" Replicas that can reboot, one at a time: {}.", safe.join(", ")),
     };
     if versions.len() > 1 {

@@ -2,6 +2,8 @@
 //!
 //! Each outage lasts 30 s, or as many as `RIDGELINE_OUTAGE_SECONDS` says.
 
+mod minorities;
+
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
@@ -252,12 +254,7 @@ fn delivery_goes_on_with_any_two_down_while_a_third_reboots() {
 fn delivery_resumes_after_a_power_cut_that_one_replica_does_not_come_back_from() {
     let mut studio = start();
     studio.ship(2);
-    // An origin saves changed tables within 2 s, and only they are left to give them.
-    let tables = |id| fs::read(studio.node(id).unwrap().data_dir.join("witness/tables"));
-    let has_the_move =
-        |id| tables(id).is_ok_and(|bytes| bytes.windows(6).any(|it| it == b"game-2"));
-    eventually("they are saved", || ORIGINS.into_iter().all(has_the_move));
-    // It syncs its catalogue every 5 s.
+    // An origin syncs its catalogue every 5 s.
     thread::sleep(Duration::from_secs(12));
     let all = Vec::from_iter(studio.nodes().iter().map(|node| node.id.to_string()));
     all.iter().for_each(|id| studio.kill(id).unwrap());

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
-use ridgeline_overlay::{Condition, Operator, Step, difference, pace, read_layout};
+use ridgeline_overlay::{Condition, Departure, Operator, Step, difference, pace, read_layout};
 use ridgeline_proof::{Member, Role, Standing};
 use serde_json::json;
 
@@ -11,6 +11,7 @@ use super::guard::Seen;
 use super::roster::Turn;
 use super::{
     DATA_ROOT, announce_again, open_with_roster, seeds_advice, votes, warn_of_weak_points,
+    witnesses,
 };
 use crate::context::Context;
 use crate::output::Report;
@@ -48,10 +49,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let mut plan = plan_as(&seen);
     hasten_lost_replicas(&mut plan, &seen, context)?;
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
-    for (step, obstacle) in plan {
+    let mut after = members.clone();
+    for (step, mut obstacle) in plan {
+        if let (Step::Expel(node), None) = (&step, &obstacle) {
+            obstacle = witnesses::hazard(Departure::Expel, node, &after, context)?;
+        }
         match obstacle {
             None => {
                 text += &format!("{step}\n");
+                step.foresee(&mut after);
                 due.push(step);
             }
             Some(why) => later.push(format!("{step} ({why})")),
@@ -63,14 +69,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         }));
     unsent.iter().for_each(|step| text += &format!("{step}\n"));
     later.iter().for_each(|step| text += &format!("later: {step}\n"));
-    let mut after = members.clone();
-    due.iter().for_each(|step| step.foresee(&mut after));
-    warn_of_weak_points(&after);
+    warn_of_weak_points(&operator, &after);
 
     let mut parcel = None;
     if args.yes {
         for step in &due {
             text += &carry_out(&operator, step)?;
+        }
+        if due.is_empty() {
+            witnesses::spread(&operator, context)?;
         }
         operator.refresh()?;
         // Every record, so that running it again also delivers what an earlier run only issued.

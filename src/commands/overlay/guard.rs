@@ -52,8 +52,22 @@ impl Leaving {
         self.force
     }
 
-    /// Refuses a departure that leaves no majority, no whole copy or no serving relay.
+    /// Refuses a departure that leaves no majority, no whole copy, no serving relay or too few witnesses.
     pub fn check(&self, departure: Departure, roster: &Roster, context: &Context) -> Result<()> {
+        self.check_stand_ins(departure, roster, context)?;
+        if self.force {
+            return Ok(());
+        }
+        let node = roster.latest(&self.id)?;
+        refuse(&node.id, super::witnesses::hazard(departure, &node, &roster.members(), context)?)
+    }
+
+    fn check_stand_ins(
+        &self,
+        departure: Departure,
+        roster: &Roster,
+        context: &Context,
+    ) -> Result<()> {
         let (node, members) = (roster.latest(&self.id)?, roster.members());
         let id = &node.id;
         let at_worst = departure.hazard(&node, &members, |it| {
@@ -156,8 +170,10 @@ impl Seen {
             let readings = in_parallel(&open, |node| Reading::of(node));
             let votes = open.iter().map(|node| replica_is_in_touch(identity.as_ref(), node));
             let votes = context.block_on(async { Ok(join_all(votes).await) })?;
+            let voters =
+                if votes.contains(&true) { super::votes::voters(context)? } else { Vec::new() };
             for (reading, is_in_touch) in readings.iter().zip(votes) {
-                seen.note(reading, is_in_touch, waited);
+                seen.note(reading, is_in_touch, &voters, waited);
             }
             let are_whole = nodes.iter().all(|it| seen.of(it) == Condition::Whole);
             if are_whole || is_enough(&seen) || waited > LOOK_TIME_MAX {
@@ -171,7 +187,7 @@ impl Seen {
         self.conditions.get(&node.id).copied().unwrap_or_default()
     }
 
-    fn note(&mut self, reading: &Reading, is_in_touch: bool, waited: Duration) {
+    fn note(&mut self, reading: &Reading, is_in_touch: bool, voters: &[Label], waited: Duration) {
         let lease_age = reading.figures.as_ref().and_then(|it| it.lease_age_seconds);
         let is_fresh =
             lease_age.is_none_or(|age| age + LAST_ROUND_TIME.as_secs_f64() <= waited.as_secs_f64());
@@ -179,7 +195,11 @@ impl Seen {
         let condition = match reading.role {
             // Its admin port may be out of the operator's reach, but its publish port is not.
             Role::Registry if is_in_touch && !matches!(reading.health, Health::Unhealthy(_)) => {
-                Condition::Whole
+                if voters.contains(&reading.id) {
+                    Condition::Whole
+                } else {
+                    Condition::Answering
+                }
             }
             Role::Registry => Condition::Absent,
             _ if !reading.serves() => Condition::Absent,

@@ -31,7 +31,8 @@ impl Held {
         client: &RegistryClient,
         context: &Context,
     ) -> Result<Self> {
-        let tables = context.block_on(async { client.tables().await.map_err(failed) })?;
+        let tables =
+            context.block_on(async { client.tables_for_changing_nodes().await.map_err(failed) })?;
         let is_leaving = |row: &Member| expulsions.iter().any(|it| it.id == row.id);
         let admitted = tables.members.rows().filter(|it| !it.is_expelled()).cloned();
         let (leaving, staying): (Vec<_>, Vec<_>) = admitted.partition(is_leaving);

@@ -40,7 +40,7 @@ impl Roster {
         let _lock = (turn == Turn::Wait).then(|| operator.take_turn()).transpose()?;
         if config.outbox.is_none() {
             let client = crate::registry::as_operator(config)?.with_patience(TABLE_TIME_MAX);
-            match context.block_on(async { Ok(client.tables().await) })? {
+            match context.block_on(async { Ok(client.tables_for_changing_nodes().await) })? {
                 Ok(read) => {
                     tables = Some(read);
                     super::seats::note_in_force_by(client, operator, context);

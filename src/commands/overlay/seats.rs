@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use ridgeline_overlay::Operator;
-use ridgeline_proof::{Label, Rank, Role, Seating, Seats};
+use ridgeline_overlay::{Operator, Quorums};
+use ridgeline_proof::{Label, Rank, Role, Seats};
 use ridgeline_registry_client::RegistryClient;
 use serde_json::json;
 
@@ -67,12 +67,14 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
         context.block_on(async { client.seats().await.map_err(failed) })
     };
     // This is refused until every replica is upgraded, and nothing is signed then.
-    if is_online && let Some(in_force) = ask()?.in_force {
-        operator.note_in_force(&in_force)?;
-    } else if is_online {
-        let members = operator.members()?;
-        let first = Seating::of(None, 0, &members).with_witnesses(&members, None);
-        context.block_on(check_witnesses(&as_operator(operator.config())?, &first))?;
+    if is_online {
+        let in_force = ask()?.in_force;
+        if let Some(in_force) = &in_force {
+            operator.note_in_force(in_force)?;
+        }
+        if let Some(next) = Quorums::planned(&operator.members()?, in_force.as_deref()).seating {
+            context.block_on(check_witnesses(&as_operator(operator.config())?, &next))?;
+        }
     }
     let seating = if args.signed_changes {
         operator.require_signed_changes()?
@@ -151,10 +153,18 @@ pub fn note_in_force(operator: &Operator, context: &Context) {
 pub fn note_in_force_by(client: RegistryClient, operator: &Operator, context: &Context) {
     let client = client.with_patience(SEATS_TIME_MAX);
     let seats = context.block_on(async { Ok(client.seats_and_settled().await?) });
-    let note = |(seats, settled): (Seats, Rank)| match seats.in_force {
-        Some(seating) if seating.rank() == settled => operator.note_settled(&seating),
-        Some(seating) => operator.note_in_force(&seating),
-        None => Ok(()),
+    let note = |(seats, settled): (Seats, Rank)| {
+        let Some(seating) = seats.in_force else { return Ok(()) };
+        operator.note_in_force(&seating)?;
+        if seating.rank() == settled && operator.lists_former_panels(&seating)? {
+            // The root key then leaves the earlier witnesses out of what it signs.
+            if seating.is_upgraded() {
+                let client = client.clone().with_seating(Some(seating.clone()));
+                context.block_on(async { Ok(client.check_settled(settled).await?) })?;
+            }
+            operator.note_settled(&seating)?;
+        }
+        Ok(())
     };
     if let Err(error) = seats.and_then(note).and_then(|()| note_started(&client, operator, context))
     {

@@ -19,13 +19,21 @@ const PATIENCE: Duration = Duration::from_secs(20);
 
 const PAUSE: Duration = Duration::from_millis(100);
 
+/// How long the registry has to name its voters.
+const VOTERS_TIME_MAX: Duration = Duration::from_secs(6);
+
+/// The replicas that vote. None if the registry cannot be asked.
+pub fn voters(context: &Context) -> Result<Vec<Label>> {
+    let client = crate::registry::as_operator(context.config()?)?.with_patience(VOTERS_TIME_MAX);
+    context.block_on(async { Ok(client.voters().await.unwrap_or_default()) })
+}
+
 /// The registry's only voter, if it says that it has just one.
 pub fn sole_voter(context: &Context) -> Result<Option<Label>> {
     if context.config()?.outbox.is_some() {
         return Ok(None);
     }
-    let client = crate::registry::as_operator(context.config()?)?;
-    let mut voters = context.block_on(async { Ok(client.voters().await.unwrap_or_default()) })?;
+    let mut voters = voters(context)?;
     Ok(voters.pop().filter(|_| voters.is_empty()))
 }
 

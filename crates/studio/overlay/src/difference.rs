@@ -142,7 +142,10 @@ impl Step {
     pub fn foresee(&self, members: &mut Vec<Member>) {
         match self {
             Self::Add(spec) => members.push(spec.without_key()),
-            Self::Expel(gone) => members.retain(|member| member.id != gone.id),
+            Self::Expel(gone) => {
+                let member = members.iter_mut().filter(|member| member.id == gone.id);
+                member.for_each(|member| member.standing = Standing::Expelled);
+            }
             Self::Readdress(changed, outgoing) => {
                 let member = members.iter_mut().filter(|member| member.id == changed.id);
                 member.for_each(|member| member.addresses.outgoing = outgoing.clone());

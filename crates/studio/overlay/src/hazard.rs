@@ -1,6 +1,8 @@
 //! Judges a node's departure by the overlay that it would leave.
 
-use ridgeline_proof::{Member, Role, Standing};
+use ridgeline_proof::{Label, Member, Role, Seating, Standing};
+
+use crate::Quorums;
 
 /// What is known of a node. Each is better than the one before.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,38 @@ fn is_counted(member: &Member) -> bool {
 }
 
 impl Departure {
+    /// What would stop for lack of witnesses, that works under the present `seating`.
+    pub fn hazard_to_witnesses(
+        self,
+        node: &Member,
+        members: &[Member],
+        seating: &Seating,
+        is_up: impl Fn(&Label) -> bool,
+    ) -> Option<String> {
+        let stays = |id: &Label| is_up(id) && (*id != node.id || self == Self::Drain);
+        let left = self.leaves(node, members, Some(seating));
+        // A drained replica keeps its seat for as long as its vote is needed.
+        if self == Self::Drain && !left.has_majority(stays) {
+            return None;
+        }
+        let before = Quorums::planned(members, Some(seating)).service(&is_up);
+        let after = left.service(stays);
+        let what = after.lack().filter(|_| after < before)?;
+        Some(format!("too few witnesses would be running, so {what} would stop"))
+    }
+
+    fn leaves(self, node: &Member, members: &[Member], last: Option<&Seating>) -> Quorums {
+        let mut members = members.to_vec();
+        for member in members.iter_mut().filter(|member| member.id == node.id) {
+            member.standing = match self {
+                Self::Drain => Standing::Draining,
+                Self::Rotate => member.standing,
+                Self::Expel => Standing::Expelled,
+            };
+        }
+        Quorums::planned(&members, last)
+    }
+
     /// What the overlay would lack afterwards, if anything. A better condition of a stand-in never
     /// adds a hazard, so a caller may stop looking once there is none.
     pub fn hazard(
@@ -62,9 +96,14 @@ impl Departure {
             _ if node.is_expelled() => None,
             // The registry takes a drained replica's vote only once it can do without.
             Role::Registry | Role::Origin | Role::Core if self == Self::Drain => None,
-            Role::Registry => (2 * serving <= of).then(|| {
-                format!("only {serving} of {of} replicas would be running, so delivery would stop")
-            }),
+            Role::Registry => {
+                let votes = |id: &Label| {
+                    others.iter().any(|it| it.id == *id && condition(it) >= Condition::Serving)
+                };
+                (!self.leaves(node, members, None).has_majority(votes)).then(|| {
+                    format!("only {serving} of {of} replicas would be running with a vote, so changes or delivery would stop")
+                })
+            }
             // Even a dead origin may have the last copy.
             Role::Origin if whole == 0 && (is_missed || self == Self::Expel) => Some(format!(
                 "no other origin of the group {group} shows in its metrics that it has every tree"

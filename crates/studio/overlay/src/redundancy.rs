@@ -3,10 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use ridgeline_proof::{Member, Role, Standing};
+use ridgeline_proof::{Label, Member, Role, Seating, Standing};
 
-/// A line for each part of the overlay that cannot lose a node, or cannot be reached.
-pub fn weak_points(members: &[Member]) -> Vec<String> {
+use crate::Quorums;
+
+/// A line for each part of the overlay that cannot lose a node, or cannot be reached. The `last` seating
+/// says which origins are witnesses already.
+pub fn weak_points(members: &[Member], last: Option<&Seating>) -> Vec<String> {
+    let quorums = Quorums::planned(members, last);
     let votes = |it: &&Member| (it.role, it.standing) == (Role::Registry, Standing::Active);
     let replicas = match members.iter().filter(votes).count() {
         1 => Some(
@@ -18,6 +22,13 @@ pub fn weak_points(members: &[Member]) -> Vec<String> {
     let mut groups = BTreeMap::new();
     for group in members.iter().filter(|it| !it.is_expelled()).flat_map(|it| &it.group) {
         *groups.entry(group).or_insert(0) += 1;
+    }
+    let mut group_risks = Vec::new();
+    for &group in groups.keys().filter(|_| groups.len() > 1) {
+        let stopped = stopped_by(&quorums, members, |it| it.group.as_ref() == Some(group));
+        group_risks.extend(stopped.map(|what| {
+            format!("losing the group {group} stops {what}; run `overlay sync` once all origins are healthy")
+        }));
     }
     let origins = groups.into_iter().filter_map(|(group, origins)| match origins {
         1 => Some(format!(
@@ -33,13 +44,28 @@ pub fn weak_points(members: &[Member]) -> Vec<String> {
         .into_iter()
         .chain(origins)
         .map(|weak| weak + "; use three")
-        .chain(regional_risks(members))
+        .chain(group_risks)
+        .chain(regional_risks(&quorums, members))
         .chain(members.iter().filter_map(|member| cut_off(member, members)))
         .collect()
 }
 
+/// What the registry and the witnesses could no longer do without the nodes that are lost, and why.
+fn stopped_by(
+    quorums: &Quorums,
+    members: &[Member],
+    is_lost: impl Fn(&Member) -> bool,
+) -> Option<String> {
+    let is_up = |id: &Label| !members.iter().any(|it| it.id == *id && is_lost(it));
+    let what = quorums.service(is_up).lack()?;
+    Some(match quorums.has_majority(is_up) {
+        true => format!("{what}, since the witnesses elsewhere are too few"),
+        false => format!("{what}, since the replicas elsewhere are no majority"),
+    })
+}
+
 /// A line for each thing that one region's loss would stop everywhere, and each region with no core.
-fn regional_risks(members: &[Member]) -> Vec<String> {
+fn regional_risks(quorums: &Quorums, members: &[Member]) -> Vec<String> {
     let active = Vec::from_iter(members.iter().filter(|it| it.standing == Standing::Active));
     let regions = BTreeSet::from_iter(active.iter().map(|it| &it.region));
     let groups = BTreeSet::from_iter(active.iter().flat_map(|it| &it.group));
@@ -53,9 +79,8 @@ fn regional_risks(members: &[Member]) -> Vec<String> {
         };
         let mut stops =
             |what: String| risks.push(format!("losing the region {region} stops {what}"));
-        let (replicas, others) = count(&|it| it.role == Role::Registry);
-        if replicas >= others {
-            stops("all delivery, since the replicas elsewhere are no majority".to_owned());
+        if let Some(what) = stopped_by(quorums, members, |it| it.region == *region) {
+            stops(what);
         }
         for group in &groups {
             let (origins, others) = count(&|it| it.group.as_ref() == Some(group));

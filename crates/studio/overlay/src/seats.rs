@@ -21,6 +21,17 @@ const SETTLED: &str = "seats-settled.toml";
 /// Leaves room for later eras, also in a JSON number.
 pub const ERA_MAX: u64 = (1 << 53) - (1 << 48);
 
+/// What a new seating says beyond the last one and the records.
+#[derive(Default)]
+struct Terms<'a> {
+    signed_changes: bool,
+    is_upgraded: bool,
+    /// Former witnesses that will never run again.
+    stopped: &'a [Seat],
+    /// Whose witnessing origins it keeps, if not the last one's.
+    origins_of: Option<&'a Seating>,
+}
+
 impl Operator {
     /// The seating for the present records. `None` if the overlay has not switched to seats.
     pub fn seating(&self) -> Result<Option<SignedSeating>> {
@@ -28,18 +39,28 @@ impl Operator {
         self.update_seating()
     }
 
-    /// Signs an overlay's first seating, unless it has one. There is no way back.
+    /// Signs an overlay's first seating, or that every node [is upgraded](Seating::is_upgraded). There is
+    /// no way back.
     pub fn switch_to_seats(&self) -> Result<SignedSeating> {
         let _writing = self.lock_records();
         let last = self.last_seating()?;
-        self.sign_seating(last.as_ref().and_then(|last| last.era), last)
+        let terms = Terms { is_upgraded: true, ..Terms::default() };
+        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, terms)
     }
 
     /// The same, and from then on every change needs its author's signature. There is no way back.
     pub fn require_signed_changes(&self) -> Result<SignedSeating> {
         let _writing = self.lock_records();
         let last = self.last_seating()?;
-        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, true, &[])
+        let terms = Terms { is_upgraded: true, signed_changes: true, ..Terms::default() };
+        self.sign_seating_with(last.as_ref().and_then(|last| last.era), last, terms)
+    }
+
+    /// Signs a seating with the witnesses of [`Operator::spread_seating`].
+    pub fn spread_witnesses(&self, spread: &Seating) -> Result<SignedSeating> {
+        let _writing = self.lock_records();
+        let terms = Terms { origins_of: Some(spread), ..Terms::default() };
+        self.sign_seating_with(spread.era, self.last_seating()?, terms)
     }
 
     /// Answers a replica's request for an era, which is also above `above_era`.
@@ -94,10 +115,15 @@ impl Operator {
     pub fn note_settled(&self, seating: &SignedSeating) -> Result<()> {
         self.note_in_force(seating)?;
         let _writing = self.lock_records();
-        if !seating.former.is_empty() && seating.rank() > self.settled()? {
+        if self.lists_former_panels(seating)? {
             write_seating(&self.settled_file(), seating)?;
         }
         Ok(())
+    }
+
+    /// Whether the next seating would still list the former panels of this one.
+    pub fn lists_former_panels(&self, seating: &Seating) -> Result<bool> {
+        Ok(!seating.former.is_empty() && seating.rank() > self.settled()?)
     }
 
     /// The former witnesses that may be holding up changes, as far as this folder knows.
@@ -129,8 +155,11 @@ impl Operator {
                  again, run `overlay sync`"
             );
         }
-        let signed_changes = last.signed_changes;
-        self.sign_seating_with(last.era, Some(last), signed_changes, &stopped)
+        self.sign_seating_with(
+            last.era,
+            Some(last),
+            Terms { stopped: &stopped, ..Terms::default() },
+        )
     }
 
     /// Puts the seating that a node starts from beside its seeds.
@@ -187,21 +216,23 @@ impl Operator {
     }
 
     fn sign_seating(&self, era: Option<Era>, last: Option<SignedSeating>) -> Result<SignedSeating> {
-        let signed_changes = last.as_ref().is_some_and(|last| last.signed_changes);
-        self.sign_seating_with(era, last, signed_changes, &[])
+        self.sign_seating_with(era, last, Terms::default())
     }
 
     fn sign_seating_with(
         &self,
         era: Option<Era>,
         last: Option<SignedSeating>,
-        signed_changes: bool,
-        stopped: &[Seat],
+        Terms { signed_changes, is_upgraded, stopped, origins_of }: Terms,
     ) -> Result<SignedSeating> {
         let members = self.members()?;
         let seating = Seating::of(era, last.as_ref().map_or(0, |last| last.number), &members);
-        let mut seating = self.choose_witnesses(seating, &members, last.as_deref());
-        seating.signed_changes = signed_changes;
+        let mut seating = self.choose_witnesses(seating, &members, origins_of.or(last.as_deref()));
+        seating.signed_changes =
+            signed_changes || last.as_ref().is_some_and(|last| last.signed_changes);
+        if is_upgraded || last.as_ref().is_some_and(|last| last.is_upgraded()) {
+            seating = self.count_origins(seating, &members);
+        }
         if let Some(last) = &last {
             seating.departed = last.departed.clone();
             seating.former = last.former.clone();
@@ -222,7 +253,7 @@ impl Operator {
         }
         let departed = Vec::from_iter(seating.departed.iter().map(|seat| seat.id.as_str()));
         ensure!(
-            departed.len() <= DEPARTED_MAX && seating.former.len() <= FORMER_PANELS_MAX,
+            departed.len() <= DEPARTED_MAX && seating.listed_panels().len() <= FORMER_PANELS_MAX,
             "too many former witnesses may still run: {}. Name those that are stopped for good with \
              `ridgeline overlay stopped`",
             departed.join(", ")

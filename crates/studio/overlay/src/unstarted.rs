@@ -36,6 +36,35 @@ impl Operator {
         Ok(full.origins.len() > latest.origins.len())
     }
 
+    /// The latest seating with its witnesses [spread over the groups](Seating::spread_over_groups), if
+    /// that differs. Only origins that have run are chosen.
+    pub fn spread_seating(&self) -> Result<Option<Seating>> {
+        let Some(latest) = self.seating()? else { return Ok(None) };
+        let spread = Seating::clone(&latest)
+            .spread_over_groups(&self.proven(&self.members()?, Some(&latest)));
+        let may_sign = self.missed_replica()?.is_none();
+        Ok(Some(spread).filter(|spread| may_sign && *spread != *latest))
+    }
+
+    /// States how many witnessing origins may fail. While places are free, origins that have never run are
+    /// counted only by the seating that can name them.
+    pub(crate) fn count_origins(&self, seating: Seating, members: &[Member]) -> Seating {
+        if seating.origins.len() == ridgeline_proof::limits::WITNESS_ORIGINS_MAX {
+            return seating.counting_origins(members);
+        }
+        let proven = self.proven(members, Some(&seating));
+        seating.counting_origins(&proven)
+    }
+
+    /// All but the origins that have never run, and that the `last` seating does not name.
+    fn proven(&self, members: &[Member], last: Option<&Seating>) -> Vec<Member> {
+        let is_named =
+            |id: &Label| last.is_some_and(|last| last.witnesses().any(|it| it.id == *id));
+        let mut proven = members.to_vec();
+        proven.retain(|member| is_named(&member.id) || !self.is_unstarted(&member.id));
+        proven
+    }
+
     pub(crate) fn note_unstarted(&self, origin: &Label) -> Result<()> {
         Ok(file::write(&self.unstarted_file(origin), &[], Access::Shared)?)
     }
@@ -47,11 +76,7 @@ impl Operator {
         members: &[Member],
         last: Option<&Seating>,
     ) -> Seating {
-        let is_named =
-            |id: &Label| last.is_some_and(|last| last.witnesses().any(|it| it.id == *id));
-        let mut proven = members.to_vec();
-        proven.retain(|member| is_named(&member.id) || !self.is_unstarted(&member.id));
-        let seating = seating.with_witnesses(&proven, last);
+        let seating = seating.with_witnesses(&self.proven(members, last), last);
         if seating.origins.iter().any(|origin| self.is_unstarted(&origin.seat.id)) {
             return seating;
         }

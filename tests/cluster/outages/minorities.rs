@@ -1,0 +1,131 @@
+//! The witnesses bear any minority of all origins, and the operator's commands know what they bear.
+
+use std::thread;
+use std::time::Duration;
+
+use ridgeline_proof::limits::REVOCATION_WINDOW;
+use serde_json::json;
+
+use crate::common::failures::{reboot, wait_for_spare};
+use crate::common::outages::{ORIGINS, REPLICAS};
+use crate::common::{Overlay, eventually};
+
+const WITNESSING: [&str; 4] = ["origin-0", "origin-1", "origin-2", "origin-3"];
+
+fn start(origins: usize) -> Overlay {
+    let overlay = Overlay::start_with(|plan| {
+        plan.origins = origins;
+        plan.cores = 1;
+        plan.edges = 1;
+    });
+    wait_for_spare(&overlay, 3);
+    overlay.publish("/studio/a", b"a");
+    overlay
+}
+
+#[test]
+fn delivery_outlasts_the_crash_of_the_four_witnessing_origins_of_nine() {
+    let mut overlay = start(9);
+    WITNESSING.iter().for_each(|id| overlay.kill(id).unwrap());
+    // Every earlier lease ends meanwhile.
+    thread::sleep(REVOCATION_WINDOW + Duration::from_secs(1));
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+}
+
+#[test]
+fn a_revocation_is_acknowledged_only_once_it_outlasts_the_disks_of_any_minority() {
+    let mut overlay = start(9);
+    let revoke = format!("key revoke {}", overlay.key);
+    REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    let refusal = overlay.line(&revoke).fails_with(5);
+    assert!(refusal.contains("only 5 of the witnesses"), "{refusal}");
+    assert_eq!(overlay.curl("edge-0", "/studio/a", &[]).0, 410);
+
+    overlay.revive("registry-1");
+    overlay.line(&revoke).succeeds();
+    for id in ["registry-1", "core-0", "edge-0"] {
+        overlay.kill(id).unwrap();
+    }
+    let lost = [&WITNESSING[..], &["registry-0", "core-0", "edge-0"]].concat();
+    lost.iter().for_each(|id| overlay.wipe(id));
+    REPLICAS[1..].iter().for_each(|id| reboot(&mut overlay, id));
+    lost.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.wait_until_healthy("edge-0").unwrap();
+    assert_eq!(overlay.get("/studio/a", &[]), Err(4));
+}
+
+#[test]
+fn changes_go_on_while_the_first_of_two_groups_is_down() {
+    let mut overlay = start(3);
+    for number in 3..6 {
+        overlay
+            .add_node(&format!("origin-{number}"), "--role origin --region region-0 --group west");
+    }
+    wait_for_spare(&overlay, 3);
+    overlay.line("overlay sync").succeeds();
+    overlay.line("channel set /studio/before /studio/a").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line("channel delete /studio/before").succeeds();
+    overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+}
+
+#[test]
+fn no_command_calls_a_replica_spare_that_the_witnesses_need() {
+    let mut overlay = start(3);
+    ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    wait_for_spare(&overlay, 1);
+    assert_eq!(overlay.line("status").succeeds()["replicas_safe_to_reboot"], json!([]));
+    let refusal = overlay.line("overlay rotate registry-0").fails_with(1);
+    assert!(refusal.contains("too few witnesses"), "{refusal}");
+}
+
+#[test]
+fn nor_one_whose_stand_in_has_no_vote_yet() {
+    let mut overlay = start(3);
+    // A new replica votes only once every origin has heard of it.
+    overlay.kill("origin-2").unwrap();
+    overlay.add_node("registry-3", "--role registry --region region-0");
+    overlay.line("overlay expel registry-0 --force").succeeds();
+    let spare = || overlay.line("status").succeeds()["replicas_safe_to_reboot"].take();
+    eventually("only the newcomer can reboot", || spare() == json!(["registry-3"]));
+    let refusal = overlay.line("overlay rotate registry-1").fails_with(1);
+    assert!(refusal.contains("only 1 of 3 replicas"), "{refusal}");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_switch_to_seats_waits_for_an_old_core() {
+    let old = ridgeline_overlay::local::Tweak::env("core-0", "RIDGELINE_LAB", "previous-level");
+    let overlay = Overlay::start_with(|plan| plan.tweaks.push(old));
+    let refusal = overlay.line("overlay seat").fails_with(1);
+    assert!(refusal.contains("not upgraded: core-0."), "{refusal}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the witnesses take only four")]
+fn five_keys_can_revoke_themselves_while_the_registry_is_down() {
+    let mut overlay = start(3);
+    let keys = [(); 5].map(|()| overlay.line("key add studio").succeeds()["key_id"].take());
+    let exported =
+        overlay.line("overlay export publisher studio studio").succeeds()["config"].take();
+    REPLICAS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
+    for (number, key) in keys.iter().enumerate() {
+        let outcome = overlay.ridgeline(&[
+            "--config",
+            exported.as_str().unwrap(),
+            "key",
+            "revoke",
+            key.as_str().unwrap(),
+        ]);
+        assert!(number < 4 || outcome.code == 0, "known issue: the witnesses take only four");
+        outcome.succeeds();
+    }
+}
+
+#[test]
+fn the_check_fails_while_every_edge_is_drained() {
+    let overlay = start(3);
+    overlay.line("overlay drain edge-0 --force").succeeds();
+    let refusal = overlay.line("status --check").fails_with(5);
+    assert!(refusal.contains("not being served"), "{refusal}");
+}
