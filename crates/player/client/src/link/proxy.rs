@@ -8,7 +8,7 @@ use hyper::header::PROXY_AUTHORIZATION;
 use hyper::http::request::Builder;
 use hyper_util::client::proxy::matcher::{Intercept, Matcher};
 use tokio::net::TcpStream;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::dial::{Dialler, is_wrong_password};
@@ -29,10 +29,37 @@ pub(crate) struct Proxies {
 struct Password {
     /// Held by the request that tries it.
     trial: Mutex<()>,
-    is_right: OnceCell<bool>,
-    /// The first edge for which an ordinary request was challenged. The challenge may be that edge's
-    /// own, so the password is tried for one more.
-    challenged: OnceCell<usize>,
+    verdict: parking_lot::Mutex<Verdict>,
+}
+
+/// What answers have shown of the password. It can be changed or expire at any time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Verdict {
+    #[default]
+    Untried,
+    Right,
+    /// An ordinary request for this edge was challenged. The challenge may be the edge's own, so the
+    /// password is tried for one more.
+    Challenged(usize),
+    Wrong,
+}
+
+impl Verdict {
+    fn needs_trial(self) -> bool {
+        matches!(self, Self::Untried | Self::Challenged(_))
+    }
+
+    /// Takes the outcome of a request for `edge` that had the password.
+    fn note<T>(&mut self, edge: usize, is_tunnel: bool, outcome: &io::Result<T>) {
+        *self = match (*self, outcome) {
+            (Self::Wrong, _) => return,
+            (_, Ok(_)) => Self::Right,
+            (_, Err(error)) if !is_wrong_password(error) => return,
+            _ if is_tunnel => Self::Wrong,
+            (Self::Challenged(first), _) if first != edge => Self::Wrong,
+            _ => Self::Challenged(edge),
+        };
+    }
 }
 
 /// The proxy that leads to one edge, which is the last field.
@@ -99,29 +126,20 @@ impl Proxy {
         let Some(credentials) = self.0.basic_auth() else {
             return send(request).await.map_err(|error| self.blame(error));
         };
-        let (Password { trial, is_right, challenged }, edge) = (&*self.1, self.2);
+        let (Password { trial, verdict }, edge) = (&*self.1, self.2);
         let mut alone = None;
-        if !is_right.initialized() {
+        if verdict.lock().needs_trial() {
             alone = timeout(PASSWORD_TRIAL_MAX, trial.lock()).await.ok();
         }
+        let known = *verdict.lock();
         let is_tunnel = request.method_ref() == Some(&Method::CONNECT);
-        let is_sent = is_right.get().copied().unwrap_or(challenged.get() != Some(&edge));
+        let is_sent = known != Verdict::Wrong && known != Verdict::Challenged(edge);
         let request =
             if is_sent { request.header(PROXY_AUTHORIZATION, credentials) } else { request };
-        let _alone = alone.filter(|_| !is_right.initialized());
+        let _alone = alone.filter(|_| known.needs_trial());
         let outcome = send(request).await;
-        match &outcome {
-            _ if !is_sent => {}
-            Ok(_) => _ = is_right.set(true),
-            Err(error) if is_wrong_password(error) => {
-                if !is_tunnel {
-                    _ = challenged.set(edge);
-                }
-                if is_tunnel || challenged.get() != Some(&edge) {
-                    _ = is_right.set(false);
-                }
-            }
-            Err(_) => {}
+        if is_sent {
+            verdict.lock().note(edge, is_tunnel, &outcome);
         }
         outcome.map_err(|error| self.blame(error))
     }
@@ -138,11 +156,51 @@ impl Proxy {
 
 #[cfg(test)]
 mod tests {
+    use hyper::Response;
+    use hyper::header::PROXY_AUTHENTICATE;
+
+    use super::super::dial::refused_by_either;
     use super::*;
 
     fn found(variables: &[(&str, &str)]) -> Proxies {
         let variable = |name: &str| variables.iter().find(|it| it.0 == name).map(|it| it.1.into());
         Proxies::with(None, variable).unwrap()
+    }
+
+    /// Whether a request carries the password. The proxy answers it with `status`.
+    async fn has_password(proxy: &Proxy, method: &Method, status: u16) -> bool {
+        let mut is_sent = false;
+        let send = |request: Builder| {
+            is_sent = request.headers_ref().unwrap().contains_key(PROXY_AUTHORIZATION);
+            let response = Response::builder().status(status).header(PROXY_AUTHENTICATE, "Basic");
+            let refusal = refused_by_either(&response.body(()).unwrap());
+            std::future::ready(if status == 200 { Ok(()) } else { Err(refusal) })
+        };
+        let _ = proxy.authorised(Builder::new().method(method), send).await;
+        is_sent
+    }
+
+    #[tokio::test]
+    async fn a_password_that_has_worked_is_sent_no_more_once_it_is_refused() {
+        for (method, tries) in [(Method::CONNECT, 1), (Method::GET, 2)] {
+            let proxies = found(&[("http_proxy", "http://ann:pw@proxy.example")]);
+            let to = |edge| proxies.find(edge, "192.0.2.1:80", false).unwrap();
+            assert!(has_password(&to(0), &method, 200).await);
+            let mut sent = 0;
+            for edge in [0, 0, 1, 2, 0, 1, 2] {
+                sent += u32::from(has_password(&to(edge), &method, 407).await);
+            }
+            assert_eq!(sent, tries, "{method}");
+        }
+    }
+
+    #[tokio::test]
+    async fn edges_that_challenge_do_not_end_a_password_that_works_in_between() {
+        let proxies = found(&[("http_proxy", "http://ann:pw@proxy.example")]);
+        for (edge, status) in [(0, 200), (1, 407), (0, 200), (2, 407), (0, 200)] {
+            let proxy = proxies.find(edge, "192.0.2.1:80", false).unwrap();
+            assert!(has_password(&proxy, &Method::GET, status).await);
+        }
     }
 
     #[test]
