@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use ridgeline_client::{Client, Config, Error, Via};
 
+use crate::common::cache::connect_from;
 use crate::common::{Overlay, noise};
+use crate::paid::{PAID, mint, sell};
 
 /// Passes one request. Then it closes, or if it is `silent`, does so only when the next one comes.
-fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
+fn pass_one_request(player: TcpStream, source: [u8; 4], silent: bool) -> io::Result<()> {
     let mut lines = BufReader::new(&player).lines().map_while(Result::ok);
     let first = lines.next().unwrap_or_default();
     let headers = lines.by_ref().take_while(|line| !line.is_empty());
@@ -22,7 +24,7 @@ fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
     else {
         return (&player).write_all(b"HTTP/1.1 403 Forbidden\r\n\r\n");
     };
-    let mut upstream = BufReader::new(TcpStream::connect(edge)?);
+    let mut upstream = BufReader::new(connect_from(source, edge.parse().unwrap())?);
     write!(upstream.get_mut(), "GET /{rest}\r\nhost: {edge}\r\n{ours}connection: close\r\n\r\n")?;
     let mut head = String::new();
     while upstream.read_line(&mut head)? > 2 {}
@@ -38,11 +40,16 @@ fn pass_one_request(player: TcpStream, silent: bool) -> io::Result<()> {
 
 /// Gives its URL.
 pub fn start_proxy(silent: bool) -> String {
+    start_proxy_with(1, silent)
+}
+
+/// The same for one that calls edges from so many addresses in turn.
+fn start_proxy_with(addresses: u8, silent: bool) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || {
-        for player in listener.incoming().flatten() {
-            std::thread::spawn(move || pass_one_request(player, silent));
+        for (player, host) in listener.incoming().flatten().zip((1..=addresses).cycle()) {
+            std::thread::spawn(move || pass_one_request(player, [127, 0, 0, host], silent));
         }
     });
     url
@@ -74,6 +81,28 @@ fn a_proxy_that_passes_only_ordinary_requests_is_enough() {
 #[test]
 fn a_proxy_may_close_an_idle_connection_just_as_it_is_used_again() {
     get_through(&start_proxy(true));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a proof holds for one address")]
+fn a_paid_download_passes_a_proxy_that_has_several_addresses() {
+    let overlay = small_overlay();
+    let bytes = sell(&overlay, 100_000);
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.ticket = mint(&overlay, "--names /studio/dlc").into();
+    config.via = Some(Via::Http);
+    let through = |addresses| {
+        let mut config = config.clone();
+        config.proxy = Some(start_proxy_with(addresses, false));
+        let client = Client::new(config).unwrap();
+        let download = async { client.get(&PAID.parse().unwrap()).await?.to_vec().await };
+        tokio::runtime::Runtime::new().unwrap().block_on(download)
+    };
+    assert!(through(1).unwrap() == bytes);
+    let outcome = through(250);
+    let is_refused = matches!(outcome, Err(Error::NotEntitled { .. }));
+    assert!(!is_refused, "known issue: a proof holds for one address");
+    assert!(outcome.unwrap() == bytes);
 }
 
 /// Passes one request as a virus scanner does: it sends nothing until the whole response has crossed a slow line.

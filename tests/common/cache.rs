@@ -99,14 +99,18 @@ pub struct RawLink {
     input: BytesMut,
 }
 
+/// `source` is an address on loopback.
+pub fn connect_from(source: [u8; 4], to: SocketAddr) -> std::io::Result<TcpStream> {
+    let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;
+    socket.bind(&SocketAddr::from((source, 0)).into())?;
+    socket.connect(&to.into())?;
+    Ok(socket.into())
+}
+
 impl RawLink {
-    /// `source` is an address on loopback.
     pub fn open(source: [u8; 4], to: SocketAddr, credential: &[u8]) -> Self {
-        let socket = Socket::new(Domain::IPV4, Type::STREAM, None).unwrap();
-        socket.bind(&SocketAddr::from((source, 0)).into()).unwrap();
-        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-        socket.connect(&to.into()).unwrap();
-        let mut stream = TcpStream::from(socket);
+        let mut stream = connect_from(source, to).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
         let mut hello = Vec::new();
         encode_hello(credential, &mut hello);
         stream.write_all(&hello).unwrap();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use ridgeline_client::{Client, Config, Error, Via};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, copy_bidirectional};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 
 use crate::edge::{TestEdge, block, config, fetch};
 use crate::overlay::Overlay;
@@ -141,4 +142,26 @@ async fn a_challenge_for_one_edge_does_not_keep_the_password_from_the_next() {
     let heads = ordinary_requests_answered("407 No\r\nProxy-Authenticate: Basic", 3).await;
     let with_password = heads.iter().filter(|head| head.contains("Basic YTpi"));
     assert_eq!(with_password.count(), 2, "{heads:?}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a slow scanner lets nothing through")]
+async fn a_greeting_is_awaited_while_a_scanner_holds_it_for_six_seconds() {
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (name, _) = overlay.publish("/studio/f", 100);
+    let scanner = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = through(format!("http://{}", scanner.local_addr().unwrap()), &edge);
+    config.via = Some(Via::Http);
+    tokio::spawn(async move { fetch(&Client::new(config).unwrap(), &name).await });
+    let mut held = loop {
+        let mut stream = BufReader::new(scanner.accept().await.unwrap().0);
+        let mut head = String::new();
+        while stream.read_line(&mut head).await.unwrap_or(0) > 2 {}
+        if head.starts_with("GET ") {
+            break stream;
+        }
+    };
+    let has_hung_up = timeout(Duration::from_secs(6), held.fill_buf()).await.is_ok();
+    assert!(!has_hung_up, "known issue: a slow scanner lets nothing through");
 }

@@ -85,3 +85,21 @@ async fn tables_that_take_longer_than_a_round_may_still_lead_to_a_lease() {
     let edge = Child::edge(&cores);
     assert!(within(30, || edge.leased(Time::now())).await);
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a hand-over stops following")]
+async fn a_process_that_has_handed_over_follows_any_number_of_new_signatures() {
+    let registry = Registry::new();
+    let cores = two_cores(&registry).await;
+    let edge = Child::edge(&cores);
+    let signs_all = async || {
+        let size = registry.publish(0..10_000);
+        within(20, || edge.applied() == size).await
+    };
+    assert!(signs_all().await);
+    edge.leave_folder();
+    assert!(signs_all().await);
+    for round in 2..25 {
+        assert!(signs_all().await, "known issue: a hand-over stops following in round {round}");
+    }
+}

@@ -346,6 +346,41 @@ fn launchers_beside_a_cache_stay_out_of_debt_beside_a_bot_and_a_launch() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: bots use up the quota of look-ups")]
+fn launchers_beside_a_cache_stay_out_of_debt_beside_bots_in_many_networks() {
+    let mut ledger = Ledger::default();
+    let mut now = Time::ZERO;
+    // A café's 200 launchers come within ten seconds, and 50 other networks connect as often.
+    for _ in 0..200 {
+        now += Duration::from_millis(50);
+        for network in (1..=50).chain([0]) {
+            look_up(&mut ledger, now, at(network, 1), 1);
+        }
+        let is_in_debt = is_debtor(&mut ledger, now, at(0, 1));
+        assert!(!is_in_debt, "known issue: bots use up the quota of look-ups");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edge that has stalled shuts its players out")]
+fn players_get_in_again_after_their_edge_has_stood_still_for_three_seconds() {
+    let mut ledger = Ledger::default();
+    for player in players(5000) {
+        ledger.post(
+            Time::ZERO,
+            player.payer,
+            Conduct::default().settle(Time::ZERO, Progress::Taken),
+        );
+    }
+    // It wakes to find the connections that they have given up on meanwhile.
+    let now = Time::ZERO + Duration::from_secs(3);
+    players(5000).for_each(|player| waste(&mut ledger, now, player, 2));
+    let refused =
+        players(5000).filter(|player| !ledger.admit(now, player.payer).is_admitted).count();
+    assert!(refused == 0, "known issue: an edge that has stalled shuts its players out: {refused}");
+}
+
+#[test]
 fn a_few_junk_connections_cost_nothing_and_debt_is_forgiven() {
     let (mut ledger, now) = (Ledger::default(), Time::ZERO);
     waste(&mut ledger, now, at(0, 1), 10);

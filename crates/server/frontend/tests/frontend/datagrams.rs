@@ -6,8 +6,10 @@ use std::ops::Range;
 
 use ridgeline_filter::Tokens;
 use ridgeline_frontend::ServeSettings;
+use ridgeline_proof::PublicKey;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::testing::name;
+use ridgeline_ticket::Held;
 use ridgeline_wire::datagram::{
     Datagram, FRAME_BYTES, FramesAsk, HEADER_BYTES, Header, Intent, Kind, Label, NO_CHALLENGE,
     Notice, PROOF_FRAMES, Pacing, RUN_FRAMES_MAX, RecordAsk, Request, RunLayout,
@@ -16,6 +18,7 @@ use ridgeline_wire::datagram::{
 use ridgeline_wire::{Ask, Refusal, Span};
 
 use crate::harness::{Edge, PATIENCE, eventually};
+use crate::tickets::{FILE as PAID_FILE, sell, ticket};
 
 const PATCH: &str = "/studio/patch";
 
@@ -121,6 +124,20 @@ impl Player {
         let mut answer = Answer::default();
         while !self.receive(&mut answer) {}
         answer
+    }
+
+    /// Opens the session with a ticket, and proves that.
+    fn prove(&mut self, ticket: &Held) {
+        let mut record = |ask| {
+            self.number += 1;
+            let label = Label::new(1 + u64::from(self.number));
+            let ask = RecordAsk { number: self.number, label, frames: 0..12, ask: Some(ask) };
+            self.send(&[Request::Credential(ticket.credential()), Request::Record(ask)]);
+            let answer = self.until(|answer| !answer.frames.is_empty());
+            decode_counted(&answer.frames[0].1).unwrap().to_vec()
+        };
+        let challenge = PublicKey(record(Ask::Challenge).try_into().unwrap());
+        record(Ask::Prove(ticket.prove(challenge, None).unwrap()));
     }
 
     fn ask(&mut self, path: &str, run: u32, frames: Range<u16>) -> FramesAsk {
@@ -539,4 +556,27 @@ fn any_ask_gets_just_those_of_its_frames_that_exist() {
             assert_eq!(Vec::from_iter(answer.frames.iter().map(|(index, _)| *index)), due);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: an onlooker can use a buyer's session")]
+fn someone_who_sees_a_buyers_datagrams_gets_no_other_paid_name() {
+    const OTHER: &str = "/studio/dlc/music";
+    let edge = Edge::start();
+    edge.publish(PAID_FILE, RUN_BYTES);
+    edge.publish(OTHER, RUN_BYTES);
+    sell(&edge, &["login"]);
+    let fetch = |player: &mut Player, path| {
+        let ask = player.ask(path, 0, 2..12);
+        player.get(ask).map(drop)
+    };
+    assert_eq!(fetch(&mut Player::of(&edge), OTHER), Err(Refusal::NotEntitled));
+    let mut buyer = Player::of(&edge);
+    buyer.prove(&Held::parse(ticket("login").as_bytes()).unwrap());
+    fetch(&mut buyer, PAID_FILE).unwrap();
+
+    // It sends from the buyer's address, and knows only what has travelled in the clear.
+    let mut onlooker = Player { socket: buyer.socket.try_clone().unwrap(), ..buyer };
+    let outcome = fetch(&mut onlooker, OTHER);
+    assert!(outcome.is_err(), "known issue: an onlooker can use a buyer's session");
 }

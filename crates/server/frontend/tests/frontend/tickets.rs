@@ -12,10 +12,10 @@ use crate::harness::{Client, Edge, dial_from, dial_with_buffer, eventually};
 use crate::revocation::slow_reader;
 
 const PAID: &str = "/studio/dlc";
-const FILE: &str = "/studio/dlc/maps";
+pub const FILE: &str = "/studio/dlc/maps";
 
 /// Makes the folder paid, with the keys of these login services.
-fn sell(edge: &Edge, logins: &[&str]) {
+pub fn sell(edge: &Edge, logins: &[&str]) {
     use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
     let key = |login: &&str| {
         let point = BASE64_URL_SAFE_NO_PAD.encode(secret(login).public().0);
@@ -26,7 +26,7 @@ fn sell(edge: &Edge, logins: &[&str]) {
     edge.shelf.state().paywall = Some(Arc::new(paywall));
 }
 
-fn ticket(login: &str) -> String {
+pub fn ticket(login: &str) -> String {
     mint_for_names(&secret(login), "ann", &[PAID.into()], u32::MAX.into()).unwrap()
 }
 

@@ -194,3 +194,11 @@ fn a_lost_packet_holds_up_only_its_own_small_file() {
     let scene = Scene { small_files: Some(4096), seconds: 5, ..alone(line) };
     check(scene, |got| got.files_per_second > 0.85 * without_loss);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a trickle of datagrams is kept")]
+fn datagrams_that_are_held_to_a_trickle_soon_make_way_for_a_connection() {
+    let queued = Shape { megabits: 0.128, queue_ms: 200, ..HOME };
+    assert!(alone(Shape { policer_bytes: 16_000, ..queued }).is_doubted_within(1, 20));
+    assert!(alone(queued).is_doubted_within(1, 20), "known issue: a trickle of datagrams is kept");
+}

@@ -18,6 +18,8 @@ use super::super::session::{Session, Surroundings};
 use super::edge::{Edge, RECORD, content};
 use super::line::{Line, Shape, millis};
 use super::rival::{Control, Packet, Rival};
+use crate::limits::TRIAL_TIME;
+use crate::link::doubt::Doubt;
 use crate::link::exchange::Exchange;
 
 const NAME: NameId = NameId([7; 32]);
@@ -148,6 +150,24 @@ impl Scene {
         world.ended.unwrap() - narrowed
     }
 
+    /// Whether a connection is given a trial within these seconds.
+    pub fn is_doubted_within(self, seed: u64, seconds: u64) -> bool {
+        let mut world = World::new(self, seed);
+        let mut doubt = Doubt::default();
+        let end = Time::ZERO + Duration::from_secs(seconds);
+        let mut before = world.pace.flow(Time::ZERO);
+        while before.at < end {
+            let now = before.at + TRIAL_TIME;
+            world.run_to(now);
+            let flow = world.pace.flow(now);
+            if doubt.weigh(before, flow).is_some() {
+                return true;
+            }
+            before = flow;
+        }
+        false
+    }
+
     fn file_length(&self) -> u64 {
         self.small_files.unwrap_or(1 << 36)
     }
@@ -199,7 +219,10 @@ impl World {
     }
 
     fn run_until(&mut self, second: u64) {
-        let end = Time::ZERO + Duration::from_secs(second);
+        self.run_to(Time::ZERO + Duration::from_secs(second));
+    }
+
+    fn run_to(&mut self, end: Time) {
         while let Some(next) = self.events.first_entry().filter(|next| next.key().0 < end) {
             self.now = next.key().0;
             let event = next.remove();
