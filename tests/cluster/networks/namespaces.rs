@@ -187,15 +187,10 @@ fn players_with_one_ip_version_are_served_on_ports_80_and_443_through_a_core_beh
     assert!(sent.unwrap().parse::<usize>().unwrap() > bytes.len(), "it did not pass the NAT");
 }
 
-/// The only test that sends a broadcast. Its hosts have no interface but the cable between them.
-#[test]
-fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses() {
-    let scratch = tempfile::tempdir().unwrap();
-    let path = |name: &str| scratch.path().join(name);
-    let mut server = Host::new(scratch.path().to_owned());
-    let seat = server.cable("lan", &["10.0.0.2", "192.0.2.2"]);
-    server.give("lan", &["10.0.0.1", "192.0.2.1"]);
-    seat.shell("ip route add default via 10.0.0.1");
+/// Runs an overlay at 10.0.0.1, publishes a patch, and puts a launcher's settings in `cafe`.
+fn serve_patch(server: &mut Host, length: usize) -> Vec<u8> {
+    let folder = server.folder.clone();
+    let path = |name: &str| folder.join(name);
     let node = |(id, port)| {
         format!(
             "{{ id = '{id}', role = '{id}', region = 'eu', host = '10.0.0.1', port = {port} }},"
@@ -209,13 +204,62 @@ fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses
     }
     let operator = |words: &str| server.ridgeline(&format!("--config net/ridgeline.toml {words}"));
     eventually("the overlay is up", || operator("status --check").code == 0);
-    let patch = noise(1, 500_000);
+    let patch = noise(1, length);
     fs::write(path("patch"), &patch).unwrap();
     for words in
         ["publisher add studio", "publish patch /studio/patch", "overlay export launcher cafe"]
     {
         operator(words).succeeds();
     }
+    patch
+}
+
+/// The exit code of a download from a near edge, to a player whose path drops these `packets`.
+/// A burst of up to `joined` packets crosses the cable as one.
+fn get_without(packets: &str, joined: u32, length: usize) -> i32 {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut server = Host::new(scratch.path().to_owned());
+    let seat = server.cable("lan", &["10.0.0.2"]);
+    server.give("lan", &["10.0.0.1"]);
+    server.shell("echo 0 > /proc/sys/net/ipv4/tcp_mtu_probing");
+    server.shell(&format!("ip link set lan gso_max_segs {joined}"));
+    serve_patch(&mut server, length);
+    let get = |options: &str| {
+        seat.ridgeline(&format!("get /studio/patch --config cafe/ridgeline.toml {options}"))
+    };
+    get("-o first").succeeds();
+    seat.shell(&format!(
+        "nft 'table ip path {{ chain inward {{ type filter hook input priority 0; {packets} drop; }}; }}'"
+    ));
+    get("-o second --timeout 5").code
+}
+
+#[test]
+#[should_panic(expected = "known issue: a narrow path fails downloads")]
+fn a_path_that_drops_large_packets_fails_no_download_from_a_near_edge() {
+    let code = get_without("meta length > 1280", 1, 6_000_000);
+    assert_ne!(code, 5, "known issue: a narrow path fails downloads");
+    assert_eq!(code, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: lost bursts fail downloads")]
+fn a_path_that_drops_bursts_of_datagrams_is_left_for_tcp() {
+    let code = get_without("meta l4proto udp meta length > 1500", 65_535, 300_000);
+    assert_ne!(code, 5, "known issue: lost bursts fail downloads");
+    assert_eq!(code, 0);
+}
+
+/// The only test that sends a broadcast. Its hosts have no interface but the cable between them.
+#[test]
+fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses() {
+    let scratch = tempfile::tempdir().unwrap();
+    let path = |name: &str| scratch.path().join(name);
+    let mut server = Host::new(scratch.path().to_owned());
+    let seat = server.cable("lan", &["10.0.0.2", "192.0.2.2"]);
+    server.give("lan", &["10.0.0.1", "192.0.2.1"]);
+    seat.shell("ip route add default via 10.0.0.1");
+    let patch = serve_patch(&mut server, 500_000);
     let mut cache = server.command(BINARY);
     cache.args("cache --config cafe/ridgeline.toml --listen 0.0.0.0:7500 --dir kept".split(' '));
     cache.args(["--admin", "127.0.0.1:7501"]).stdout(Stdio::piped());
@@ -228,18 +272,20 @@ fn a_launcher_finds_the_cache_on_its_network_which_serves_only_private_addresses
         ridgeline_watch::Metrics::parse(&page).get("serve_asks").unwrap()
     };
     let settings = fs::read_to_string(path("cafe/ridgeline.toml")).unwrap();
-    let get_with = |line: &str| {
+    let get_with = |line: &str, via: &str| {
         fs::write(path("cafe/seat.toml"), format!("{line}\n{settings}")).unwrap();
-        seat.ridgeline("get /studio/patch -o got --config cafe/seat.toml").succeeds();
+        seat.ridgeline(&format!("get /studio/patch -o got --config cafe/seat.toml{via}"))
+            .succeeds();
         assert!(fs::read(path("got")).unwrap() == patch);
         fs::remove_file(path("got")).unwrap();
     };
     fs::write(path("cert.pem"), "").unwrap();
-    get_with("");
-    get_with("caches = ['192.0.2.1:7500']");
+    get_with("", "");
+    get_with("caches = ['192.0.2.1:7500']", "");
+    get_with("find_caches = true", " --via tcp");
     assert_eq!(asks(), 0.0);
     eventually("the cache is found", || {
-        get_with("find_caches = true");
+        get_with("find_caches = true", "");
         asks() > 0.0
     });
 }

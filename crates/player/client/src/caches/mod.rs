@@ -21,7 +21,7 @@ use self::trust::{Step, Trust};
 use crate::error::Fault;
 use crate::limits::{CACHE_PATIENCE, CACHE_SEARCH_EVERY, FOUND_CACHES_MAX};
 use crate::link::{Asked, Dialler, EdgeLink, Plan, Tally, Throttle, Transport, Way};
-use crate::{Config, Report};
+use crate::{Config, Report, Via};
 
 #[derive(Debug)]
 pub(crate) struct Caches {
@@ -76,12 +76,17 @@ impl Caches {
 
     /// Whether the settings allow any cache.
     pub fn are_wanted(&self) -> bool {
-        self.config.find_caches || !self.config.caches.is_empty()
+        self.may_search() || !self.config.caches.is_empty()
+    }
+
+    /// A search is a datagram.
+    fn may_search(&self) -> bool {
+        self.config.find_caches && self.config.via != Some(Via::Tcp)
     }
 
     /// Looks on the local network, if that is wanted and due and no cache is in use.
     pub async fn search(&self) {
-        if !self.config.find_caches {
+        if !self.may_search() {
             return;
         }
         let mut next_search = self.next_search.lock().await;
@@ -115,7 +120,7 @@ impl Caches {
                 Step::PassOver => {}
             }
         }
-        if self.config.find_caches && self.next_search.try_lock().is_ok_and(|next| now >= *next) {
+        if self.may_search() && self.next_search.try_lock().is_ok_and(|next| now >= *next) {
             let caches = self.clone();
             tokio::spawn(async move { caches.search().await });
         }
