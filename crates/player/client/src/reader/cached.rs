@@ -64,7 +64,10 @@ impl Reader {
         let line_rate = self.file.shared.config.line_rate;
         let is_edge_slow_too = probe.as_ref().is_some_and(|probe| !probe.has_ended());
         let more = if is_edge_slow_too { Duration::ZERO } else { REVIEW_EVERY };
-        if wait.is_too_long(awaited.end, more, link.traffic(now).received, line_rate) {
+        let traffic = link.traffic(now);
+        // Runs are answered in order, so nothing counts that is sent while the first is withheld.
+        let received = if traffic.stalled < CACHE_PATIENCE { traffic.received } else { 0 };
+        if wait.is_too_long(awaited.end, more, received, line_rate) {
             self.leave_cache(Fault::Slow);
         } else if !wait.is_long() {
             *probe = None;

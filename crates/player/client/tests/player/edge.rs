@@ -44,6 +44,9 @@ pub struct State {
     pub pause: Duration,
     /// Bytes to slip in before the next segment. With none, the connection is cut there.
     pub inject: Option<Vec<u8>>,
+    /// The connection that is next to send a segment falls silent for good, as when the player's
+    /// address changes.
+    pub loses_path: bool,
     /// The credential of each connection so far.
     pub hellos: Vec<Bytes>,
     pub cancels: usize,
@@ -304,6 +307,9 @@ impl Relay {
     ) -> io::Result<()> {
         while self.state.lock().frozen {
             sleep(Duration::from_millis(10)).await;
+        }
+        if header.kind == Kind::Data && std::mem::take(&mut self.state.lock().loses_path) {
+            return std::future::pending().await;
         }
         let (pause, injected) = match (header.kind, &mut *self.state.lock()) {
             (Kind::Data, state) => (state.pause, state.inject.take()),

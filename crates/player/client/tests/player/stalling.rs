@@ -1,6 +1,6 @@
 //! An edge that keeps answering, and never with anything that brings the download nearer its end.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ridgeline_client::{Client, Error};
 use ridgeline_proof::codec;
@@ -81,4 +81,35 @@ async fn content_that_cannot_be_checked_does_not_put_off_the_time_out_for_long()
     let client = Client::new(config).unwrap();
     let outcome = timeout(Duration::from_secs(10), fetch(&client, &name)).await;
     assert!(matches!(outcome, Ok(Err(Error::Unavailable { .. }))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_cache_that_withholds_one_run_and_sends_the_others_is_left() {
+    let overlay = Overlay::default();
+    let [edge, cache] = ["a", "cache"].map(|id| TestEdge::start(&overlay, id));
+    let (name, bytes) = overlay.publish("/studio/f", 16 << 20);
+    cache.behave(|overlay, ask| match ask {
+        Ask::Run { span, .. } if span.run() == 0 => None,
+        _ => honestly(overlay, ask),
+    });
+    // That is fast enough for a cache, and makes the other runs outlast the time-out.
+    cache.state().pause = Duration::from_millis(25);
+    let mut config = config(&[&edge]);
+    config.caches = vec![cache.edge.udp.to_string().parse().unwrap()];
+    assert!(fetch(&Client::new(config).unwrap(), &name).await.unwrap() == bytes);
+    assert!(cache.take_segments().contains(&0));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a dead connection is replaced late")]
+async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    let file = client(&[&edge]).open(&name).await.unwrap();
+    edge.state().loses_path = true;
+    let began = Instant::now();
+    assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), bytes);
+    let taken = began.elapsed();
+    assert!(taken.as_secs() < 1, "known issue: a dead connection is replaced late: {taken:?}");
 }
