@@ -1,12 +1,14 @@
 //! `ridgeline cache`, and the launchers that use one.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
+use ridgeline_proof::Name;
 use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
-use ridgeline_wire::Refusal;
+use ridgeline_wire::{Ask, Refusal, Span};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
@@ -256,6 +258,25 @@ fn no_launcher_gets_a_retired_name_from_a_cache_and_the_cache_erases_it() {
 }
 
 #[test]
+fn a_cache_that_meets_a_retire_in_a_fetch_erases_the_name() {
+    let (overlay, _) = start(1);
+    let name: Name = "/studio/long".parse().unwrap();
+    overlay.publish(name.as_str(), &noise(2, 12 << 20));
+    let cache = Cache::start(&overlay);
+    let ask = |segments| {
+        let ask = Ask::Run { name: name.id(), span: Span::starting(segments) };
+        RawLink::open([127, 0, 0, 1], cache.address, b"").ask(ask)
+    };
+    eventually("it has stored a run", || ask(0..64).is_ok() && cache.stored_bytes() >= 1 << 20);
+    overlay.line("retire /studio/long").succeeds();
+    for edge in ["edge-0", "edge-1"] {
+        eventually("the edge knows", || overlay.curl(edge, name.as_str(), &["-I"]).0 == 404);
+    }
+    eventually("the cache is told", || ask(704..705) == Err(Refusal::NotFound));
+    eventually("it is erased", || cache.stored_bytes() < 100_000);
+}
+
+#[test]
 fn a_cache_follows_a_name_to_its_new_key() {
     let (overlay, patch) = start(3_000_000);
     let cache = Cache::start(&overlay);
@@ -298,6 +319,31 @@ fn an_address_that_goes_on_past_its_ration_takes_no_room_from_others() {
     eventually("the cache refuses some", || cache.metric("cache_rationed") > 0);
     assert!(cache.ask(PATCH).unwrap() == patch);
     assert_eq!(cache.metric("cache_lookups"), 17);
+}
+
+#[test]
+fn an_address_past_its_ration_still_gets_the_names_that_the_cache_knows() {
+    let (overlay, patch) = start(10_000);
+    let cache = Cache::start(&overlay);
+    fill(&overlay, &cache, &patch);
+    for number in 0..16 {
+        assert_eq!(cache.ask(&format!("/studio/false-{number}")), Err(Refusal::NotFound));
+    }
+    // Any change of the catalogue makes what the cache knows age.
+    overlay.publish("/studio/other", b"other");
+    std::thread::sleep(LEASE);
+    assert_eq!(cache.ask("/studio/other"), Err(Refusal::Busy));
+    assert!(cache.ask(PATCH).unwrap() == patch);
+}
+
+#[test]
+fn a_cache_closes_only_its_own_part_of_a_shared_folder() {
+    let (overlay, _) = start(1);
+    fs::create_dir(overlay.path("kept")).unwrap();
+    fs::set_permissions(overlay.path("kept"), fs::Permissions::from_mode(0o755)).unwrap();
+    let _cache = Cache::start(&overlay);
+    let for_others = |path| overlay.path(path).metadata().unwrap().permissions().mode() & 0o007;
+    assert_eq!(["kept", "kept/cache"].map(for_others), [0o005, 0]);
 }
 
 #[test]

@@ -35,9 +35,11 @@ fn recently() -> Time {
     lease_clock().checked_sub(RENEW_AFTER).unwrap_or(Time::ZERO)
 }
 
-/// A bulletin that is a few seconds old at most.
+/// A bulletin that is a few seconds old at most. Any new edges that it shows are learned in the background.
 pub async fn bulletin(client: &Client) -> Result<Arc<Confirmed>, Error> {
-    Effort::new(&client.0).bulletin(recently()).await
+    let bulletin = Effort::new(&client.0).bulletin(recently()).await?;
+    client.0.learn_edges();
+    Ok(bulletin)
 }
 
 /// A key's standing under such a bulletin.

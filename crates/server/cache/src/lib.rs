@@ -19,7 +19,6 @@ mod source;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 pub use ipnet::IpNet;
@@ -43,6 +42,9 @@ use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::names::Names;
 use crate::source::Source;
+
+/// Where the relay keeps content, within [`Settings::dir`].
+const STORE: &str = "cache";
 
 /// What a cache's owner chooses.
 #[derive(Clone, Debug)]
@@ -78,7 +80,7 @@ impl Cache {
         let anchor = config.anchor;
         let client = Client::new(config.clone())?;
         let id: Label = "cache".parse()?;
-        let folder = DataDir::claim(&settings.dir, &anchor, &id, Duration::ZERO)?;
+        let folder = DataDir::claim_part(&settings.dir, STORE, &anchor, &id)?;
 
         let mut registry = Registry::with_prefix("ridgeline");
         let metrics = Metrics::register(registry.sub_registry_with_prefix("cache"));

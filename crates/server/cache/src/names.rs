@@ -108,23 +108,24 @@ impl Names {
         Some((known, age))
     }
 
-    /// Whether `asker` has lately asked for as many false names as it may.
-    pub fn has_used_up_ration(&self, asker: IpAddr) -> bool {
-        self.askers.get(&asker).is_some_and(|ration| ration.is_used_up())
+    /// Whether the name is unknown, and `asker` has lately asked for as many false ones as it may.
+    pub fn is_past_ration(&self, asker: IpAddr, name: NameId) -> bool {
+        !self.known.contains_key(&name)
+            && self.askers.get(&asker).is_some_and(|ration| ration.is_used_up())
     }
 
-    /// Asks edges about a name that `asker` wants, within its ration.
+    /// Asks edges about a name that `asker` wants. Only unknown names are rationed.
     pub async fn find_for(&self, asker: IpAddr, name: NameId) -> Found {
+        if self.known.contains_key(&name) {
+            return self.confirm(name).await;
+        }
         let new = || Ok::<_, Refusal>(Ration::new(NAMES_PER_ASKER));
         let ration = self.askers.get_or_insert_with(&asker, new)?;
-        let was_known = self.known.get(&name);
         let lookup = async {
-            match (self.known.get(&name), &was_known) {
+            match self.known.get(&name) {
                 // It was found while this ask waited for its turn.
-                (Some(known), None) => Ok(known),
-                // Other askers' false names do not keep a true one from being confirmed.
-                (_, Some(_)) => self.confirm(name).await,
-                (None, None) => {
+                Some(known) => Ok(known),
+                None => {
                     self.once(name, self.all_askers.spend_on(self.ask(name, Search::Quick))).await
                 }
             }

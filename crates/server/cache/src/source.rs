@@ -131,6 +131,9 @@ impl Upstream for Source {
         let file = file.clone();
         self.runtime.spawn(async move {
             if let Err(why) = source.read(&file, indexes, &sender).await {
+                if matches!(why, Refusal::NotFound | Refusal::Revoked) {
+                    source.note_disputed(file.name_id());
+                }
                 let _ = sender.send(Err(why)).await;
             }
         });
@@ -177,7 +180,7 @@ impl Directory for Source {
         }
         // Asks that can only wait in vain would leave other askers no place.
         let place = self.waiting.clone().try_acquire_owned().ok();
-        let Some(place) = place.filter(|_| !self.names.has_used_up_ration(asker)) else {
+        let Some(place) = place.filter(|_| !self.names.is_past_ration(asker, name)) else {
             self.metrics.rationed.inc();
             return Err(Refusal::Busy).into();
         };

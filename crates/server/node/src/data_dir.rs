@@ -1,7 +1,7 @@
 //! Keeps a data folder to one node, and to one process at a time.
 
 use std::fs::{self, File, Permissions, TryLockError};
-use std::io::{self, Read};
+use std::io::Read;
 use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -41,6 +41,21 @@ impl DataDir {
     /// vote twice with it, and an origin would count one disk as two. It waits for `patience` for
     /// another process to let go.
     pub fn claim(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
+        let claim = Self::lock(path, anchor, id, patience)?;
+        close_to_others(path);
+        Ok(claim)
+    }
+
+    /// The same for a folder that may hold other users' files. Only `part` of it is closed to them.
+    pub fn claim_part(path: &Path, part: &str, anchor: &PublicKey, id: &Label) -> Result<Self> {
+        let claim = Self::lock(path, anchor, id, Duration::ZERO)?;
+        let part = path.join(part);
+        fs::create_dir_all(&part).with_context(|| format!("cannot make {}", part.display()))?;
+        close_to_others(&part);
+        Ok(claim)
+    }
+
+    fn lock(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
         let (mut lock, deadline) = (open_private(path, OWNER)?, Instant::now() + patience);
         while let Err(refusal) = lock.try_lock() {
@@ -61,9 +76,6 @@ impl DataDir {
         }
         if !is_copy_ours {
             let _ = fs::write(path.join(OWNER_COPY), ours);
-        }
-        if let Err(error) = close_to_others(path) {
-            tracing::warn!("any user may be able to lock the files in {folder}: {error}");
         }
         Ok(Self { _lock: lock })
     }
@@ -91,10 +103,13 @@ fn check_line(folder: &Path, found: &[u8], ours: &str) -> Result<bool> {
 }
 
 /// Whoever could read a database in the folder could lock it, and so keep the node from starting.
-fn close_to_others(folder: &Path) -> io::Result<()> {
-    match folder.metadata()?.permissions().mode() {
+fn close_to_others(folder: &Path) {
+    let close = || match folder.metadata()?.permissions().mode() {
         mode if mode & 0o007 == 0 => Ok(()),
         mode => fs::set_permissions(folder, Permissions::from_mode(mode & !0o007)),
+    };
+    if let Err(error) = close() {
+        tracing::warn!("any user may be able to lock the files in {}: {error}", folder.display());
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ridgeline_client::{Client, Config};
+use ridgeline_client::{Client, Config, mirror};
 use ridgeline_config::EdgeList;
 use ridgeline_config::file::{Access, write_toml};
 use ridgeline_proof::testing::{member, operator};
@@ -205,4 +205,15 @@ async fn a_region_that_the_shipped_list_lacks_is_used_once_it_is_learned() {
     let (name, bytes) = launcher.overlay.publish("/studio/later", 100_000);
     assert!(fetch(&client, &name).await.unwrap() == bytes);
     assert!(!second.take_segments().is_empty() && first.take_segments().is_empty());
+}
+
+#[tokio::test]
+async fn an_idle_cache_learns_the_edges_as_it_renews_its_lease() {
+    let launcher = Launcher::new();
+    let first = launcher.add_edge("a");
+    launcher.ship(&[&first], "");
+    let _second = launcher.add_edge("b");
+    let client = Client::new(launcher.load()).unwrap();
+    mirror::bulletin(&client).await.unwrap();
+    launcher.comes_to_know(&["a", "b"]).await;
 }
