@@ -1,17 +1,17 @@
 //! `ridgeline registry`.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result, bail, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_config::file::{self, Access};
 use ridgeline_durable::if_present;
 #[cfg(unix)]
 use ridgeline_node::NodeFile;
 use ridgeline_overlay::{ERA_MAX, Operator};
-use ridgeline_proof::{EraPermit, EraRequest};
+use ridgeline_proof::{EraPermit, EraRequest, Hash};
 #[cfg(unix)]
 use ridgeline_registry::recovery::{self, Summary};
 use serde_json::json;
@@ -208,12 +208,31 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     context.block_on(async { client.backup(&mut file).await.map_err(failed) })?;
     let bytes = file.as_file().metadata()?.len();
+    if lacks_usage(file.as_file_mut())? {
+        let beside = PathBuf::from([path.as_os_str(), ".without-usage".as_ref()].join("".as_ref()));
+        ensure!(is_replaceable(&beside)?, "{} exists, and is no backup", beside.display());
+        ridgeline_durable::replace(&beside, file)?;
+        bail!(
+            "the leader cannot read the figures of `usage`, and its log says why. All else is in {}, \
+             which can be restored",
+            beside.display()
+        );
+    }
     ridgeline_durable::replace(path, file)?;
     let path = path.to_string_lossy();
     Ok(Report::new(
         format!("{path}: {}", DecimalBytes(bytes)),
         json!({"path": path, "bytes": bytes}),
     ))
+}
+
+/// Whether a backup ends with the frame that holds no page of figures: its length, checksum and body.
+fn lacks_usage(backup: &mut File) -> io::Result<bool> {
+    let empty_frame = [&1_u64.to_le_bytes()[..], &Hash::of(&[0]).0, &[0]].concat();
+    let mut end = Vec::new();
+    backup.seek(SeekFrom::End(-(empty_frame.len() as i64)))?;
+    backup.read_to_end(&mut end)?;
+    Ok(end == empty_frame)
 }
 
 /// Whether there is nothing at `path` to lose but an earlier backup, of any version.

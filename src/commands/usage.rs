@@ -58,6 +58,36 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     Ok(Report::new(text, json!({"publishers": publishers})))
 }
 
+/// One replica's sums, since the time that was asked for and in all.
+struct Figures {
+    lately: Vec<Total>,
+    ever: Vec<Total>,
+}
+
+impl Figures {
+    /// Those of `lately` that the replica has dated rightly. If its clock was ahead, it has more there than
+    /// most replicas leave room for: all that any has counted, less what they know to be older.
+    fn credible(&self, all: &[Self]) -> impl Iterator<Item = &Total> {
+        let mut misdated = Vec::new();
+        for own in self.lately.iter().filter(|total| total.name.is_none()) {
+            let bytes = |totals: &[Total]| {
+                let is_same = |it: &&Total| it.name.is_none() && it.publisher == own.publisher;
+                totals.iter().find(is_same).map_or(0, |total| total.bytes)
+            };
+            let older =
+                |figures: &Self| bytes(&figures.ever).saturating_sub(bytes(&figures.lately));
+            let most = all.iter().map(|other| bytes(&other.ever)).max().unwrap_or(0);
+            let objectors = all
+                .iter()
+                .filter(|other| own.bytes > bytes(&other.lately).max(most - older(other)));
+            if objectors.count() > all.len() / 2 {
+                misdated.push(own.publisher.clone());
+            }
+        }
+        self.lately.iter().filter(move |total| !misdated.contains(&total.publisher))
+    }
+}
+
 /// Asks every replica, and takes the most of each figure, since any may have missed some reports.
 async fn read(context: &Context, only: Option<Label>, since: u64) -> Result<Vec<Total>> {
     let (client, tables) = registry::connect(context.config()?, only.clone()).await?;
@@ -71,7 +101,10 @@ async fn read(context: &Context, only: Option<Label>, since: u64) -> Result<Vec<
     let replicas = tables.serving_as(Role::Registry).filter_map(|it| it.addresses.publish);
     let ask = async |address| {
         let one = RegistryClient::new(client.identity().clone(), vec![address]);
-        one.with_patience(TOTALS_PATIENCE).served(only.clone(), since).await
+        let one = one.with_patience(TOTALS_PATIENCE);
+        let lately = one.served(only.clone(), since).await?;
+        let ever = if since == 0 { lately.clone() } else { one.served(only.clone(), 0).await? };
+        Ok(Figures { lately, ever })
     };
     let (answers, failures): (Vec<_>, Vec<_>) =
         join_all(replicas.map(ask)).await.into_iter().partition(Result::is_ok);
@@ -81,7 +114,8 @@ async fn read(context: &Context, only: Option<Label>, since: u64) -> Result<Vec<
     }
     failures.for_each(|error| tracing::warn!("one replica's figures are left out: {error}"));
     let mut most = BTreeMap::new();
-    for total in answers.into_iter().flatten().flatten() {
+    let answers = Vec::from_iter(answers.into_iter().flatten());
+    for total in answers.iter().flat_map(|figures| figures.credible(&answers)).cloned() {
         let known =
             most.entry((total.publisher.clone(), total.name.clone())).or_insert(total.clone());
         if total.bytes > known.bytes {
@@ -91,4 +125,27 @@ async fn read(context: &Context, only: Option<Label>, since: u64) -> Result<Vec<
     let mut totals: Vec<_> = most.into_values().collect();
     totals.sort_by_key(|total| std::cmp::Reverse(total.bytes));
     Ok(totals)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_clock_is_outvoted_and_missed_reports_outvote_nobody() {
+        let totals = |bytes| {
+            vec![Total { publisher: "studio".parse().unwrap(), name: None, bytes, downloads: 0.0 }]
+        };
+        for (replicas, expected) in [
+            ([(0, 5), (0, 5), (5, 5)], 0),
+            ([(1, 5), (2, 6), (6, 6)], 2),
+            ([(0, 3), (0, 0), (2, 5)], 2),
+            ([(5, 5), (5, 5), (0, 5)], 5),
+        ] {
+            let all = replicas
+                .map(|(lately, ever)| Figures { lately: totals(lately), ever: totals(ever) });
+            let credible = all.iter().flat_map(|figures| figures.credible(&all));
+            assert_eq!(credible.map(|total| total.bytes).max(), Some(expected), "{replicas:?}");
+        }
+    }
 }

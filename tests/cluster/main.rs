@@ -38,5 +38,6 @@ mod stolen_replicas;
 mod succession;
 mod undo;
 mod usage;
+mod usage_outages;
 mod watching;
 mod withdrawal;

@@ -226,6 +226,7 @@ impl Follower {
         self.0.folder.leaving.cancel();
         saved::save(&self.0);
         self.0.folder.leave();
+        crate::served::backlog::forget(&self.0);
     }
 
     /// Stops following and syncs the catalogue. Blocks until that is done.

@@ -240,6 +240,10 @@ pub const REPORT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The time that one report to a replica may cover. The replica files all of it under its start.
 pub const REPORT_SPAN_MAX: Duration = Duration::from_secs(30);
 
+/// The earlier runs of a core whose reports it keeps. Replicas remember eight, and would count one
+/// that they had forgotten again.
+pub(crate) const EARLIER_RUNS_MAX: usize = 7;
+
 /// How far a replica can be set back and miss nothing. A core merges older batches of what was served.
 pub const BATCHES_AGE_MAX: Duration = Duration::from_mins(10);
 

@@ -2,7 +2,9 @@
 //!
 //! Figures thus leave an edge within a second, and outlive it.
 
+pub(crate) mod backlog;
 mod history;
+mod runs;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -18,7 +20,7 @@ use ridgeline_wire::served::{Amount, DOWNLOAD_PARTS, FileCount, Item, Report, Se
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::history::History;
+use self::runs::Runs;
 use crate::CatalogueCopy;
 use crate::follower::Shared;
 use crate::limits::{COUNTED_FILES_MAX, REPORT_EVERY, REPORT_RETRY_PAUSE, REPORT_STALL_MAX};
@@ -31,7 +33,11 @@ pub(crate) struct Unreported {
     /// An edge's, for whichever core is its parent.
     tally: Mutex<Tally>,
     /// A core's, for every replica.
-    history: Mutex<History>,
+    runs: Mutex<Runs>,
+    /// How the last report to each has fared.
+    was_answered: Mutex<HashMap<Receiver, bool>>,
+    /// Its lock is held across a sync.
+    file: Mutex<backlog::OwnFile>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -57,19 +63,43 @@ impl Unreported {
 
     fn receivers(&self) -> Vec<Receiver> {
         let parent = self.has_news_for(Receiver::Parent).then_some(Receiver::Parent);
-        self.history.lock().replicas().map(Receiver::Replica).chain(parent).collect()
+        self.runs.lock().replicas().into_iter().map(Receiver::Replica).chain(parent).collect()
     }
 
     fn has_news_for(&self, to: Receiver) -> bool {
         match to {
             Receiver::Parent => self.tally.lock().rows().len() > 0,
-            Receiver::Replica(address) => self.history.lock().has_news_for(address),
+            Receiver::Replica(address) => self.runs.lock().has_news_for(address),
         }
     }
 }
 
 /// Reports for as long as the node runs.
 pub(crate) async fn report(shared: &Arc<Shared>) {
+    tokio::join!(biased; start_senders(shared), keep_backlog(shared));
+}
+
+/// Has a file of what is unreported from when every report fails until one is answered.
+async fn keep_backlog(shared: &Arc<Shared>) {
+    let work = |shared: &Shared| {
+        let unreported = &shared.unreported;
+        let mut last_reports = unreported.was_answered.lock().clone();
+        last_reports.retain(|to, _| *to == Receiver::Parent || unreported.receivers().contains(to));
+        if last_reports.values().any(|was_answered| *was_answered) {
+            backlog::forget(shared);
+        } else if !last_reports.is_empty() {
+            backlog::save(shared);
+        }
+        backlog::take_over(shared);
+    };
+    loop {
+        let shared = shared.clone();
+        blocking(move || shared.folder.write(|| work(&shared))).await;
+        sleep(2 * REPORT_EVERY).await;
+    }
+}
+
+async fn start_senders(shared: &Arc<Shared>) {
     let (mut tasks, mut running) = (JoinSet::new(), HashMap::new());
     loop {
         sleep(REPORT_EVERY).await;
@@ -93,6 +123,7 @@ pub(crate) async fn finish(shared: &Arc<Shared>) {
         });
     }
     let _ = timeout(2 * REPORT_EVERY, tasks.join_all()).await;
+    backlog::save(shared);
 }
 
 /// A core's side of an edge's link. `turn` checks that the edge may send another report. All the
@@ -121,7 +152,7 @@ fn pass_on(shared: &Shared, Report(mut rows): Report) -> Result<(), LinkError> {
     let replicas =
         Vec::from_iter(replicas.map(|it| it.addresses.control_for(&shared.me.addresses)));
     if !rows.is_empty() {
-        shared.unreported.history.lock().add(Instant::now(), rows, &replicas);
+        shared.unreported.runs.lock().add(Instant::now(), rows, &replicas);
     }
     Ok(())
 }
@@ -141,7 +172,7 @@ async fn keep_sending(shared: Arc<Shared>, to: Receiver) {
     }
 }
 
-async fn send(shared: &Shared, to: Receiver, kept: &mut Option<(SocketAddr, Link)>) -> bool {
+async fn send(shared: &Arc<Shared>, to: Receiver, kept: &mut Option<(SocketAddr, Link)>) -> bool {
     let address = match to {
         Receiver::Parent => shared.upstream.route().current(),
         Receiver::Replica(address) => Some(address),
@@ -152,18 +183,25 @@ async fn send(shared: &Shared, to: Receiver, kept: &mut Option<(SocketAddr, Link
             Some((old, link)) if old == address => link,
             _ => dial(&shared.identity, address, Purpose::Served).await?,
         };
-        send_on(&mut link, &shared.unreported, to).await.map(|()| link)
+        send_on(&mut link, shared, to).await.map(|()| link)
     };
     *kept = call.await.ok().map(|link| (address, link));
+    shared.unreported.was_answered.lock().insert(to, kept.is_some());
     kept.is_some()
 }
 
-async fn send_on(link: &mut Link, from: &Unreported, to: Receiver) -> Result<(), LinkError> {
+async fn send_on(link: &mut Link, shared: &Arc<Shared>, to: Receiver) -> Result<(), LinkError> {
+    let from = &shared.unreported;
     let (meter, now) = (link.meter(), Instant::now());
     let stall = patience(2 * REPORT_STALL_MAX, link.round_trip());
     match to {
         Receiver::Parent => {
             let rows = from.tally.lock().take();
+            if from.file.try_lock().is_none_or(|file| file.is_some()) {
+                let shared = shared.clone();
+                // A disk that hangs must not stop reports.
+                let _ = timeout(REPORT_EVERY, blocking(move || backlog::forget(&shared))).await;
+            }
             let sent = meter.while_moving(stall, link.call(&rows)).await;
             // A core that is only frozen will still read the report, so no other may be told it.
             if sent.as_ref().is_err_and(|error| !matches!(error, LinkError::TimedOut)) {
@@ -172,9 +210,9 @@ async fn send_on(link: &mut Link, from: &Unreported, to: Receiver) -> Result<(),
             sent
         }
         Receiver::Replica(replica) => {
-            let report = from.history.lock().report(now, replica).ok_or(LinkError::Closed)?;
+            let report = from.runs.lock().report(now, replica).ok_or(LinkError::Closed)?;
             let counted = meter.while_moving(stall, link.call(&report)).await?;
-            from.history.lock().answered(replica, counted);
+            from.runs.lock().answered(replica, report.1.run, counted);
             Ok(())
         }
     }

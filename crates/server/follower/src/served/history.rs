@@ -6,9 +6,11 @@
 use std::collections::{HashMap, VecDeque};
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::time::Duration;
 
 use ridgeline_proof::random_bytes;
 use ridgeline_wire::served::{Served, Stretch, Tally};
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::limits::{BATCHES_AGE_MAX, BATCHES_ROWS_MAX, REPORT_SPAN_MAX};
@@ -30,7 +32,7 @@ struct Batch {
     tally: Tally,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Cursor {
     /// What the replica last said that it has counted up to.
     counted: u64,
@@ -40,17 +42,57 @@ struct Cursor {
     offered: Option<u64>,
 }
 
+/// A [`History`] in a file.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredHistory {
+    run: u64,
+    /// The numbers, the age and the rows of each.
+    batches: Vec<(Range<u64>, Duration, Vec<Served>)>,
+    replicas: HashMap<SocketAddr, Cursor>,
+}
+
+impl StoredHistory {
+    pub(super) fn load(self, now: Instant, since_stored: Duration) -> History {
+        let mut batches = VecDeque::new();
+        for (numbers, age, rows) in self.batches {
+            let began = now.checked_sub(age.saturating_add(since_stored)).unwrap_or(now);
+            let mut tally = Tally::default();
+            tally.extend(rows);
+            batches.push_back(Batch { numbers, began, tally });
+        }
+        History { run: self.run, batches, is_open: false, replicas: self.replicas }
+    }
+}
+
 impl History {
     pub(super) fn replicas(&self) -> impl Iterator<Item = SocketAddr> {
         self.replicas.keys().copied()
     }
 
-    /// Takes rows that each of `replicas` must count.
-    pub(super) fn add(&mut self, now: Instant, rows: Vec<Served>, replicas: &[SocketAddr]) {
+    pub(super) fn run(&self) -> u64 {
+        self.run
+    }
+
+    pub(super) fn has_news(&self) -> bool {
+        self.replicas().any(|replica| self.has_news_for(replica))
+    }
+
+    pub(super) fn store(&self, now: Instant) -> StoredHistory {
+        let store = |it: &Batch| (it.numbers.clone(), now - it.began, it.tally.rows().collect());
+        let batches = self.batches.iter().map(store).collect();
+        StoredHistory { run: self.run, batches, replicas: self.replicas.clone() }
+    }
+
+    pub(super) fn set_replicas(&mut self, replicas: &[SocketAddr]) {
         self.replicas.retain(|address, _| replicas.contains(address));
         for &address in replicas {
             self.replicas.entry(address).or_default();
         }
+    }
+
+    /// Takes rows that each of `replicas` must count.
+    pub(super) fn add(&mut self, now: Instant, rows: Vec<Served>, replicas: &[SocketAddr]) {
+        self.set_replicas(replicas);
         if self.batches.is_empty() {
             self.run = u64::from_le_bytes(random_bytes());
         }
