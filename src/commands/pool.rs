@@ -10,8 +10,8 @@ use crate::context::Context;
 use crate::exit::Exit;
 
 /// How long `--remove-group` waits for the copying to end.
-const COPY_PATIENCE: Duration = Duration::from_secs(10);
-const COPY_PAUSE: Duration = Duration::from_millis(250);
+pub(super) const COPY_PATIENCE: Duration = Duration::from_secs(10);
+pub(super) const COPY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct PoolArgs {

@@ -7,11 +7,13 @@ use indicatif::DecimalBytes;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
 use ridgeline_proof::{Era, Label, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
-use ridgeline_registry_client::{Error, RegistryClient};
+use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use ridgeline_retiring::Redo;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use self::accord::Accord;
+use super::pool::{COPY_PATIENCE, COPY_PAUSE};
 use super::{paywall, retire};
 use crate::context::Context;
 use crate::exit::Exit;
@@ -67,14 +69,20 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
 
     let mut refusals = Vec::new();
     let mut deleted = Vec::new();
+    let mut removals = Vec::new();
     for account in accounts.iter().filter(|_| !args.dry_run) {
         tracing::info!("signing: {}", describe_account(account).trim_end());
         // The backup may have deltas that were deleted when a folder became paid.
-        match paywall::set_deleting_deltas(operator, root, account).await {
+        let drained = without_new_removals(account, &tables);
+        match paywall::set_deleting_deltas(operator, root, &drained).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
             outcome => deleted.extend(outcome.map_err(failed)?),
         }
+        if drained != *account {
+            removals.push(Publisher { serial: account.serial + 1, ..account.clone() });
+        }
     }
+    let withdrawn = Vec::from_iter(lost.iter().flat_map(|lost| &lost.withdrawn).cloned());
     let mut redo = Redo::default();
     let mut text = if args.discard {
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
@@ -88,6 +96,14 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
             None => String::new(),
         }
     };
+    // Only now, since no heir can copy what had been deleted.
+    for account in removals {
+        match remove_groups(operator, root, &account).await {
+            Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
+            outcome => outcome.map_err(failed)?,
+        }
+    }
+    text += &excerpt("Do not publish these again, since they had been withdrawn:", &withdrawn);
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
@@ -109,10 +125,40 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
         "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
-        "deleted": redo.delete, "doubts": doubts,
+        "deleted": redo.delete, "doubts": doubts, "withdrawn": withdrawn,
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
+}
+
+/// A group that had been removed may have been given new names since the restore, so it is drained first.
+fn without_new_removals(account: &Publisher, tables: &Tables) -> Publisher {
+    let mut drained = account.clone();
+    if let Some(present) = tables.publishers.get(&account.name) {
+        for handover in &mut drained.pool.handovers {
+            handover.is_done = present.pool.is_removed(&handover.from);
+        }
+    }
+    drained
+}
+
+/// Gives the heirs a while to copy.
+async fn remove_groups(
+    operator: &RegistryClient,
+    root: &SecretKey,
+    account: &Publisher,
+) -> Result<(), Error> {
+    let began = Instant::now();
+    loop {
+        match operator.set_publisher(root.sign(account)).await {
+            Err(Error::Refused(Refusal::GroupNotCopied { .. }))
+                if began.elapsed() < COPY_PATIENCE =>
+            {
+                sleep(COPY_PAUSE).await;
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn accounts_to_redo(

@@ -205,6 +205,48 @@ fn a_folder_from_a_backup_takes_no_seat_from_a_replica_that_it_lacks() {
     assert_eq!(offered_seats(&overlay), ["registry-0"]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: the new era leaves out a replica")]
+fn a_folder_from_a_backup_begins_no_era_without_a_replica_that_it_lacks() {
+    let mut overlay = start(2, 1);
+    let folder = FolderBackup::take(&overlay);
+    overlay.line("registry backup backup").succeeds();
+    overlay.add_node("registry-2", "--role registry --region region-0");
+    wait_for_voters(&overlay, 3.0);
+    folder.put_back(&overlay);
+    ["registry-0", "registry-1"].iter().for_each(|id| overlay.wipe(id));
+    let restore = overlay.line("registry restore backup cluster/nodes/registry-0/node.toml");
+    assert!(restore.code != 0, "known issue: the new era leaves out a replica");
+}
+
+#[test]
+fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
+    let mut overlay = start(1, 1);
+    let folder = FolderBackup::take(&overlay);
+    overlay.line("registry backup backup").succeeds();
+    overlay.add_node("origin-1", "--role origin --region region-0 --group main");
+    overlay.publish("/studio/a", b"a");
+    let entries = || overlay.metrics("origin-0").unwrap().sum("origin_whole_entries");
+    eventually("the first origin has heard", || entries() > 0.0);
+    folder.put_back(&overlay);
+    overlay.restore_registry();
+    assert!(overlay.line("registry redo").fails_with(1).contains("no record of origin-1"));
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+#[should_panic(expected = "known issue: status does not mention the missing seats")]
+fn status_shows_an_upgraded_overlay_that_still_lacks_seats() {
+    let level = |switch| ridgeline_overlay::local::Tweak::env("edge-0", "RIDGELINE_LAB", switch);
+    let mut overlay = Overlay::start_with(|plan| plan.tweaks.push(level("previous-level")));
+    overlay.tweak(&level("")).unwrap();
+    overlay.revive("edge-0");
+    assert_eq!(seats_in(&overlay, "cluster/seats.toml"), None);
+    let status = overlay.command().arg("status").output().unwrap();
+    let is_told = String::from_utf8_lossy(&status.stdout).contains("overlay seat");
+    assert!(is_told, "known issue: status does not mention the missing seats");
+}
+
 /// Its expulsion names a key that nobody has, and its successor needs its vote.
 #[test]
 fn a_folder_from_a_backup_expels_a_leader_that_it_lacks() {

@@ -243,6 +243,21 @@ fn a_next_process_that_hangs_is_ended_and_the_node_serves_on() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a successor that spins is waited for")]
+fn a_next_process_that_spins_is_ended() {
+    const SPIN: &str = r#"use Socket; socket(S, AF_UNIX, SOCK_STREAM, 0);
+        connect(S, pack_sockaddr_un("\0$ARGV[0]")) or die; syswrite(S, "\0" x 8);
+        while (1) { $until = (times)[0] + 0.1; 1 while (times)[0] < $until; sleep 1 }"#;
+    let (overlay, _supervisor, _) = lone_edge(b"large");
+    let door = std::fs::read_to_string(overlay.node("edge-0").unwrap().data_dir.join("door"));
+    let mut next =
+        Supervisor(Command::new("perl").args(["-e", SPIN, &door.unwrap()]).spawn().unwrap());
+    std::thread::sleep(ridgeline_node::TAKE_OVER_TIME_MAX + Duration::from_secs(10));
+    let has_ended = next.0.try_wait().unwrap().is_some();
+    assert!(has_ended, "known issue: a successor that spins is waited for");
+}
+
+#[test]
 fn a_core_stops_before_its_next_process_starts_and_a_bad_file_restarts_nothing() {
     let mut overlay =
         Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1));

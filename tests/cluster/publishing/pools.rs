@@ -345,3 +345,23 @@ fn a_revived_name_is_kept_by_the_group_that_acknowledged_it() {
     }
     assert!(overlay.get("/studio/game/pack", &[]).unwrap() == noise(1, REPLAY_BYTES));
 }
+
+#[test]
+fn a_redo_removes_no_group_whose_heir_lacks_what_came_after_the_restore() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.remove_group("main");
+    assert_eq!(overlay.settle_groups(1), [0, 1, 0]);
+    overlay.set_full(&B, true);
+    overlay.restore_registry();
+    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
+    overlay.publish_replays([0]);
+    assert!(overlay.line("registry redo").fails_with(1).contains("copied main"));
+
+    overlay.set_full(&B, false);
+    overlay.settle(&B, 2);
+    overlay.line("registry redo").succeeds();
+    overlay.assert_replays([0]);
+}

@@ -32,7 +32,10 @@ use crate::{Mark, Observer, View};
 pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let (shared, observer) = (shared.clone(), observer.clone());
     let mut views = shared.published.watch();
-    let was_lone = shared.rounds.lock().lease.mark().is_some_and(|mark| mark.replicas == 1);
+    let mark = shared.rounds.lock().lease.mark();
+    let was_lone = mark.is_some_and(|mark| mark.replicas == 1);
+    let own_mark = mark.filter(|mark| mark.era == shared.names.era.load(Ordering::Acquire));
+    let mut attested_size = own_mark.map_or(0, |mark| mark.catalogue_size);
     let mut pages = Pages {
         shared,
         observer,
@@ -50,7 +53,8 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         let view = views.borrow_and_update().clone();
         let level = match view {
             Some(view) => {
-                keep_lost(&pages.shared, &view).await;
+                keep_lost(&pages.shared, &view, attested_size).await;
+                attested_size = view.acknowledged.size;
                 pages.step(&view).await
             }
             None => Ok(true),
@@ -68,13 +72,13 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
 
 /// If `view` begins an era on an origin, keeps the state before it. A failure must not stop the origin,
 /// which then has no word on what was lost.
-async fn keep_lost(shared: &Arc<Shared>, view: &View) {
+async fn keep_lost(shared: &Arc<Shared>, view: &View, attested_size: u64) {
     let era = shared.names.era.load(Ordering::Acquire);
     if shared.me.role != Role::Origin || view.bulletin.era == era || view.branch().is_none() {
         return;
     }
     let kept = in_folder(shared, move |shared| {
-        lost::keep(&shared.folder.path, &shared.names.catalogue.current(), era)
+        lost::keep(&shared.folder.path, &shared.names.catalogue.current(), era, attested_size)
     });
     if let Err(error) = kept.await {
         tracing::error!("cannot keep the retires and moves that the registry has lost: {error}");

@@ -35,7 +35,7 @@ pub struct Redo {
 
 impl Redo {
     /// Decides for one publisher. Whatever is in `decided` has been changed since the restore, and so
-    /// is left alone. So is a name that has been published since.
+    /// is left alone. So is a name that has been published since, unless it had been withdrawn.
     fn plan(
         lost: &LostChanges,
         publisher: &Label,
@@ -66,6 +66,10 @@ impl Redo {
                 _ => {}
             }
         }
+        // A job that is run again cannot know that these had been withdrawn.
+        let is_back = |name: &&Name| inventory.get(name).is_some_and(Recorded::is_live);
+        let published_again = lost.withdrawn.iter().filter(is_back);
+        redo.retire.extend(published_again.filter(|name| !decided.contains(name)).cloned());
         let present =
             tables.channels.rows().map(|row| &row.channel).filter(|_| lost.has_all_channels);
         for channel in lost.channels.keys().chain(present) {
@@ -241,7 +245,7 @@ async fn read_names(
     lost: &LostChanges,
 ) -> Result<Inventory, Error> {
     let mut reader = Reader::new(operator);
-    if lost.names.keys().any(|name| name.publisher() == *publisher) {
+    if lost.names.keys().chain(&lost.withdrawn).any(|name| name.publisher() == *publisher) {
         reader.all_of(publisher, u64::MAX).await?;
         let has_doubt = |all: &Inventory, release: &Recorded| {
             lost.names.get(release.name()) == Some(&Fate::Live) && all.has_doubt(release.name())

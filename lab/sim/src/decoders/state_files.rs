@@ -78,6 +78,7 @@ fn lost() -> Vec<Vec<u8>> {
         channels: [(name("/a/stable"), Some(name("/a/1")))].into(),
         has_all_channels: true,
         is_whole: true,
+        withdrawn: [name("/a/3")].into(),
         origins: vec![label("origin-0")],
         acts: vec![Entry::Hold { name: name("/a/2"), by: Act { key: None, unix_seconds: 7 } }],
     };

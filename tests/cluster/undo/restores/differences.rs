@@ -135,3 +135,35 @@ fn key_undo_reverses_what_a_redo_has_made_again_for_a_thief() {
     assert_eq!(overlay.names("--held"), [""; 0]);
     assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/3");
 }
+
+#[test]
+fn a_recovery_before_the_redo_forgets_no_change_of_an_account() {
+    let mut overlay = super::restored_past_a_lower_quota("ls");
+    overlay.kill("registry-0").unwrap();
+    overlay.line("registry recover cluster/nodes/registry-0/node.toml --force").succeeds();
+    overlay.revive("registry-0");
+    super::await_answers(&overlay);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.account()["quota_names"], 2);
+}
+
+#[test]
+fn a_redo_names_what_was_published_and_withdrawn_since_the_backup_and_takes_it_back() {
+    let (overlay, redone) = published_again_after_a_lost_purge();
+    assert_eq!(redone["withdrawn"][0], "/studio/leak");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("/studio"), [""; 0]);
+}
+
+pub(super) fn published_again_after_a_lost_purge() -> (Overlay, serde_json::Value) {
+    let mut overlay = start();
+    fs::write(overlay.path("leak"), "leak").unwrap();
+    for step in ["registry backup backup", "publish leak /studio/leak", "retire /studio/leak --now"]
+    {
+        overlay.line(step).succeeds();
+    }
+    restore_with_origins(&mut overlay, "backup");
+    let redone = overlay.line("registry redo").succeeds();
+    overlay.line("publish leak /studio/leak");
+    (overlay, redone)
+}

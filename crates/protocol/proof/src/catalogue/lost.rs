@@ -1,6 +1,6 @@
 //! The changes that a restore or a recovery of the registry has lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,8 @@ pub struct LostChanges {
     pub origins: Vec<Label>,
     /// Those lost entries that have [an author](act_of) and are still known, oldest first.
     pub acts: Vec<Entry>,
+    /// Names that the restored state lacks, and that had been retired or deleted. A compaction drops the deleted ones.
+    pub withdrawn: BTreeSet<Name>,
 }
 
 /// [`LostChanges`] in the file of version 0.4, which could miss some.
@@ -95,6 +97,7 @@ impl LostChanges {
         self.is_whole
             && !has_moved
             && self.names.is_empty()
+            && self.withdrawn.is_empty()
             && self.forgotten_origins(tables).next().is_none()
     }
 
@@ -122,10 +125,12 @@ impl KnownAccounts {
     pub fn to_redo(&self, tables: &Tables, restored_to: (u64, u64)) -> Vec<Publisher> {
         let redo = |known: &Publisher| {
             let present = tables.publishers.get(&known.name);
-            // A former leader's log may be the longer one, and still lack a change.
-            let has_later_serial = self.as_of.0 == restored_to.0
-                && present.is_none_or(|present| present.serial <= known.serial);
-            mended(present, known).filter(|_| self.as_of > restored_to || has_later_serial)
+            // Sequences alone would not do, since a former leader's log may be longer and still lack a
+            // change. Nor is a later era later in this, unless delivery had resumed in it.
+            let is_outdated = self.as_of.0 == restored_to.0
+                && self.as_of <= restored_to
+                && present.is_some_and(|present| present.serial > known.serial);
+            mended(present, known).filter(|_| !is_outdated)
         };
         self.accounts.iter().filter_map(redo).collect()
     }

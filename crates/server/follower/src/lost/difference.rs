@@ -46,6 +46,7 @@ pub(super) fn between(
             last.channels.insert(moved.channel.clone(), state);
         }
         let Some((name, restored_fate)) = Fate::after(&entry) else { continue };
+        last.withdrawn.remove(name);
         let id = name.id();
         let state = last.names.get(&id);
         if let Entry::Bind(binding) = &entry {
@@ -87,14 +88,19 @@ pub(super) fn between(
         _ => true,
     };
     let channels = last.channels.iter().map(|(name, state)| (name.clone(), state.target.clone()));
+    let mut seen_size = last.reached.1;
+    if branch.era == last.reached.0 && news_start < branch.catalogue.size {
+        seen_size = branch.catalogue.size;
+    }
     let lost = LostChanges {
         reached: last.reached,
         branch: branch.catalogue.size,
         channels: channels.collect(),
         has_all_channels: last.has_all_channels,
-        is_whole: last.has_all_channels && known.is_some(),
+        is_whole: last.has_all_channels && known.is_some() && seen_size >= last.attested_size,
         origins: last.origins.clone(),
         acts: last.acts.iter().filter(concerns_branch).cloned().collect(),
+        withdrawn: last.withdrawn.clone(),
         names: lost.names,
     };
     Ok((lost, last))

@@ -1,6 +1,6 @@
 //! The latest state of names and channels that an origin knows of, over all the eras that it has followed.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 
 use ridgeline_catalogue::Catalogue;
@@ -24,6 +24,10 @@ pub(super) struct LastState {
     pub origins: Vec<Label>,
     /// See [`LostChanges::acts`].
     pub acts: Vec<Entry>,
+    /// Those of `names` that are not live.
+    pub withdrawn: BTreeSet<Name>,
+    /// The size that the last era's catalogue is known to have had, which the origin may not have reached.
+    pub attested_size: u64,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -87,6 +91,9 @@ impl LastState {
         if let Some(earlier) = earlier {
             state.take_over(earlier, catalogue.compaction().is_some());
         }
+        let is_live =
+            |name: &Name| state.names.get(&name.id()).is_some_and(|it| it.fate == Fate::Live);
+        state.withdrawn.retain(|name| !is_live(name));
         Ok(state)
     }
 
@@ -99,6 +106,8 @@ impl LastState {
         }
         if let Entry::Bind(binding) = entry {
             state.content = content_of(binding);
+        } else {
+            self.withdrawn.insert(name.clone());
         }
     }
 
@@ -152,6 +161,7 @@ impl LastState {
         if is_compacted {
             return;
         }
+        self.withdrawn.extend(earlier.withdrawn);
         if earlier.has_all_channels {
             self.channels.retain(|_, own| own.era == era);
         }

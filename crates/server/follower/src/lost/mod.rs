@@ -46,8 +46,13 @@ pub fn read_lost_changes(path: &Path) -> io::Result<Option<LostChanges>> {
     state_file::decode_or_migrate::<_, FirstFormat>(&bytes, LostChanges::FORMAT).map(Some)
 }
 
-/// Sums up the catalogue of an `era` that has ended. Blocks.
-pub(crate) fn keep(folder: &Path, catalogue: &Catalogue, era: u64) -> io::Result<()> {
+/// Sums up the catalogue of an `era` that has ended, of which so many entries were acknowledged. Blocks.
+pub(crate) fn keep(
+    folder: &Path,
+    catalogue: &Catalogue,
+    era: u64,
+    attested_size: u64,
+) -> io::Result<()> {
     let checkpoint = unless_unreadable(Checkpoint::read(folder));
     let checkpoint = checkpoint.filter(|it| it.era == era && it.size <= catalogue.size());
     let knows_nothing = catalogue.size() < catalogue.compacted_size()
@@ -60,7 +65,7 @@ pub(crate) fn keep(folder: &Path, catalogue: &Catalogue, era: u64) -> io::Result
         None => read_lost_changes(&path(folder, era))?.map(LastState::from),
         unapplied => unapplied,
     };
-    let state = LastState::of(catalogue, era, checkpoint, earlier)?;
+    let state = LastState { attested_size, ..LastState::of(catalogue, era, checkpoint, earlier)? };
     state_file::write(&folder.join(LAST_STATE), LastState::FORMAT, &state)
 }
 

@@ -36,14 +36,21 @@ struct Origin {
     tables: Tables,
     era: u64,
     branch: Option<Branch>,
+    attested_size: u64,
 }
 
 impl Origin {
     fn after(history: &str) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let catalogue = Catalogue::open(&folder.path().join("catalogue")).unwrap();
-        let mut origin =
-            Self { folder, catalogue, tables: Tables::default(), era: 1, branch: None };
+        let mut origin = Self {
+            folder,
+            catalogue,
+            tables: Tables::default(),
+            era: 1,
+            branch: None,
+            attested_size: 0,
+        };
         origin.save_checkpoint();
         origin.follow(history);
         origin
@@ -81,7 +88,7 @@ impl Origin {
     /// Restores a backup of `era`, and describes what that has lost.
     fn restore(&mut self, era: u64, backup: &str) -> String {
         let folder = self.folder.path().to_owned();
-        keep(&folder, &self.catalogue, self.era).unwrap();
+        keep(&folder, &self.catalogue, self.era, self.attested_size).unwrap();
         self.era = self.era.max(era) + 1;
         self.catalogue = Catalogue::open(&folder.join(self.era.to_string())).unwrap();
         self.tables = Tables::default();
@@ -164,4 +171,11 @@ fn changes_that_version_0_4_has_kept_outlast_the_next_restore() {
     let first = ((1_u64, 2_u64), 1_u64, vec![("/s/a", false)], Vec::<()>::new(), true);
     state_file::write(&path(origin.folder.path(), 2), 1, &first).unwrap();
     assert_eq!(origin.restore(1, "+a"), "a:Held");
+}
+
+#[test]
+fn acknowledged_entries_that_neither_the_origin_nor_the_backup_has_are_not_passed_over() {
+    for (backup, expected) in [("+a", "cannot tell"), ("+a -a", "")] {
+        assert_eq!(Origin { attested_size: 2, ..Origin::after("+a") }.restore(1, backup), expected);
+    }
 }

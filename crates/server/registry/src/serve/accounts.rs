@@ -23,14 +23,10 @@ impl Desk {
         let Some(old) = ledger.account(&new.name).ok().filter(|old| old.serial < new.serial) else {
             return Ok(());
         };
-        if ledger.holds_back_delivery() {
-            // The redo itself, which removes only the groups that had been removed.
-            if asker.peer == Peer::Operator {
-                return Ok(());
-            }
-            if new.must_follow_redo(old) {
-                return Err(Refusal::AwaitsRedo);
-            }
+        // The operator's own link may be the redo's.
+        if ledger.holds_back_delivery() && asker.peer != Peer::Operator && new.must_follow_redo(old)
+        {
+            return Err(Refusal::AwaitsRedo);
         }
         let balance = ledger.balance(&new.name);
         if (balance.live + balance.held).names == 0 || lab::switch("heir-is-not-asked") {

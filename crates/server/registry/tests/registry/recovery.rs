@@ -179,6 +179,23 @@ async fn a_flipped_bit_in_the_logs_header_drops_no_entry_in_silence() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: the last commit is dropped")]
+async fn a_flip_of_the_bit_that_names_the_logs_last_commit_drops_no_entry_in_silence() {
+    let group = Group::start(1).await;
+    group.revoke(&group.key).await;
+    let copy = group.path("damaged");
+    copy_folder(&group.folder(0), &copy);
+    let mut log = std::fs::read(copy.join("log.redb")).unwrap();
+    log[9] ^= 1;
+    std::fs::write(copy.join("log.redb"), log).unwrap();
+    let seen = inspect(&identity(&group.replica_record(0)), &copy);
+    assert!(
+        !seen.is_ok_and(|seen| seen.revoked.is_empty()),
+        "known issue: the last commit is dropped"
+    );
+}
+
+#[tokio::test]
 async fn a_ledger_of_a_format_that_was_never_released_is_refused_as_such() {
     let mut group = Group::start(1).await;
     group.crash([0]);

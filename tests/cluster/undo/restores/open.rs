@@ -1,0 +1,109 @@
+//! Known issues of restores. Each test asserts the promise, and is expected to fail.
+
+use std::fs;
+use std::thread::sleep;
+use std::time::Duration;
+
+use super::differences::published_again_after_a_lost_purge;
+use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
+use crate::common::{eventually, noise};
+
+#[test]
+#[should_panic(expected = "known issue: a purged name is published again")]
+fn a_job_that_is_run_again_after_a_restore_brings_back_nothing_deleted() {
+    let (overlay, _) = published_again_after_a_lost_purge();
+    assert!(overlay.names("/studio").is_empty(), "known issue: a purged name is published again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: delivery resumes without the revocation")]
+fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("registry backup backup").succeeds();
+    for id in ORIGINS {
+        await_index(&overlay, id);
+        overlay.kill(id).unwrap();
+    }
+    overlay.revoke_key();
+    let kept = overlay.node("core-0").unwrap().data_dir.join("revocations");
+    eventually("the core has kept it", || kept.exists());
+    overlay.kill("core-0").unwrap();
+    restore(&mut overlay, "backup");
+    ORIGINS.iter().for_each(|id| overlay.revive(id));
+    let has_resumed = overlay.line("registry redo").code == 0;
+    let is_revoked = overlay.line("key list").succeeds()["keys"][0]["revoked"] == true;
+    assert!(is_revoked || !has_resumed, "known issue: delivery resumes without the revocation");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the folder is no longer spread")]
+fn a_redo_spreads_a_folder_again() {
+    let mut overlay = start();
+    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    let is_spread = overlay.account()["spread"][0].is_object();
+    assert!(is_spread, "known issue: the folder is no longer spread");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
+fn a_file_that_was_purged_and_published_again_outlasts_a_restore() {
+    let mut overlay = start();
+    fs::create_dir(overlay.path("replays")).unwrap();
+    (0..3)
+        .for_each(|at| fs::write(overlay.path(&format!("replays/{at}")), noise(at, 9000)).unwrap());
+    for step in [
+        "publish --each replays /studio/replays --unchanged-for 0",
+        "registry backup backup",
+        "retire /studio/replays/1 --now",
+        "publish replays/1 /studio/replays/1 --revive",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.publish("/studio/new", b"new");
+    eventually("the edge follows the restore", || overlay.get("/studio/new", &[]).is_ok());
+    let got = overlay.get("/studio/replays/1", &["--timeout", "10"]);
+    assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: origins call only the addresses that they know")]
+fn origins_find_a_registry_that_is_restored_on_a_new_host() {
+    let mut overlay = start();
+    overlay.line("registry backup backup").succeeds();
+    overlay.wipe("registry-0");
+    overlay.take_the_root_key_offline();
+    let place =
+        format!("--region region-0 --host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+    let added = overlay.line(&format!("overlay add registry-1 --role registry {place}")).succeeds();
+    overlay.line("overlay expel registry-0 --force").succeeds();
+    overlay.line("registry restore backup cluster/nodes/registry-1/node.toml").succeeds();
+    overlay.adopt(&serde_json::from_value(added["member"].clone()).unwrap()).unwrap();
+    overlay.wait_until_healthy("registry-1").unwrap();
+    sleep(Duration::from_secs(15));
+    let waits = overlay.metrics("registry-1").unwrap().sum("registry_awaits_redo") > 0.0;
+    assert!(!waits, "known issue: origins call only the addresses that they know");
+}
+
+#[test]
+#[should_panic(expected = "known issue: no check shows lost held content")]
+fn status_shows_held_content_that_every_origin_has_lost() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("retire /studio/a").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.wipe(id));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    await_trees(&overlay, 0.0);
+    for _ in 0..60 {
+        let code = overlay.line("status --check").code;
+        assert!(code != 0, "known issue: no check shows lost held content");
+        sleep(Duration::from_secs(1));
+    }
+}
