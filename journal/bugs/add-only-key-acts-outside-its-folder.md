@@ -11,11 +11,13 @@ Only the names under `RELEASE/.ridgeline/` were guarded. A rollout needed names 
 
 ## Fix
 
-Such a key adds no name under a release, and another key's release is refused above its names. A rollout's rows ignore published names. A freed secret no longer counts.
+Such a key adds no name under a release, and another key's release is refused above its names. A channel that points to a single file has no paths.
+A rollout's rows ignore published names. A freed secret no longer counts.
 
 ## Test
 
-`registry/tests/registry/added_files.rs`, `no_published_name_is_in_a_rollouts_way` and `a_thiefs_secret_that_was_freed_makes_no_publish_need_a_flag`.
+`registry/tests/registry/added_files.rs`, `a_channel_that_points_to_a_single_file_has_no_paths`,
+`no_published_name_is_in_a_rollouts_way` and `a_thiefs_secret_that_was_freed_makes_no_publish_need_a_flag`.
 
 ## Cost
 

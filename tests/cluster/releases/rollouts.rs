@@ -3,6 +3,7 @@
 mod one_state;
 mod races;
 mod recoveries;
+mod upgrade;
 
 use std::fs;
 

@@ -8,9 +8,11 @@ use ridgeline_proof::catalogue::lost::{Fate, LostChanges};
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
+use ridgeline_release::rollout::channel_of;
 
 use self::replay::SinceRestore;
 use crate::Error;
+use crate::channel_states::Return;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
 use crate::retire::{apply, names_of};
@@ -162,23 +164,33 @@ impl Redo {
     }
 
     async fn move_channels(&mut self, operator: &RegistryClient) -> Result<(), Error> {
-        for (channel, target) in self.channels.clone() {
-            let moved = match &target {
-                Some(target) => {
-                    let seen = operator.see_channel(&channel).await?;
-                    operator.move_channel_from(&seen, target, true).await
+        if self.channels.is_empty() {
+            return Ok(());
+        }
+        for (channel, change) in Return::all(&operator.tables().await?, &self.channels) {
+            let why = match (change.make(operator).await, change.wanted) {
+                (Ok(()), _) => continue,
+                (
+                    Err(Error::Registry(RegistryError::Refused(Refusal::UnknownName(lost)))),
+                    Some(wanted),
+                ) => match wanted.rollout {
+                    None => {
+                        format!("{channel} pointed to {lost}, which must be published again first")
+                    }
+                    Some(_) => format!(
+                        "{channel} pointed to {wanted}. Publish {lost} again, run this again, and \
+                             start the rollout if it is not back"
+                    ),
+                },
+                (
+                    Err(why @ (Error::Registry(RegistryError::Refused(_)) | Error::ChannelMoved)),
+                    _,
+                ) => {
+                    format!("{channel}: {why}")
                 }
-                None => operator.delete_channels(std::slice::from_ref(&channel)).await,
+                (Err(error), _) => return Err(error),
             };
-            let why = match moved {
-                Ok(()) => continue,
-                Err(RegistryError::Refused(Refusal::UnknownName(target))) => {
-                    format!("{channel} pointed to {target}, which must be published again first")
-                }
-                Err(RegistryError::Refused(why)) => format!("{channel}: {why}"),
-                Err(error) => return Err(error.into()),
-            };
-            self.channels.remove(&channel);
+            self.channels.retain(|row, _| channel_of(row) != channel);
             self.obstacles.push(why);
         }
         Ok(())

@@ -98,3 +98,14 @@ fn a_channel_takes_another_games_release_only_when_asked() {
     assert_eq!(versions(&overlay), "333");
     overlay.line("channel set /studio/stable /studio/4 --allow-kind-change").succeeds();
 }
+
+/// A key that can only add names may publish one under that file.
+#[test]
+fn a_channel_that_points_to_a_single_file_has_no_paths() {
+    let overlay = start();
+    overlay.publish("/studio/setup", b"promoted");
+    overlay.publish("/studio/setup/extra", b"never promoted");
+    overlay.line("channel set /studio/latest /studio/setup").succeeds();
+    assert_eq!(overlay.curl("edge-0", "/studio/latest", &[]).0, 200);
+    assert_eq!(overlay.curl("edge-0", "/studio/latest/extra", &[]).0, 404);
+}

@@ -1,7 +1,7 @@
 //! `key undo` and `registry redo` put a channel back together with its rollout.
 
 use super::{publish, start, versions};
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 const AS_THIEF: &str = " --config thief/ridgeline.toml";
 
@@ -44,6 +44,89 @@ fn an_undo_gives_no_rollout_the_share_of_another() {
     overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
     let shown = overlay.line("rollout show /studio/stable").succeeds();
     assert_eq!([&shown["release"], &shown["state"]], ["/studio/2", "halted"]);
+}
+
+/// Restores a backup in which `/studio/3` is rolled out to all, and which lacks what `lost` does.
+fn restored(lost: impl FnOnce(&Overlay)) -> Overlay {
+    let mut overlay = start();
+    publish(&overlay, 3, "");
+    take_steps(&overlay, &["start /studio/stable /studio/3 --percent 100"], "");
+    overlay.line("registry backup backup").succeeds();
+    take_steps(&overlay, &["abort /studio/stable"], "");
+    lost(&overlay);
+    restore(&mut overlay);
+    overlay
+}
+
+fn restore(overlay: &mut Overlay) {
+    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
+    eventually("the origin has every entry", || {
+        metric("origin-0", "origin_whole_entries")
+            == metric("registry-0", "registry_catalogue_entries")
+    });
+    overlay.wipe("registry-0");
+    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
+    overlay.revive("registry-0");
+    eventually("the origin answers", || overlay.line("registry redo --dry-run").code == 0);
+}
+
+#[test]
+fn a_redo_gives_a_rollout_its_own_share() {
+    let overlay =
+        restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
+    overlay.line("registry redo").succeeds();
+    assert_eq!(versions(&overlay), "211");
+}
+
+#[test]
+fn a_redo_makes_a_move_that_followed_an_abort() {
+    let overlay = restored(|it| _ = it.line("channel set /studio/stable /studio/2").succeeds());
+    overlay.line("registry redo").succeeds();
+    assert_eq!(versions(&overlay), "222");
+}
+
+#[test]
+fn a_redo_ends_an_aborted_rollout_though_the_next_ones_release_is_lost() {
+    let overlay = restored(|overlay| {
+        publish(overlay, 4, "");
+        take_steps(overlay, &["start /studio/stable /studio/4 --percent 100"], "");
+    });
+    assert!(overlay.line("registry redo").fails_with(1).contains("/studio/4"));
+    overlay.line("rollout show /studio/stable").fails_with(3);
+}
+
+#[test]
+fn a_redo_gives_no_lost_release_a_share_that_was_set_since_the_restore() {
+    let overlay =
+        restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
+    take_steps(&overlay, &["set /studio/stable --percent 99"], "");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.line("rollout show /studio/stable").succeeds()["release"], "/studio/3");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the redo has made it the root key's")]
+fn an_undo_ends_a_thiefs_rollout_that_a_redo_made_again() {
+    let mut overlay = start();
+    let stolen = steal_key(&overlay);
+    overlay.line("registry backup backup").succeeds();
+    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 100"], AS_THIEF);
+    restore(&mut overlay);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(versions(&overlay), "222");
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+    assert_eq!(versions(&overlay), "111", "known issue: the redo has made it the root key's");
+}
+
+#[test]
+fn a_rollout_can_be_stopped_while_its_channels_release_is_under_a_revoked_key() {
+    let overlay = start();
+    let stolen = steal_key(&overlay);
+    publish(&overlay, 6, &format!(" --channel /studio/stable{AS_THIEF}"));
+    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 100"], AS_THIEF);
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    take_steps(&overlay, &["halt /studio/stable", "abort /studio/stable"], "");
 }
 
 #[test]

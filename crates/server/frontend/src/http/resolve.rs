@@ -50,6 +50,7 @@ pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed,
             match reached {
                 // The name itself may just have been published, and would then win.
                 Ok(_) if !caught_up => Err(Refusal::Stale),
+                Ok(_) if leads_under_a_file(directory, name).await? => Err(Refusal::NotFound),
                 // A channel that moves can be ahead of the catalogue, or have left a retired name.
                 Err(Refusal::NotFound | Refusal::Revoked) if caught_up && !stood_still => {
                     Err(Refusal::Stale)
@@ -60,6 +61,20 @@ pub(crate) async fn file(connection: &Connection, name: &Name) -> Result<Listed,
         direct => direct,
     })
     .await
+}
+
+/// Whether `name` is a path under a channel that points to a single file. What is published under that
+/// file's name is no part of it, and may be from a key that cannot move the channel.
+async fn leads_under_a_file(directory: &dyn Directory, name: &Name) -> Result<bool, Refusal> {
+    let Some((_, target)) = channel_of(directory, name).filter(|(channel, _)| channel != name)
+    else {
+        return Ok(false);
+    };
+    match directory.binding(Time::now(), target.id()).await {
+        Ok(listed) => Ok(listed.file.kind == Kind::File),
+        Err(Refusal::NotFound | Refusal::Revoked) => Ok(false),
+        Err(refusal) => Err(refusal),
+    }
 }
 
 /// Where `channel` points.

@@ -9,6 +9,7 @@ use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{Label, Name};
 use ridgeline_registry_client::{Error as RegistryError, Log, RegistryClient, Span};
+use ridgeline_release::rollout::{channel_of, rows_below};
 
 use super::Redo;
 use crate::Error;
@@ -45,6 +46,10 @@ impl SinceRestore {
                 Some((_, name, _)) => {
                     if matches!(entry, Entry::Revive { .. }) {
                         since.revived.insert(name.clone());
+                    }
+                    // Any change of a channel settles its whole rollout too.
+                    if matches!(entry, Entry::Channel(_)) {
+                        since.decided.extend(rows_below(&channel_of(&name)));
                     }
                     since.decided.insert(name);
                 }

@@ -38,8 +38,7 @@ impl Draft<'_> {
             return Err(Refusal::ChannelMoved(channel).into());
         }
         // A thief who has filled the history must not keep the owner from putting the channel back.
-        let last_key = last.and_then(|(_, moved)| moved.by.key);
-        let is_repair = last_key.is_some_and(|key| self.ledger.tables.is_revoked(key));
+        let is_repair = self.is_by_revoked_key(last);
         let room = if is_repair { Ok(()) } else { self.check_history(&channel.publisher()) };
 
         if let Some(Staged { release, .. }) = &state.rollout
@@ -49,13 +48,23 @@ impl Draft<'_> {
             let row = ChannelRow { channel: channel.clone(), release: release.clone() };
             self.check_can_roll_out(&row, &state.target, allow_kind_change)?;
         }
-        let target = ChannelRow { channel, release: state.target };
-        let exemption = if is_repair { Exemption::Repair } else { Exemption::None };
-        self.move_channel(target, allow_kind_change, exemption)?;
+        // A target that stays may be under a revoked key, which must stop no halt or abort.
+        if self.target_of(&channel).as_ref() != Some(&state.target) {
+            let was_stolen = self.is_by_revoked_key(self.names.last_moves(&channel, 1)?.pop());
+            let exemption =
+                if is_repair || was_stolen { Exemption::Repair } else { Exemption::None };
+            let target = ChannelRow { channel, release: state.target };
+            self.move_channel(target, allow_kind_change, exemption)?;
+        }
         match state.rollout {
             Some(staged) => self.stage(&rows, staged, room),
             None => self.end_rollout(&rows),
         }
+    }
+
+    fn is_by_revoked_key(&self, entry: Option<(u64, ChannelMove)>) -> bool {
+        let key = entry.and_then(|(_, moved)| moved.by.key);
+        key.is_some_and(|key| self.ledger.tables.is_revoked(key))
     }
 
     /// The channel must be able to move as `row` says, when the rollout is finished.
