@@ -11,7 +11,7 @@ use ridgeline_client::Status;
 use ridgeline_ffi::{ridgeline_close, ridgeline_open, ridgeline_read, ridgeline_set_secret};
 
 use super::{file, make, small};
-use crate::common::{Overlay, text};
+use crate::common::{Overlay, noise, text};
 
 extern "C" fn report(user: *mut c_void, _: i32, _: u64, _: u64) -> i32 {
     // SAFETY: `user` is the test's closure, which outlives the call.
@@ -105,4 +105,52 @@ fn a_secret_that_is_forgotten_during_a_read_opens_nothing_afterwards() {
     });
     assert_eq!(first, (Status::Ok, *b"news"));
     assert_eq!(client.read(c"/studio/1/news", &|| {}).0, Status::Error);
+}
+
+extern "C" fn cancel_if(user: *mut c_void, _: i32, _: u64, _: u64) -> i32 {
+    // SAFETY: `user` is the test's closure, which outlives the call.
+    unsafe { (*user.cast::<&dyn Fn() -> bool>())() }.into()
+}
+
+#[test]
+fn a_cancel_that_came_too_late_stops_the_update_if_that_starts_again() {
+    use ridgeline_durable::file_lease::{self, Barring};
+
+    let overlay = small();
+    overlay.release("1", &[("a", file("1")), ("z", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("a", file("2")), ("z", super::Thing::File(noise(1, 1 << 20)))]);
+    let client = Opened::new(&overlay);
+    let name = ridgeline_proof::Hash::of(b"z").to_string();
+    let staged = overlay.path(&format!("game/.ridgeline/stage/{name:.32}"));
+    // The commit reads a file that has been touched, and waits there for as long as it is leased.
+    let leased = std::cell::OnceCell::new();
+    let is_cancelled = Cell::new(false);
+    let mut hear: &dyn Fn() -> bool = &|| {
+        if staged.exists() && !is_cancelled.get() {
+            let old = leased.get_or_init(|| {
+                let old = std::fs::File::open(overlay.path("game/a")).unwrap();
+                old.set_modified(std::time::UNIX_EPOCH).unwrap();
+                file_lease::take(&old, Barring::Everyone).unwrap();
+                old
+            });
+            if !file_lease::is_undisturbed(old) {
+                std::fs::remove_file(&staged).unwrap();
+                is_cancelled.set(true);
+                file_lease::release(old);
+            }
+        }
+        is_cancelled.get()
+    };
+    let folder = CString::new(text(&overlay.path("game"))).unwrap();
+    // SAFETY: the client is open, and these are strings and the closure.
+    let status = unsafe {
+        let session = Some(&*client.pointer());
+        ridgeline_ffi::ridgeline_set_rate_limit(session, 300_000);
+        let (channel, user) = (c"/studio/stable".as_ptr(), (&raw mut hear).cast());
+        ridgeline_ffi::ridgeline_update(session, channel, folder.as_ptr(), Some(cancel_if), user)
+    };
+    assert!(is_cancelled.get());
+    assert_eq!(status, Status::Cancelled);
+    overlay.assert_installed("1");
 }

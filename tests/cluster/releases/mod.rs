@@ -11,11 +11,13 @@ mod edits;
 mod every_step;
 mod faults;
 mod games;
+mod launch_day;
 mod links;
 mod long_files;
 #[cfg(feature = "program-tests")]
 mod lost_writes;
 mod many_files;
+mod older_launchers;
 mod once;
 #[cfg(feature = "program-tests")]
 mod other_users;
@@ -33,6 +35,7 @@ mod spare_preloads;
 #[cfg(feature = "program-tests")]
 mod spellings;
 mod stored;
+mod tickets;
 mod way_back;
 
 use std::collections::{BTreeMap, BTreeSet};

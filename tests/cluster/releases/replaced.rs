@@ -239,3 +239,20 @@ fn chunks_that_are_only_in_a_displaced_file_are_found() {
     overlay.update();
     assert!(restored(&overlay, "pack") == original);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a difference is lost with the file that it leans on")]
+fn a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it() {
+    let overlay = small();
+    let the_mod = noise(1, 300_000);
+    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone()))]);
+    overlay.release("2", &[("a", Thing::File([&the_mod[..], b"more"].concat()))]);
+    overlay.update();
+    assert!(restored(&overlay, "a") == the_mod);
+    fs::remove_dir_all(overlay.path("game/.ridgeline/displaced")).unwrap();
+    fs::remove_file(overlay.path("game/a")).unwrap();
+    overlay.release("3", &[("a", file("3"))]);
+    overlay.update();
+    let is_restored = overlay.line("restore game a").code == 0;
+    assert!(is_restored, "known issue: a difference is lost with the file that it leans on");
+}

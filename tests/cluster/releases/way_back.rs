@@ -220,3 +220,25 @@ mod syncs {
         assert_data_is_synced_before_the_last_record(&overlay);
     }
 }
+
+#[test]
+#[cfg(feature = "program-tests")]
+#[should_panic(expected = "known issue: the update is half done")]
+fn packs_that_take_turns_are_not_left_mixed_if_an_old_ones_room_is_not_freed() {
+    use super::long_files::LONG;
+    let overlay = small();
+    let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
+    let release = |version: &str| {
+        let pack =
+            |seed| Thing::File([version.as_bytes(), &crate::common::noise(seed, LONG)].concat());
+        overlay.release(version, &[("a", pack(1)), ("b", pack(2))]);
+    };
+    release("1");
+    overlay.update();
+    release("shifted");
+    disk.leave_free(LONG as u64 * 3 / 2);
+    let mut held = None;
+    let hold = || held = fs::File::open(overlay.path("game/a")).ok();
+    let outcome = overlay.while_paused(overlay.faulty_update("PAUSE_AT", "game/a"), hold);
+    assert!(!outcome.stderr.contains("half done"), "known issue: the update is half done");
+}

@@ -27,6 +27,8 @@ pub struct File {
     pub(crate) key: Arc<Key>,
     /// Where its binding is in the catalogue.
     place: Place,
+    /// Where the catalogue ended when that was proved.
+    proved_at: Place,
     /// The edge that showed the binding, and whether another has had its chance to deny the name.
     pub(crate) voucher: Option<usize>,
     is_witnessed: Arc<AtomicBool>,
@@ -95,6 +97,23 @@ impl File {
         self.clone().permit(&mut Effort::new(&self.shared)).await
     }
 
+    /// Fails if its name has been retired since it was opened, as of the client's latest bulletin. It asks
+    /// about the name only if the catalogue has grown.
+    pub async fn check_published(&self) -> Result<(), Error> {
+        let effort = &mut Effort::new(&self.shared);
+        let confirmed = effort.bulletin(Time::ZERO).await?;
+        let Bulletin { era, catalogue, .. } = confirmed.bulletin();
+        if (*era, catalogue.size) == self.proved_at {
+            return Ok(());
+        }
+        let name = &self.bound.name;
+        let now = Self::find(effort, name, confirmed.drawn()).await?;
+        if now.binding().digest != self.binding().digest {
+            return Err(Error::NotFound(name.clone()));
+        }
+        Ok(())
+    }
+
     /// Proves a name's binding under a bulletin drawn at or after `since`. Its key may be revoked,
     /// unless we knew that already.
     pub(crate) async fn find(
@@ -145,6 +164,7 @@ impl File {
             bound,
             key,
             place,
+            proved_at: (*era, catalogue.size),
             voucher: None,
             is_witnessed,
             successor: Arc::default(),

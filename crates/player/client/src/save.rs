@@ -43,7 +43,10 @@ impl Reader {
             Ok(()) => part.commit().map_err(disk),
             Err(Stop::Disk(cause)) => Err(disk(cause)),
             Err(Stop::Download(error)) => {
-                part.abandon(resume && matches!(error, Error::Unavailable { .. }));
+                part.abandon(
+                    resume
+                        && matches!(error, Error::Unavailable { .. } | Error::NotEntitled { .. }),
+                );
                 Err(error)
             }
         }

@@ -248,10 +248,19 @@ impl Session {
         let install =
             install.replacing(replacing).with_launcher(launcher).with_rollout_id(rollout_id);
         let Gauge { progress, is_committing } = gauge;
-        let install = install.before_commit(move || is_committing.store(true, Ordering::Relaxed));
-        install
-            .with_changing_rate_limit(rate_limit)
-            .with_progress(move |now| *progress.lock() = now)
+        let committing = is_committing.clone();
+        let install = install.before_commit(move || committing.store(true, Ordering::Relaxed));
+        let folder = folder.to_owned();
+        install.with_changing_rate_limit(rate_limit).with_progress(move |now| {
+            // The commit has failed, and the update starts again.
+            if now.step == Step::Scanning && now.done == 0 && is_committing.load(Ordering::Relaxed)
+            {
+                let is_half_done =
+                    ridgeline_install::installed(&folder).is_ok_and(|it| it.is_half_done);
+                is_committing.store(is_half_done, Ordering::Relaxed);
+            }
+            *progress.lock() = now;
+        })
     }
 
     async fn find(&self, target: &Target) -> Result<Found, Failure> {
@@ -283,6 +292,7 @@ impl Session {
         let progress = Arc::new(Mutex::new(Progress { step, done: 0, total: 0 }));
         let (gauge, cancel) = (Gauge { progress, is_committing: Arc::default() }, Notify::new());
         let is_committing = || gauge.is_committing.load(Ordering::Relaxed);
+        let listener = announcing_restarts(listener);
         let cancelled = || Failure::new(Status::Cancelled, "cancelled");
         if !listener(gauge.read()) {
             return Err(cancelled());
@@ -292,12 +302,14 @@ impl Session {
             let _running = running;
             let in_time = async {
                 cancel.notified().await;
-                !is_committing()
+                while is_committing() {
+                    cancel.notified().await;
+                }
             };
             self.runtime.block_on(async {
                 tokio::select! {
                     biased;
-                    true = in_time => Err(cancelled()),
+                    () = in_time => Err(cancelled()),
                     outcome = work(gauge.clone()) => outcome,
                 }
             })
@@ -309,11 +321,51 @@ impl Session {
             while ended.recv_timeout(REPORT_EVERY) == Err(RecvTimeoutError::Timeout) {
                 if (goes_on || is_committing()) && !listener(gauge.read()) {
                     goes_on = false;
+                }
+                if !goes_on {
                     cancel.notify_one();
                 }
             }
             worker.join().unwrap_or_else(|panic| resume_unwind(panic))
         });
         outcome.inspect(|_| _ = listener(gauge.read()))
+    }
+}
+
+/// Progress is only sampled, so the scan with which an update starts again may pass unseen. This reports
+/// one then, so that no step's count ever falls.
+fn announcing_restarts(listener: impl Listener) -> impl Listener {
+    let last = std::cell::Cell::new(None::<Progress>);
+    move |now: Progress| {
+        let before = last.replace(Some(now)).filter(|it| it.step == now.step && it.done > now.done);
+        match before {
+            None => listener(now),
+            Some(before) if now.step == Step::Scanning => {
+                last.set(Some(before));
+                listener(before)
+            }
+            Some(_) => {
+                listener(Progress { step: Step::Scanning, done: 0, total: 0 }) && listener(now)
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_download_that_starts_again_is_heard_as_another_step() {
+        let heard = Mutex::new(Vec::new());
+        let listener = announcing_restarts(|now: Progress| {
+            heard.lock().push((now.step, now.done));
+            true
+        });
+        for done in [5, 1, 2] {
+            listener(Progress { step: Step::Downloading, done, total: 9 });
+        }
+        let [first, second, third] = [5, 1, 2].map(|done| (Step::Downloading, done));
+        assert_eq!(*heard.lock(), [first, (Step::Scanning, 0), second, third]);
     }
 }

@@ -29,7 +29,7 @@ use crate::preloading::{self, Preloading};
 use crate::prepare::Prepared;
 use crate::progress::{Progress, Step, Watcher};
 use crate::rate::RateLimit;
-use crate::record::{Record, Shipped};
+use crate::record::{Record, Shipped, read_manifest};
 use crate::release::Release;
 use crate::replaced::Store;
 use crate::resemblance::resembles;
@@ -261,13 +261,20 @@ impl Call {
         supply::fill(&remote, &work, (plan, gaps), &stage).await?;
         let prepared = self.check(&remote, &work, stage).await?;
         let signer = Some(remote.valid_key().await?);
+        let is_new = findings.before.record.release.as_ref() != Some(&self.release);
+        if is_new {
+            // A call that had nothing more to download would not notice a retire.
+            remote.bound.file().check_published().await?;
+        }
+        let has_more_to_come = self.options.parts.is_first_only
+            && findings.parts.lacks_a_later_part(remote.manifest());
         (self.options.before_commit)();
         // The commit may be held up for any time, so the key's lease must hold at its end too.
         let (confirm, answer) = Ask::new(async { Ok(remote.bound.file().check_key().await?) });
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
             let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
-            let spent = preload.of_release().into_iter().chain(spent);
+            let spent = preload.of_release().into_iter().filter(|_| !has_more_to_come).chain(spent);
             self.commit(work, findings, prepared, confirm, signer, spent)
         };
         Ok(outcome.after(join(blocking(&work, commit), answer).await.0?))
@@ -298,12 +305,20 @@ impl Call {
 
     /// Downloads what [`Call::bring`] would, and keeps it.
     async fn preload(
-        self,
+        mut self,
         mut fetcher: Fetcher,
         file: File,
         watcher: Watcher,
     ) -> Result<Outcome, Error> {
-        self.check_secret(&fetcher, &file).await?;
+        match self.check_secret(&fetcher, &file).await {
+            // A launcher gives the secret of the installed release to every call.
+            Err(Error::Manifest(ManifestError::WrongSecret))
+                if self.has_a_secret_release().await =>
+            {
+                self.options.secrets.clear();
+            }
+            checked => checked?,
+        }
         let site = self.open_site(&watcher).await?;
         let mut state = self.read_state(&file).await?;
         if state.preload.others.len() >= PRELOADS_MAX {
@@ -321,7 +336,11 @@ impl Call {
             channel: self.channel.as_ref().expect("only a channel is preloaded"),
         };
         let Some(remote) = self.read_unless_secret(&fetcher, &file, &preload, &kept).await? else {
-            preloading.blind(kept.installed.as_ref().map(|it| &it.name)).await?;
+            let installed = kept.installed.as_ref().map(|it| &it.name);
+            if optional(preloading.blind(installed).await)?.is_none() {
+                // Its delta may have been deleted meanwhile.
+                preloading.blind(installed).await?;
+            }
             let bytes_to_download = fetcher.spent();
             return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });
         };
@@ -343,10 +362,10 @@ impl Call {
         }
         if !lenders.lend_one_in(PRELOAD_KEPT_ONE_IN, &gaps.wanted) {
             preloading::remove_others(&preload).await?;
-            lenders = Lenders::default();
+            lenders.forget_others();
         }
         let (scratch, secret) = (site.chain_folder(), remote.secret().map(Secret::id));
-        let attempt = || async {
+        let attempt = async |remote: Release| {
             let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;
             let bytes_to_download = fetcher.spent() + plan.cost;
             let bytes_of_room = gaps.least_room + plan.kept_bytes();
@@ -357,10 +376,10 @@ impl Call {
                 ..work.outcome(&findings.changes, &findings.parts)
             })
         };
-        // What has gone may be the delta of a release in between, which a new plan does without.
-        match optional(attempt().await)? {
+        // What has gone may be a delta, which a new plan does without.
+        match optional(attempt(remote.clone()).await)? {
             Some(outcome) => Ok(outcome),
-            None => attempt().await,
+            None => attempt(remote.planned()).await,
         }
     }
 
@@ -429,6 +448,11 @@ impl Call {
         Ok(())
     }
 
+    async fn has_a_secret_release(&self) -> bool {
+        let Some(site) = &self.site else { return false };
+        blocking(site, |site| read_manifest(&site.old_manifest()).layout().secret).await
+    }
+
     async fn open_site(&self, watcher: &Watcher) -> Result<Arc<Site>, Error> {
         if let Some(site) = &self.site {
             return Ok(site.clone());
@@ -449,7 +473,7 @@ impl Call {
         let read = move |call: &Self| {
             let mut kept = Site::read_kept(&call.options.folder)?;
             let preload = Preload::open(&call.options.folder, release.binding());
-            let (lenders, preloaded) = Lenders::read(&preload, &kept, call.secret());
+            let (lenders, preloaded) = Lenders::read(&preload, &kept, &call.release, call.secret());
             kept.preloaded = preloaded;
             kept.given = call.options.manifest.clone();
             Ok(State { kept: Arc::new(kept), preload: Arc::new(preload), lenders })

@@ -111,7 +111,7 @@ impl Fetcher {
         Ok(file)
     }
 
-    /// Opens a name that an update can do without. `None` if it is absent or revoked.
+    /// Opens a name that an update can do without. `None` if it is absent, revoked, or needs another ticket.
     pub async fn open_optional(&self, name: &Name) -> Result<Option<File>, Error> {
         optional(self.open_by(self.client.open_optional(name)).await)
     }
@@ -217,9 +217,11 @@ fn burst_at(rate: NonZeroU64) -> u64 {
 
 /// Turns the errors that mean "go another way" into `None`.
 pub(crate) fn optional<T>(result: Result<T, Error>) -> Result<Option<T>, Error> {
-    use ridgeline_client::Error::{NotFound, Revoked};
+    use ridgeline_client::Error::{NotEntitled, NotFound, Revoked};
     match result {
-        Err(Error::Download(NotFound(_) | Revoked(_)) | Error::Manifest(_)) => Ok(None),
+        Err(
+            Error::Download(NotFound(_) | Revoked(_) | NotEntitled { .. }) | Error::Manifest(_),
+        ) => Ok(None),
         result => result.map(Some),
     }
 }

@@ -9,7 +9,7 @@ use std::fs;
 use ridgeline_proof::Name;
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
 use ridgeline_release::{
-    DeltaHead, Header, Manifest, Node, Part, Secret, held_runs, is_delta_name,
+    DeltaHead, Header, Manifest, Node, Part, Secret, delta_name, held_runs, is_delta_name,
 };
 
 use crate::fetch::Origin;
@@ -20,25 +20,44 @@ use crate::preload::{Blob, Log, Preload};
 use crate::wanted::Wanted;
 
 /// The preloaded pieces of other releases, each after those that make its source.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Lenders {
     pub legs: Vec<Leg>,
+    /// How many of them are those of other releases. The rest are deltas to this one, from one that is not installed.
+    others: usize,
 }
 
 impl Lenders {
     /// Also gives the last of those releases whose manifest can be read. Blocks.
-    pub fn read(preload: &Preload, kept: &Kept, secret: Option<&Secret>) -> (Self, Option<Base>) {
+    pub fn read(
+        preload: &Preload,
+        kept: &Kept,
+        release: &Name,
+        secret: Option<&Secret>,
+    ) -> (Self, Option<Base>) {
         let mut reader = Reader { preload, kept, secret, legs: Vec::new(), last: None };
         for log in &preload.others {
             reader.read(log);
         }
-        (Self { legs: reader.legs }, reader.last)
+        let others = reader.legs.len();
+        // After a hotfix, a plan no longer looks for the delta that was preloaded.
+        let usual = kept.installed.as_ref().and_then(|it| delta_name(release, Some(&it.name)).ok());
+        if usual.is_some_and(|delta| preload.own.part(&delta).is_none()) {
+            reader.read_deltas(&preload.own);
+        }
+        (Self { legs: reader.legs, others }, reader.last)
+    }
+
+    /// Call it once the preloads of other releases are deleted.
+    pub fn forget_others(&mut self) {
+        self.legs.drain(..std::mem::take(&mut self.others));
     }
 
     /// Whether at least one in `parts` of their bytes is wanted.
     pub fn lend_one_in(&self, parts: u64, wanted: &Wanted) -> bool {
         let (mut seen, mut all, mut lent) = (HashSet::new(), 0, 0);
-        let chunks = self.legs.iter().flat_map(|leg| &leg.pieces).flat_map(Piece::target);
+        let chunks =
+            self.legs[..self.others].iter().flat_map(|leg| &leg.pieces).flat_map(Piece::target);
         for chunk in chunks.filter(|chunk| seen.insert(chunk.id())) {
             all += u64::from(chunk.length);
             lent += wanted.number(chunk).map_or(0, |_| u64::from(chunk.length));
@@ -56,8 +75,8 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn read(&mut self, log: &Log) -> Option<()> {
-        let name = log.subject()?.name;
+    /// Gives the manifest that the last of them makes.
+    fn read_deltas(&mut self, log: &Log) -> Option<Vec<u8>> {
         let mut deltas = log.notes(|notes| {
             let deltas = notes.parts.iter().filter(|(name, _)| is_delta_name(name));
             Vec::from_iter(deltas.map(|(_, &place_and_blob)| place_and_blob))
@@ -68,6 +87,12 @@ impl Reader<'_> {
         for (_, delta) in deltas {
             made = self.read_delta(delta, made.as_deref()).or(made);
         }
+        made
+    }
+
+    fn read(&mut self, log: &Log) -> Option<()> {
+        let name = log.subject()?.name;
+        let made = self.read_deltas(log);
         let encoded = self.preload.manifest_in(log).or(made)?;
         let manifest = Manifest::decode(&encoded).ok()?;
         if !manifest.layout().secret || log.subject()?.secret == self.secret.map(Secret::id) {

@@ -199,6 +199,15 @@ impl Selection {
         PartList { release, base_files, base_bytes, parts }
     }
 
+    pub fn lacks_a_later_part(&self, manifest: &Manifest) -> bool {
+        list_of(manifest).iter().any(|part| part.later && !self.has(&part.name))
+    }
+
+    /// What is left of it under a release that has no parts.
+    pub fn undivided(self) -> Self {
+        Self { installed: None, ..self }
+    }
+
     fn has(&self, part: &Label) -> bool {
         self.installed.as_ref().is_some_and(|installed| installed.contains(part))
     }

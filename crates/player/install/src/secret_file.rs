@@ -126,8 +126,8 @@ impl SecretFile {
         match self.fill(&part, range, path, progress).await {
             Ok(()) => part.commit().map_err(at(path)),
             Err(error) => {
-                let may_pass =
-                    matches!(error, Error::Disk { .. }) || error.status() == Status::Unavailable;
+                let may_pass = matches!(error, Error::Disk { .. })
+                    || matches!(error.status(), Status::Unavailable | Status::NotEntitled);
                 part.abandon(is_whole && may_pass);
                 Err(error)
             }

@@ -156,7 +156,10 @@ impl Record {
         let own = root.join(STATE_FOLDER);
         // Writing deletes those files, so any that exist are the later ones.
         let mut record = if first_format::exists(&own) {
-            first_format::read(root)?
+            // A launcher that writes those knows nothing of parts, and leaves our record as it was.
+            let ours: Record<Vec<(String, Row)>> =
+                read_or_default(&own.join(RECORD), FORMAT).unwrap_or_default();
+            Self { parts: ours.parts.undivided(), ..first_format::read(root)? }
         } else {
             let listed: Record<Vec<_>> = read_or_default(&own.join(RECORD), FORMAT)?;
             let Record { release, signers, game, is_unfinished, is_passing, rows, parts } = listed;

@@ -1,0 +1,15 @@
+# An older launcher erased the choice of parts
+
+**How it showed.** A rollback brought back a launcher of 0.3.1, which updated once. The next release with parts was then installed with its defaults.
+
+**Cause.** That launcher's files count as the later record, and have no parts.
+
+**Fix.** The choices are read from our own record, which it leaves alone.
+
+**Still open.** Its `verify` finds nothing installed until it has run `update`. Writing its files too would make 0.4.0 take those for the later record, and lose whose each file is.
+
+**Tests.** `releases/older_launchers.rs`.
+
+**Cost.** None.
+
+Found by: a tester of installs.

@@ -1,0 +1,162 @@
+//! What a finished preload leaves for the launch.
+
+use std::fs;
+
+use ridgeline_durable::file_lease::{self, Barring};
+
+use super::{MIB, Thing, downloaded, file, make, small};
+use crate::common::{Outcome, Overlay, eventually, noise};
+
+const PRELOAD: &str = "update /studio/next game --download-only";
+
+/// Publishes a program and a pack of textures, with this text as `parts.toml`.
+fn publish(overlay: &Overlay, version: u64, parts: &str, options: &str) {
+    let things = [("game", noise(version, 1000)), ("hd/pack", noise(10, MIB))];
+    make(&overlay.path(&version.to_string()), &things.map(|(path, it)| (path, Thing::File(it))));
+    fs::write(overlay.path("parts.toml"), parts).unwrap();
+    overlay
+        .line(&format!("publish {version} /studio/{version} --parts parts.toml {options}"))
+        .succeeds();
+}
+
+/// Moves the channel to release 2, and says how much the update then downloads.
+fn launch(overlay: &Overlay, options: &str) -> usize {
+    overlay.line("channel set /studio/stable /studio/2 --allow-kind-change").succeeds();
+    downloaded(&overlay.line(&format!("update /studio/stable game{options}")).succeeds())
+}
+
+fn bytes_preloaded(overlay: &Overlay, folder: &str) -> u64 {
+    let own = fs::read_dir(overlay.path(folder).join(".ridgeline")).unwrap().flatten();
+    let preloads = own.filter(|found| found.file_name().to_string_lossy().starts_with("preload"));
+    preloads.flat_map(|found| found.metadata()).map(|found| found.len()).sum()
+}
+
+const HD: &str = "part.hd.paths = ['hd']";
+
+/// Installs release 1 without its textures, and publishes a secret release 2 with these parts.
+fn before_a_secret_launch(parts: &str) -> Overlay {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    publish(&overlay, 1, HD, "--channel /studio/stable");
+    overlay.update();
+    publish(&overlay, 2, parts, "--channel /studio/next --delta-from /studio/1 --secret secret");
+    overlay
+}
+
+#[test]
+fn a_player_who_holds_only_an_older_secret_can_preload() {
+    let overlay = small();
+    for (version, channel) in [(1, "stable"), (2, "next")] {
+        overlay.line(&format!("secret new secret-{version}")).succeeds();
+        let options = format!("--channel /studio/{channel} --secret secret-{version}");
+        publish(&overlay, version, "once = ['game']", &options);
+    }
+    overlay.line("update /studio/stable game --secret secret-1").succeeds();
+    overlay.line(&format!("{PRELOAD} --secret secret-1")).succeeds();
+    assert!(launch(&overlay, " --secret secret-2") < 50_000);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a part is left for the launch")]
+fn a_secret_preload_brings_the_part_that_is_asked_for() {
+    let overlay = before_a_secret_launch(HD);
+    overlay.line(&format!("{PRELOAD} --with hd")).succeeds();
+    assert!(
+        launch(&overlay, " --with hd --secret secret") < 50_000,
+        "known issue: a part is left for the launch"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: a part is left for the launch")]
+fn a_secret_preload_brings_a_part_that_joins_the_base_game() {
+    let overlay = before_a_secret_launch("once = ['game']");
+    overlay.line(PRELOAD).succeeds();
+    assert!(
+        launch(&overlay, " --secret secret") < 50_000,
+        "known issue: a part is left for the launch"
+    );
+}
+
+#[test]
+fn a_preload_serves_the_parts_that_come_later() {
+    let overlay = small();
+    let parts = "part.hd = { paths = ['hd'], default = true, later = true }";
+    publish(&overlay, 2, parts, "--channel /studio/next");
+    overlay.line(PRELOAD).succeeds();
+    assert!(launch(&overlay, " --first-parts") < 50_000);
+    assert!(launch(&overlay, " --complete") < 50_000);
+    overlay.assert_installed("2");
+    assert_eq!(bytes_preloaded(&overlay, "game"), 0);
+}
+
+#[test]
+fn a_preload_outlasts_a_hotfix_of_the_installed_release() {
+    let overlay = small();
+    let mut pack = noise(1, 2 * MIB);
+    let build = |game: u8, pack: &[u8]| {
+        [("game", Thing::File(vec![game])), ("pack", Thing::File(pack.into()))]
+    };
+    let hotfix = build(3, &pack);
+    overlay.release("1", &build(1, &pack));
+    overlay.update();
+    for (seed, asset) in (2..).zip(pack.chunks_exact_mut(10_000)) {
+        asset[..2000].copy_from_slice(&noise(seed, 2000));
+    }
+    make(&overlay.path("2"), &build(2, &pack));
+    overlay.line("publish 2 /studio/2 --channel /studio/next --delta-from /studio/1").succeeds();
+    overlay.line(PRELOAD).succeeds();
+    overlay.release("hotfix", &hotfix);
+    overlay.update();
+    assert!(launch(&overlay, "") < 50_000);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_preloaded_release_that_is_retired_before_its_commit_is_not_installed() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    overlay.release("2", &[("game", file("2"))]);
+    overlay.line("update /studio/stable game --download-only").succeeds();
+    // The update waits to read this for as long as it is leased.
+    let old = fs::File::open(overlay.path("game/game")).unwrap();
+    file_lease::take(&old, Barring::Everyone).unwrap();
+    std::thread::scope(|scope| {
+        let update = scope.spawn(|| overlay.update());
+        eventually("the update has its manifest", || !file_lease::is_undisturbed(&old));
+        overlay.line("channel set /studio/stable /studio/1").succeeds();
+        overlay.line("retire /studio/2").succeeds();
+        eventually("edges have heard", || overlay.get("/studio/2/game", &[]) == Err(3));
+        file_lease::release(&old);
+        assert_eq!(update.join().unwrap()["release"], "/studio/1");
+    });
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_preload_does_without_a_delta_that_is_deleted_meanwhile() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    let mut pack = noise(1, 6 * MIB);
+    overlay.release("1", &[("pack", Thing::File(pack.clone()))]);
+    for (seed, asset) in (2..).zip(pack.chunks_exact_mut(5000)) {
+        asset[..3000].copy_from_slice(&noise(seed, 3000));
+    }
+    make(&overlay.path("2"), &[("pack", Thing::File(pack))]);
+    overlay
+        .line("publish 2 /studio/2 --channel /studio/next --delta-from /studio/1 --secret secret")
+        .succeeds();
+    std::thread::scope(|scope| {
+        for (folder, secret) in [("blind", &[][..]), ("knowing", &["--secret", "secret"])] {
+            overlay.line(&format!("update /studio/stable {folder}")).succeeds();
+            let mut preload = overlay.command();
+            preload.current_dir(overlay.path("")).args(["update", "/studio/next", folder]);
+            preload.args(["--download-only", "--limit-rate", "600kB"]).args(secret);
+            scope.spawn(move || Outcome::of(&mut preload).succeeds());
+            eventually("it downloads", || bytes_preloaded(&overlay, folder) > 200_000);
+        }
+        overlay.line("channel delete /studio/stable").succeeds();
+        overlay.line("retire /studio/1 --now").succeeds();
+    });
+}
