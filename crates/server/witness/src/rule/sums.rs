@@ -63,12 +63,30 @@ fn unaware(last: &Seating, next: &Seating, informed: &[usize]) -> Places {
     last.panel().others(informed.iter().filter_map(|&at| last.witness_place(&keys[at])).collect())
 }
 
+/// Whether the `unaware` could count under `last` with those that lose their disks, if `next` allows more.
+fn could_start_again(last: &Seating, next: &Seating, mut unaware: Places) -> bool {
+    let minority = |all: usize| all.saturating_sub(1) / 2;
+    let panel = last.panel();
+    let losable = minority(next.origins.len());
+    for (kind, lost) in
+        [(0..panel.seats, minority(panel.seats)), (panel.seats..panel.size(), losable)]
+    {
+        for place in Vec::from_iter(kind.filter(|place| !unaware.contains(*place)).take(lost)) {
+            unaware.insert(place);
+        }
+    }
+    losable > minority(panel.origins) && panel.starts_from(unaware)
+}
+
 /// Checks that the last of these seatings acknowledges exactly when that is safe under each.
 fn assert_exact(history: &[&Seating]) {
     let next = history[history.len() - 1];
     let rule = Rule::new(next, history[0].rank());
     for informed in subsets(Panel::new(next.witnesses_and_departed().count(), 0)) {
-        let hides = |last: &&Seating| last.panel().can_be_misled_by(unaware(last, next, &informed));
+        let hides = |last: &&Seating| {
+            let unaware = unaware(last, next, &informed);
+            last.panel().can_be_misled_by(unaware) || could_start_again(last, next, unaware)
+        };
         let is_safe = next.panel().acknowledges(places(&informed)) && !history.iter().any(hides);
         assert_eq!(rule.acknowledges(places(&informed)), is_safe, "{informed:?} of {history:?}");
     }
