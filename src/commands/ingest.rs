@@ -65,6 +65,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let sample = args.folder.join("a")?;
         let publisher =
             Publisher::connect_for(context.config()?, &sample, patience).await.map_err(failed)?;
+        let publisher = publisher.with_succession(context.config()?, &sample);
         publisher.registry().check_may_change().map_err(registry::failed)?;
         let listener = TcpListener::bind(args.listen)
             .await

@@ -111,7 +111,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (patience, began) = (Duration::from_secs(args.timeout.into()), Instant::now());
     let sample = if args.each { args.name.join("a")? } else { args.name.clone() };
     let publisher = Publisher::connect_for(config, &sample, patience).await;
-    let publisher = publisher.map_err(failed)?;
+    let publisher = publisher.map_err(failed)?.with_succession(config, &sample);
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }

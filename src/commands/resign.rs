@@ -37,7 +37,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let (mut text, mut total) = (String::new(), Resigned::default());
         for publisher in connect(context.config()?, args.publisher).await? {
             check_replaces(&publisher, scope, &args.trust).await?;
-            let Resigned { names, unvouched, still_needed, unstored, expiries } =
+            let Resigned { names, unvouched, out_of_reach, still_needed, staying, unstored, expiries } =
                 publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
@@ -45,6 +45,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             total.names += names;
             total.expiries.extend(expiries);
             total.unvouched.extend(unvouched);
+            total.out_of_reach.extend(out_of_reach);
+            total.staying.extend(staying);
             total.still_needed.extend(still_needed);
             total.unstored.extend(unstored);
         }
@@ -54,8 +56,20 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
              again from their sources, or retire them:",
             &total.unstored,
         );
+        text += &excerpt(
+            "These keys are for other folders, and still have names. Do not revoke them:",
+            &Vec::from_iter(&total.staying),
+        );
         if let Some(first) = total.still_needed.first() {
             let keys: Vec<_> = total.still_needed.iter().map(KeyId::to_string).collect();
+            ensure!(
+                total.out_of_reach.is_empty(),
+                "{text}{}Do not revoke {} yet: that would take the names offline, and stop the \
+                 expiries. Run this with a new key that reaches as far. To replace another key, name \
+                 it with --from",
+                excerpt("A key for this folder cannot take over these names or expiries:", &total.out_of_reach),
+                keys.join(" or "),
+            );
             bail!(
                 "{text}{}Do not revoke {} yet: that would take them offline. Run this where they \
                  were published, or if the key was never stolen, add `--trust {first}`. To \

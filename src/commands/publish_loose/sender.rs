@@ -139,7 +139,7 @@ impl<'a> Sender<'a> {
     }
 
     async fn are_used(&self, names: &[Name]) -> Result<Vec<bool>> {
-        let states = self.loose.publisher.registry().look_up(names).await;
+        let states = self.loose.publisher.renewed().await.registry().look_up(names).await;
         let states = states.map_err(registry::failed)?;
         Ok(states.iter().map(|state| !matches!(state, NameState::Unknown)).collect())
     }
@@ -187,7 +187,8 @@ impl<'a> Sender<'a> {
 
     async fn refusal_of(&self, name: &Name) -> Result<Option<Refusal>> {
         let declared = (&self.loose.release.statement(name, Form::File)).into();
-        match self.loose.publisher.registry().check_secrecy(&declared, false).await {
+        let publisher = self.loose.publisher.renewed().await;
+        match publisher.registry().check_secrecy(&declared, false).await {
             Err(RegistryError::Refused(
                 refusal @ (Refusal::FollowsSecret(_) | Refusal::UnderSecret { .. }),
             )) => Ok(Some(refusal)),

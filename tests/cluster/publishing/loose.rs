@@ -1,6 +1,7 @@
 //! Loose files and live streams, and what a publish asks of the registry.
 
 mod files;
+mod new_keys;
 mod streams;
 
 use std::{fs, thread};

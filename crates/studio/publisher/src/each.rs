@@ -1,7 +1,10 @@
 //! Publishes many loose files, of which none depends on another.
 
+use std::collections::HashSet;
+
 use futures_util::{StreamExt, stream};
 use ridgeline_durable::blocking;
+use ridgeline_proof::KeyId;
 use ridgeline_registry_client::{NameState, Refusal};
 
 use crate::item::Source;
@@ -27,7 +30,7 @@ impl Publisher {
     /// Publishes each item by itself, many at a time. One that is at fault keeps no other from being
     /// published. Any other failure ends the call, and a second call then goes on from there.
     pub async fn publish_each(&self, mut items: Vec<Item>) -> Result<Each, Error> {
-        let mut each = self.drop_retired(&mut items).await?;
+        let mut each = self.renewed().await.drop_retired(&mut items).await?;
         let calls = stream::iter(items).map(|item| self.publish(vec![item]));
         let mut outcomes = calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize);
         while let Some(outcome) = outcomes.next().await {
@@ -44,7 +47,8 @@ impl Publisher {
         Ok(each)
     }
 
-    /// Takes out the items whose names are retired. One that had other bytes there is a failure.
+    /// Takes out the items whose names are retired. One that had other bytes there is a failure. So is
+    /// one under a revoked key, if ours can only add names.
     pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<Each, Error> {
         let mut each = Each::default();
         if self.terms.may_revive_purged {
@@ -52,7 +56,12 @@ impl Publisher {
         }
         let names = Vec::from_iter(items.iter().map(|item| item.name.clone()));
         let states = self.registry().look_up(&names).await?;
+        let irreplaceable = self.irreplaceable_keys(&states).await?;
         for (item, state) in std::mem::take(items).into_iter().zip(states) {
+            if matches!(&state, NameState::Bound(old) if irreplaceable.contains(&old.key)) {
+                each.failures.push(Error::NeedsSigning(item.name));
+                continue;
+            }
             let NameState::Retired(old) = state else {
                 items.push(item);
                 continue;
@@ -65,6 +74,33 @@ impl Publisher {
             }
         }
         Ok(each)
+    }
+
+    /// The revoked keys of these names, if ours may not sign them again.
+    async fn irreplaceable_keys(&self, states: &[NameState]) -> Result<HashSet<KeyId>, Error> {
+        let mut keys = HashSet::new();
+        for state in states {
+            if let NameState::Bound(binding) = state
+                && binding.key != self.key()
+            {
+                keys.insert(binding.key);
+            }
+        }
+        if !keys.is_empty() {
+            let tables = self.tables().await?;
+            keys.retain(|key| tables.is_revoked(*key));
+        }
+        if !keys.is_empty()
+            && !self
+                .registry()
+                .restrictions(self.label())
+                .await?
+                .add_only_keys
+                .contains(&self.key())
+        {
+            keys.clear();
+        }
+        Ok(keys)
     }
 }
 
@@ -81,6 +117,8 @@ fn is_about_one_file(error: &Error) -> bool {
             Refusal::Conflict(_)
                 | Refusal::Retired(_)
                 | Refusal::Purged(_)
+                | Refusal::AddOnly(_)
+                | Refusal::AnothersRelease { .. }
                 | Refusal::ChannelClash(_)
                 | Refusal::ShadowsChannel { .. }
                 | Refusal::ForeignPart { .. }

@@ -25,6 +25,11 @@ pub enum Error {
         "key {0} is revoked, so it cannot be trusted; publish its names again from their sources"
     )]
     Untrusted(KeyId),
+    #[error(
+        "{0} is offline, since its key is revoked, and this key can only add names; publish it \
+         with one that can sign it again"
+    )]
+    NeedsSigning(Name),
     #[error("{name} is not a name of the publisher {publisher}")]
     OtherPublisher { name: Name, publisher: Label },
     #[error("{0} is given twice")]

@@ -43,11 +43,13 @@ mod publisher;
 mod purge;
 mod reading;
 mod repack;
+mod replacement;
 mod replica;
 mod resign;
 pub mod rollout;
 mod room;
 mod stored;
+mod succession;
 mod upload;
 
 pub use build::{Build, BuildError, Rules, guard_file};

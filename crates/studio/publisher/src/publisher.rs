@@ -24,6 +24,7 @@ use crate::outlook::Heard;
 use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
 use crate::stored::account_of;
+use crate::succession::Succession;
 use crate::upload::Upload;
 use crate::{DeltaPremise, Error, Item, Progress};
 
@@ -70,6 +71,7 @@ pub struct Publisher {
     /// Shared only by clones with the same settings, since a batch has one set of them.
     pub(crate) batcher: Arc<Batcher>,
     uploads: Arc<Semaphore>,
+    pub(crate) succession: Option<Arc<Succession>>,
 }
 
 impl Publisher {
@@ -95,20 +97,11 @@ impl Publisher {
         name: &Name,
         patience: Duration,
     ) -> Result<Self, Error> {
-        let publisher = name.publisher();
-        let obstacle = |key: &PublisherKey| {
-            key.grant.peek_unverified().ok()?.folder.filter(|folder| !name.is_under(folder))
-        };
-        let (keys, others): (Vec<_>, Vec<_>) =
-            config.publisher_keys(&publisher)?.into_iter().partition(|key| obstacle(key).is_none());
-        match others.first().and_then(obstacle).filter(|_| keys.is_empty()) {
-            Some(folder) => Err(Refusal::OutsideFolder(folder).into()),
-            None => Self::first_valid(config, &publisher, keys, patience).await,
-        }
+        Self::first_valid(config, &name.publisher(), keys_for(config, name)?, patience).await
     }
 
     /// `keys` is not empty.
-    async fn first_valid(
+    pub(crate) async fn first_valid(
         config: &Config,
         publisher: &Label,
         keys: Vec<PublisherKey>,
@@ -146,7 +139,14 @@ impl Publisher {
             heard: Arc::default(),
             batcher: Arc::default(),
             uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
+            succession: None,
         })
+    }
+
+    /// Takes the key and the links of `other`, and keeps its own settings.
+    pub(crate) fn with_key_of(self, other: &Self) -> Self {
+        let Self { identity, registry, lines, heard, .. } = other.clone();
+        Self { identity, registry: registry.with_patience(self.patience), lines, heard, ..self }
     }
 
     /// Sets how long the registry or an origin may make no progress. The default is 20 s.
@@ -213,15 +213,28 @@ impl Publisher {
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, mut attempts) = (self.open(items).await?, 1);
         loop {
+            let signer = self.renewed().await;
             let checked = async {
                 // Boxed, or a caller's future could be nested past the compiler's limit.
-                let published = Box::pin(self.publish_once(sources.clone())).await?;
-                let lost = self.lost_file(&published).await?;
+                let published = Box::pin(signer.publish_once(sources.clone())).await?;
+                let lost = signer.lost_file(&published).await?;
                 lost.map_or(Ok(published), |name| Err(Error::Withdrawn(name)))
             };
             match checked.await {
                 Err(Error::Withdrawn(_)) if attempts < ATTEMPTS_MAX => attempts += 1,
-                outcome => return outcome,
+                Err(error) if attempts == ATTEMPTS_MAX => return Err(error),
+                Err(error) => {
+                    // A batch is signed by the call that carries it, whose key may be older than ours.
+                    let failed = if let Error::Revoked(key) = error { key } else { signer.key() };
+                    if self.renewed().await.key() == failed {
+                        return Err(error);
+                    }
+                    attempts += 1;
+                }
+                Ok(published) => {
+                    self.hand_over(&published).await;
+                    return Ok(published);
+                }
             }
         }
     }
@@ -477,6 +490,20 @@ impl Publisher {
             Some(row) if row.is_revoked() => Err(Error::Revoked(row.id)),
             Some(_) => Ok(tables),
         }
+    }
+}
+
+/// The machine's keys that may sign `name`, in the order in which to try them. There is at least one.
+pub(crate) fn keys_for(config: &Config, name: &Name) -> Result<Vec<PublisherKey>, Error> {
+    let publisher = name.publisher();
+    let obstacle = |key: &PublisherKey| {
+        key.grant.peek_unverified().ok()?.folder.filter(|folder| !name.is_under(folder))
+    };
+    let (keys, others): (Vec<_>, Vec<_>) =
+        config.publisher_keys(&publisher)?.into_iter().partition(|key| obstacle(key).is_none());
+    match others.first().and_then(obstacle).filter(|_| keys.is_empty()) {
+        Some(folder) => Err(Refusal::OutsideFolder(folder).into()),
+        None => Ok(keys),
     }
 }
 

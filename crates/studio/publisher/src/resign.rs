@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
-use ridgeline_registry_client::{Known, Life, Membership, Refusal, Span};
+use ridgeline_registry_client::{Error as RegistryError, Known, Life, Membership, Refusal, Span};
 use ridgeline_release::is_short_cut;
 
 use crate::census::parts_of;
@@ -14,6 +14,7 @@ use crate::ledger::{Grounds, Vouched};
 use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
+use crate::replacement::Replacement;
 use crate::{Error, Origins, Publisher};
 
 /// Which names to sign again.
@@ -45,8 +46,12 @@ pub struct Resigned {
     /// Names left as they were: this machine has no record of signing them, or their key is later
     /// than ours, or they are releases that need such a name. Publishing the sources of those under a revoked key also restores them.
     pub unvouched: Vec<Name>,
-    /// The valid keys that some of those names are under. Revoking one takes them offline.
+    /// The names, and the folders of expiries, that a replaced key has and ours is too narrow for.
+    pub out_of_reach: Vec<Name>,
+    /// The replaced keys that some of those two are under. Revoking one takes them offline.
     pub still_needed: BTreeSet<KeyId>,
+    /// The keys for other folders, which were not to be replaced, that names stay under.
+    pub staying: BTreeSet<KeyId>,
     /// Names left as they were, since too few origins have their bytes.
     pub unstored: Vec<Name>,
     /// The folders whose expiry is now under our key, so that it outlasts the key that had set it.
@@ -83,11 +88,15 @@ impl Publisher {
                     && (trusted.contains(&binding.key) || vouched.contains(binding))
             };
             let page = self.registry().list(&prefix, after).await?;
-            let (mut ours, others): (Vec<_>, Vec<_>) =
+            let (mut ours, mut others): (Vec<_>, Vec<_>) =
                 page.bindings.into_iter().filter(is_due).partition(is_ours);
+            let replaced = Replacement { tables: &tables, new: key, scope, trusted }.keys();
+            let stays =
+                |it: &mut Binding| !tables.is_revoked(it.key) && !replaced.contains(&it.key);
+            resigned.staying.extend(others.extract_if(.., stays).map(|it| it.key));
             resigned
                 .still_needed
-                .extend(others.iter().map(|it| it.key).filter(|&it| !tables.is_revoked(it)));
+                .extend(others.iter().map(|it| it.key).filter(|it| replaced.contains(it)));
             resigned.unvouched.extend(others.into_iter().map(|binding| binding.name));
             let unrecorded = ours.iter().filter(|binding| !vouched.contains(binding));
             if let Err(error) = self.vouch_for(Grounds::Trust, unrecorded.cloned().collect()).await
@@ -108,7 +117,43 @@ impl Publisher {
         self.take_over_counting(releases, &mut resigned).await?;
         self.record_held(trusted, &vouched).await?;
         resigned.expiries = self.take_over_expiries(scope, trusted).await?;
+        self.note_out_of_reach(scope, trusted, &mut resigned).await?;
         Ok(resigned)
+    }
+
+    /// Looks for what is left under the replaced keys that reach further than ours.
+    async fn note_out_of_reach(
+        &self,
+        scope: Scope,
+        trusted: &[KeyId],
+        resigned: &mut Resigned,
+    ) -> Result<(), Error> {
+        let tables = self.tables().await?;
+        let replacement = Replacement { tables: &tables, new: self.key(), scope, trusted };
+        let mut wider = replacement.keys();
+        wider.retain(|old| !replacement.reaches_all_of(*old));
+        if wider.is_empty() {
+            return Ok(());
+        }
+        let mut note = |name: Name, key: Option<KeyId>| {
+            if let Some(key) = key.filter(|key| wider.contains(key)) {
+                resigned.out_of_reach.push(name);
+                resigned.still_needed.insert(key);
+            }
+        };
+        let own = self.prefix(&tables)?;
+        let path = format!("/{}", self.label());
+        let note_name = |Known { binding, life, .. }| {
+            if life == Life::Live && !binding.name.as_str().starts_with(&own) {
+                note(binding.name, Some(binding.key));
+            }
+        };
+        let all = Span::Prefix(format!("{path}/"));
+        self.registry().survey_between(u64::MAX..u64::MAX, all, note_name).await?;
+        for (folder, expiry) in self.registry().expiries(&path).await? {
+            note(folder, expiry.key);
+        }
+        Ok(())
     }
 
     /// What every name that our key may sign starts with.
@@ -131,7 +176,7 @@ impl Publisher {
                 held.push(binding);
             }
         };
-        let span = Span::Prefix(self.prefix(&self.tables().await?)?);
+        let span = Span::Prefix(format!("/{}/", self.label()));
         self.registry().survey_between(u64::MAX..u64::MAX, span, note).await?;
         let tables = self.tables().await?;
         trusted.iter().try_for_each(|&id| check_valid(&tables, id))?;
@@ -150,14 +195,19 @@ impl Publisher {
         let tables = self.tables().await?;
         let prefix = self.prefix(&tables)?;
         let paused = self.registry().restrictions(self.label()).await?.paused_expiries;
+        let replacement = Replacement { tables: &tables, new: self.key(), scope, trusted };
+        let replaced = replacement.keys();
         let mut folders = Vec::new();
         for (folder, expiry) in self.registry().expiries(prefix.trim_end_matches('/')).await? {
             let Some(old) = expiry.key.filter(|_| !paused.contains(&folder)) else { continue };
-            let is_replaced = trusted.contains(&old) || scope.covers(&tables, old);
-            if is_replaced && !tables.is_revoked(old) && tables.outranks(self.key(), old) {
+            if replaced.contains(&old) && tables.outranks(self.key(), old) {
                 let after = Duration::from_secs(expiry.seconds);
-                self.registry().set_expiry(folder.clone(), Some(after)).await?;
-                folders.push(folder);
+                match self.registry().set_expiry(folder.clone(), Some(after)).await {
+                    Ok(()) => folders.push(folder),
+                    Err(RegistryError::Refused(Refusal::Forbidden))
+                        if !replacement.reaches_all_of(old) => {}
+                    Err(error) => return Err(error.into()),
+                }
             }
         }
         Ok(folders)

@@ -187,6 +187,7 @@ impl Stream {
 
     /// Says whether it is published. If not, the playlist should be read again.
     async fn try_version(&mut self, version: Version) -> Result<bool, LiveError> {
+        self.publisher = self.publisher.renewed().await;
         let attempt = async {
             if self.last.is_none() && !self.may_begin_with(&version).await? {
                 return Ok(false);
@@ -206,7 +207,8 @@ impl Stream {
         // The encoder deletes the pieces that it no longer lists.
         let is_outdated =
             matches!(error, Error::Read { .. }) && self.read().await?.0 != version.bytes;
-        if !error.is_temporary() && !is_outdated {
+        let has_new_key = self.publisher.renewed().await.key() != self.publisher.key();
+        if !error.is_temporary() && !is_outdated && !has_new_key {
             return Err(error.into());
         }
         tracing::warn!("{} is behind: {error}", self.channel);

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use ridgeline_proof::Name;
+use ridgeline_proof::{KeyId, Name};
 use ridgeline_registry_client::limits::{EXPIRIES_PER_PUBLISHER_MAX, FOLDER_KEY_SHARE};
 use ridgeline_registry_client::{Event, Expiry, Refusal};
 
@@ -34,7 +34,7 @@ impl Draft<'_> {
     /// A key for one folder can neither change another key's expiry, nor undercut it with a shorter
     /// one further in. It can take over from a revoked key of its own kind.
     fn check_within_others(&self, folder: &Name, seconds: Option<u64>) -> Result<(), Refusal> {
-        if !self.is_folder_key() {
+        if !self.is_folder_key() || self.is_handover(folder, seconds) {
             return Ok(());
         }
         let is_inherited = |expiry: &Expiry| {
@@ -53,13 +53,37 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// Whether a key for one folder takes over a running expiry as it is, from an earlier key that
+    /// reaches no further.
+    fn is_handover(&self, folder: &Name, seconds: Option<u64>) -> bool {
+        let Some(was) = self.ledger.raised.expiries.get(folder) else { return false };
+        let folder_of = |key: Option<KeyId>| {
+            self.ledger.tables.keys.get(&key?)?.grant.peek_unverified().ok()?.folder
+        };
+        let folders = folder_of(was.key).zip(folder_of(self.by.key));
+        self.ledger.level() >= 3
+            && seconds == Some(was.seconds)
+            && !self.ledger.sections.paused_expiries.contains(folder)
+            && self.may_succeed(was.key)
+            && folders.is_some_and(|(old, new)| old.is_within(new.as_str()))
+    }
+
+    /// Whether this change's author could be replacing the key `former`. Nobody replaces the root key.
+    fn may_succeed(&self, former: Option<KeyId>) -> bool {
+        let Some(key) = self.by.key else { return true };
+        former.is_some_and(|former| former == key || self.ledger.tables.outranks(key, former))
+    }
+
     /// Logs the folder's expiry as it was, so that a stolen key's change can be undone.
     fn log_change(&mut self, folder: &Name, seconds: Option<u64>) -> Result<(), Refusal> {
         let was = self.ledger.raised.expiries.get(folder).copied();
         let was_stopped =
             was.and_then(|was| was.key).is_some_and(|key| self.ledger.tables.is_revoked(key));
-        // A key that takes over a running expiry changes nothing, and so overrules no thief.
-        if !was_stopped && was.map(|was| was.seconds) == seconds {
+        // A key that takes over a running expiry from the one before it changes nothing, and so overrules
+        // no thief. Any other key may be a thief's, whose revocation would stop the expiry.
+        let is_seized =
+            self.ledger.level() >= 3 && was.is_some_and(|was| !self.may_succeed(was.key));
+        if !was_stopped && !is_seized && was.map(|was| was.seconds) == seconds {
             return Ok(());
         }
         let publisher = folder.publisher();

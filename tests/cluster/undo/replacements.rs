@@ -1,0 +1,80 @@
+//! Replacing keys that are limited to a folder, and keys beside those.
+
+use std::fs;
+
+use super::start;
+use crate::common::Overlay;
+
+const REPLAYS: &str = "--folder /studio/replays";
+
+/// Sets up a machine with a new key and no other. Gives the key's id.
+fn equip(overlay: &Overlay, machine: &str, options: &str) -> String {
+    let key = overlay.add_key(options);
+    overlay.line(&format!("overlay export publisher studio {machine} --key {key}")).succeeds();
+    key
+}
+
+#[test]
+fn a_narrower_key_does_not_call_the_old_one_safe_to_revoke() {
+    let overlay = start();
+    let old = overlay.key;
+    ["/studio/game", "/studio/replays/1"].iter().for_each(|it| overlay.publish(it, b"x"));
+    overlay.export("studio");
+    overlay.on("studio", "expire /studio/replays/clips --after 30d").succeeds();
+    equip(&overlay, "server", REPLAYS);
+    for options in [format!("--all --trust {old}"), format!("--from {old}"), "--all".into()] {
+        let left = overlay.on("server", &format!("key resign {options}")).fails_with(1);
+        for part in ["/studio/game", "/studio/replays/clips", &format!("Do not revoke {old}")] {
+            assert!(left.contains(part), "{options}: {left}");
+        }
+    }
+}
+
+#[test]
+fn a_key_is_replaced_beside_a_folders_key_which_keeps_what_it_has() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.publish("/studio/game", b"game");
+    let server = equip(&overlay, "server", REPLAYS);
+    for step in ["publish one/game /studio/replays/1", "expire /studio/replays --after 30d"] {
+        overlay.on("server", step).succeeds();
+    }
+    overlay.add_key("");
+    let done = overlay.line(&format!("key resign --all --trust {}", overlay.key)).succeeds();
+    assert_eq!(done["resigned"], 1);
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["key_id"], server);
+    // With no key named, the folder's may be the one that is to go.
+    assert!(overlay.line("key resign --all").fails_with(1).contains(&server));
+}
+
+#[test]
+fn a_folders_next_key_takes_over_its_expiry() {
+    let overlay = start();
+    overlay.publish("/studio/game", b"game");
+    equip(&overlay, "old", REPLAYS);
+    overlay.on("old", "expire /studio/replays --after 30d").succeeds();
+    let new = equip(&overlay, "new", REPLAYS);
+    overlay.on("new", "expire /studio/replays --after 1d").fails_with(1);
+    overlay.on("new", "key resign --all").succeeds();
+    overlay.on("old", "expire /studio/replays --after 30d").fails_with(1);
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["key_id"], new);
+}
+
+#[test]
+fn a_key_that_only_adds_publishes_new_files_beside_those_of_a_revoked_key() {
+    let overlay = start();
+    let options = format!("{REPLAYS} --add-only");
+    let publish = "publish --each out /studio/replays";
+    fs::create_dir(overlay.path("out")).unwrap();
+    for number in 0..20 {
+        fs::write(overlay.path(&format!("out/a{number}")), "old").unwrap();
+    }
+    let old = equip(&overlay, "old", &options);
+    overlay.on("old", publish).succeeds();
+    overlay.line(&format!("key revoke {old}")).succeeds();
+    equip(&overlay, "new", &options);
+    fs::write(overlay.path("out/b"), "new").unwrap();
+    let left = overlay.on("new", publish).fails_with(1);
+    assert!(left.contains("published 1 files") && left.contains("/a0 is offline"), "{left}");
+    assert_eq!(overlay.get("/studio/replays/b", &[]).unwrap(), b"new");
+}
