@@ -174,6 +174,7 @@ fn report(args: &Args, retired: &Retired) -> Result<Report> {
 fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<Report> {
     let total = Total::of(revival.names.iter());
     let left = [
+        excerpt("These cannot come back, since origins no longer hold them:", &revival.gone),
         excerpt("These releases stay retired:", &revival.broken),
         excerpt(
             "These stay retired, since too few origins have their bytes; publish them again from \
@@ -189,7 +190,9 @@ fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<R
     ]
     .concat();
     if !left.is_empty() {
-        let is_lost = unstored.is_lost || revival.broken.iter().any(|broken| !broken.is_in_doubt);
+        let is_lost = unstored.is_lost
+            || !revival.gone.is_empty()
+            || revival.broken.iter().any(|broken| !broken.is_in_doubt);
         let exit = if !revival.unvouched.is_empty() {
             Exit::Revoked
         } else if is_lost {

@@ -8,7 +8,9 @@ use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Label, Name, Tables};
 use ridgeline_publisher::Publisher;
 use ridgeline_registry_client::{Life, Refusal};
-use ridgeline_retiring::{Damage, Error, Recorded, Recovered, Recovery, Since, Tasks, Theft};
+use ridgeline_retiring::{
+    Damage, Error, Original, Recorded, Recovered, Recovery, Since, Tasks, Theft,
+};
 use serde_json::json;
 
 use super::expire::span;
@@ -178,6 +180,9 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
     let json = json!({
         "key_id": args.key_id[0], "key_ids": args.key_id, "resigned": done.sign.len(),
         "restored": done.restore, "retired_again": done.retire_again,
+        "deleted_again": done.delete_again, "undeleted": names(&damage.undeleted),
+        "hiding": names(&damage.hiding),
+        "half_undone": Vec::from_iter(damage.half_undone.iter().map(|(name, _)| name)),
         "channels_moved": moved, "channels_deleted": deleted, "expiries": done.expiries,
         "not_restored": names(&damage.lost), "unknown": Vec::from_iter(unknown),
         "undated": names(&damage.undated), "unvouched": names(&damage.unvouched),
@@ -200,6 +205,7 @@ fn describe(args: &Args, recovered: &Recovered) -> String {
         format!("Signed again: {} names\n", done.sign.len()),
         excerpt("Brought back:", &Vec::from_iter(&done.restore)),
         excerpt("Retired again:", &Vec::from_iter(&done.retire_again)),
+        excerpt("Deleted again:", &Vec::from_iter(&done.delete_again)),
         excerpt("Channels put back:", &moved),
         excerpt("Channels deleted:", &deleted),
         excerpt("Expiries put back:", &expiries),
@@ -224,6 +230,8 @@ fn describe(args: &Args, recovered: &Recovered) -> String {
 fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
     let expiries = damage.unvouched_expiries.iter();
     let expiries = Vec::from_iter(expiries.map(|(folder, seconds)| expiry(folder, Some(*seconds))));
+    let half_undone =
+        Vec::from_iter(damage.half_undone.iter().map(|(name, was)| original(name, was)));
     [
         excerpt("Not brought back; publish these again from their sources:", &names(&damage.lost)),
         excerpt(
@@ -253,8 +261,34 @@ fn doubts(damage: &Damage, served: &[&Recorded]) -> String {
              since then. Give --keep for yours, and --discard-under for the thief's:",
             &with_entries(served.iter().copied()),
         ),
+        excerpt(
+            "A valid key has put these back to what a stolen key had made them, as an undo with a later \
+             --since does. This is how the thief found them. Make each so again with `channel set`, \
+             `retire` or `expire`, or give --keep for it if it is right as it is:",
+            &half_undone,
+        ),
+        excerpt(
+            "These are offline, and hide the files of the channel that they are under. Retire them, or \
+             give --discard-under for the thief's:",
+            &with_entries(&damage.hiding),
+        ),
+        excerpt(
+            "These had been deleted, and a stolen key published them again. Origins keep them until \
+             their hold ends, or until you give --discard-under for them with --now:",
+            &names(&damage.undeleted),
+        ),
     ]
     .concat()
+}
+
+fn original(name: &Name, was: &Original) -> String {
+    match was {
+        Original::Live => format!("{name}: live"),
+        Original::Retired => format!("{name}: retired"),
+        Original::Target(Some(target)) => format!("{name}: at {target}"),
+        Original::Target(None) => format!("{name}: no such channel"),
+        Original::Expiry(seconds) => format!("the expiry of {}", expiry(name, *seconds)),
+    }
 }
 
 /// The channels that go back to a name, and those that are deleted.

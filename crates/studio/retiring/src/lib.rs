@@ -34,6 +34,7 @@ mod revive;
 #[cfg(test)]
 mod testing;
 mod theft;
+mod undeleted;
 mod withdrawal;
 
 pub use error::Error;
@@ -43,5 +44,5 @@ pub use redo::Redo;
 pub use retire::{Remains, Retire, Retired};
 pub use revival::{Broken, Revival};
 pub use revive::{Revive, Revived, Unstored};
-pub use theft::{Damage, Evidence, ExpiryChange, Since, Theft};
+pub use theft::{Damage, Evidence, ExpiryChange, Original, Since, Theft};
 pub use withdrawal::{Cutoff, Depth, Reach, Withdrawal};

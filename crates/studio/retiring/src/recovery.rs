@@ -21,6 +21,7 @@ use crate::retire::{Remains, apply, names_of};
 use crate::revival::make_whole;
 use crate::revive::{drop_unstored, restore, signing_order};
 use crate::theft::{Damage, Evidence, ExpiryChange, Since, Theft, place};
+use crate::undeleted;
 use crate::withdrawal::{Depth, Withdrawal, check_revoked};
 
 /// One step can clear the way for an earlier one, as when a freed name lets a channel go back.
@@ -46,6 +47,8 @@ pub struct Tasks {
     pub restore: BTreeSet<Name>,
     /// Names that the thief brought back.
     pub retire_again: BTreeSet<Name>,
+    /// Names that had been deleted, and that the thief published again.
+    pub delete_again: BTreeSet<Name>,
     /// The thief's names.
     pub discard: BTreeSet<Name>,
     /// Channels to point at these names, or to delete.
@@ -129,6 +132,11 @@ impl Recovery {
             damage.discard.clear();
         }
         damage.discard.retain(|item| depth_for(evidence, item, self.frees).concerns(item));
+        let is_due = |item: &mut Recorded| self.frees && self.theft.discards(item.name());
+        damage.delete_again = damage.undeleted.extract_if(.., is_due).collect();
+        let leaving = damage.discard.iter().chain(&damage.revived);
+        let leaving: BTreeSet<_> = leaving.map(Recorded::name).collect();
+        damage.hiding.retain(|item| !leaving.contains(item.name()));
         Ok(damage)
     }
 
@@ -138,6 +146,7 @@ impl Recovery {
             sign: names(&damage.unsigned),
             restore: names(&damage.retired),
             retire_again: names(&damage.revived),
+            delete_again: names(&damage.delete_again),
             discard: names(&damage.discard),
             channels: damage.channels.clone(),
             expiries: damage.expiries.clone(),
@@ -177,6 +186,9 @@ impl Recovery {
         };
         client.survey_between(earliest..older, all.clone(), note).await?;
 
+        evidence.undeleted = undeleted::find(client, &evidence, &self.theft.keys, older).await?;
+
+        evidence.paused_expiries = client.restrictions(publisher).await?.paused_expiries;
         evidence.expiries = client.expiries(&format!("/{publisher}")).await?.into_iter().collect();
         let note = |_, Fact { catalogue_size: position, by, event }| {
             if let Event::ExpiryChanged { folder, was } = event {
@@ -215,12 +227,18 @@ fn depth_for(evidence: &Evidence, item: &Recorded, frees: bool) -> Depth {
 }
 
 impl Tasks {
-    fn lists(&self) -> [&BTreeSet<Name>; 4] {
-        [&self.sign, &self.restore, &self.retire_again, &self.discard]
+    fn lists(&self) -> [&BTreeSet<Name>; 5] {
+        [&self.sign, &self.restore, &self.retire_again, &self.delete_again, &self.discard]
     }
 
-    fn lists_mut(&mut self) -> [&mut BTreeSet<Name>; 4] {
-        [&mut self.sign, &mut self.restore, &mut self.retire_again, &mut self.discard]
+    fn lists_mut(&mut self) -> [&mut BTreeSet<Name>; 5] {
+        [
+            &mut self.sign,
+            &mut self.restore,
+            &mut self.retire_again,
+            &mut self.delete_again,
+            &mut self.discard,
+        ]
     }
 
     /// How many names they are about.
@@ -295,6 +313,9 @@ impl Repair<'_> {
             let discarded = self.withdraw(evidence, chosen, depth).await;
             self.note(discarded, "discarding")?;
         }
+        let chosen = damage.delete_again.iter().collect();
+        let deleted = self.withdraw(evidence, chosen, Depth::Purge).await;
+        self.note(deleted, "deleting again")?;
         Ok(())
     }
 

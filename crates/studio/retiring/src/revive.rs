@@ -6,7 +6,7 @@ use ridgeline_config::Config;
 use ridgeline_proof::{Binding, Name, Tables};
 use ridgeline_publisher::{Error as PublishError, Origins, Publisher};
 use ridgeline_registry_client::limits::{PATIENCE, name_batches};
-use ridgeline_registry_client::{NameState, RegistryClient};
+use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, RegistryClient};
 
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
@@ -75,6 +75,7 @@ impl Revive {
             }
             None => plan(&|_| false)?,
         };
+        drop_purged(client, &mut revival.gone).await?;
         // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
         client.check_names(&names_of(&revival.names)).await?;
         if self.dry_run || revival.names.is_empty() {
@@ -91,6 +92,18 @@ impl Revive {
         }
         Ok(Revived { revival, unstored })
     }
+}
+
+/// Empties `gone` if the operator has purged them all: those were not meant to come back. It asks no
+/// further than the first whose hold ran out.
+async fn drop_purged(client: &RegistryClient, gone: &mut Vec<Name>) -> Result<(), Error> {
+    while let Some(name) = gone.last() {
+        match client.check_unpurged(std::slice::from_ref(name)).await {
+            Err(RegistryError::Refused(Refusal::Purged(_))) => _ = gone.pop(),
+            checked => return Ok(checked?),
+        }
+    }
+    Ok(())
 }
 
 /// A valid key for the `unsigned` names, if there are any.

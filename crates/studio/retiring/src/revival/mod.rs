@@ -21,6 +21,8 @@ pub struct Revival {
     pub unvouched: Vec<Name>,
     /// Releases that stay as they are.
     pub broken: Vec<Broken>,
+    /// The names under the given one that are deleted. A release stands for its files.
+    pub gone: Vec<Name>,
     /// How many other names under the given one could come back.
     pub others: usize,
 }
@@ -74,6 +76,8 @@ impl Revival {
         if reached.iter().all(|item| item.is_gone()) {
             return Err(Refusal::NotHeld(name.clone()));
         }
+        let missed = reached.iter().filter(|item| recursive && is_missed(inventory, item));
+        let gone = missed.map(|item| item.name().clone()).collect();
 
         let can_return = |item: &Recorded| !is_revoked(item) || is_vouched(item);
         let (mut chosen, mut unvouched): (Vec<_>, Vec<_>) =
@@ -87,8 +91,15 @@ impl Revival {
             names: chosen.into_iter().cloned().collect(),
             unvouched: unvouched.into_iter().map(|item| item.name().clone()).collect(),
             broken,
+            gone,
         })
     }
+}
+
+/// Whether a name is gone, and is neither a release's block or delta nor a file of one that is gone too.
+fn is_missed(inventory: &Inventory, item: &Recorded) -> bool {
+    let mut releases = inventory.releases_of(item).map(|(release, _)| release);
+    item.is_gone() && !releases.any(|release| release.is_gone() || item.is_part_of(release.name()))
 }
 
 /// A delta that was retired before its release stays retired.

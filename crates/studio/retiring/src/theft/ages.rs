@@ -85,5 +85,11 @@ pub(crate) fn place(since: Since, evidence: &Evidence) -> Result<Boundary, Error
     }
     let acts =
         evidence.acts().map(|(position, act)| Dated { position, unix_seconds: act.unix_seconds });
-    since.place(acts.chain(publishes.into_values()))
+    let mut changes = Vec::from_iter(acts.chain(publishes.into_values()));
+    let boundary = since.place(changes.iter().copied())?;
+    for change in &evidence.expiry_log {
+        changes.push(Dated { position: change.position, unix_seconds: change.by.unix_seconds });
+    }
+    since.check_steady(&changes)?;
+    Ok(boundary)
 }

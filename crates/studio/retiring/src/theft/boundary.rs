@@ -46,6 +46,21 @@ impl Since {
         }
         Ok(boundary)
     }
+
+    /// Refuses a time if the last change that is dated before it was dated by a clock that had gone
+    /// back. That change may be of any later time. One that a steady date follows is no later than that.
+    pub(crate) fn check_steady(self, changes: &[Dated]) -> Result<(), Error> {
+        let Self::Time(moment) = self else { return Ok(()) };
+        let older = changes.iter().filter(|change| change.unix_seconds < moment);
+        let last = older.clone().max_by_key(|change| (change.position, change.unix_seconds));
+        let latest = older.max_by_key(|change| (change.unix_seconds, change.position));
+        match last.zip(latest) {
+            Some((last, latest)) if last.unix_seconds < latest.unix_seconds => {
+                Err(Error::DateWentBack { from: latest.position, to: last.position + 1 })
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[cfg(test)]

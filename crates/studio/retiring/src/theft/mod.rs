@@ -6,6 +6,7 @@
 
 mod ages;
 mod boundary;
+mod expiries;
 mod rollouts;
 #[cfg(test)]
 mod tests;
@@ -17,11 +18,13 @@ use std::ops::Range;
 use ridgeline_proof::catalogue::{Act, ChannelMove, Entry};
 use ridgeline_proof::{Binding, KeyId, Name, Tables};
 use ridgeline_publisher::Grounds;
-use ridgeline_registry_client::{Expiry, Life};
+use ridgeline_registry_client::Expiry;
+use ridgeline_release::rollout::channel_of;
 
 pub(crate) use self::ages::place;
 use self::ages::{Age, Ages};
 pub use self::boundary::Since;
+pub use self::trail::Original;
 use self::trail::{Trail, Trails};
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
@@ -54,6 +57,11 @@ pub struct Evidence {
     pub log: Vec<(u64, Entry)>,
     /// For the older names that have been signed again since, their binding just before the theft.
     pub former: HashMap<Name, Binding>,
+    /// The names that a stolen key published again after they had been deleted, and that no valid key
+    /// has brought back since.
+    pub undeleted: HashSet<Name>,
+    /// The folders whose expiry a restore has paused.
+    pub paused_expiries: Vec<Name>,
     /// Its expiries.
     pub expiries: BTreeMap<Name, Expiry>,
     /// Their changes, oldest first for each folder.
@@ -92,7 +100,13 @@ pub struct Damage {
     pub claimed: Vec<(Grounds, Recorded)>,
     /// Those of the unknown names that are to be discarded.
     pub discard: Vec<Recorded>,
+    /// Those of the undeleted names that are to be deleted again.
+    pub delete_again: Vec<Recorded>,
 
+    /// Names that had been deleted, and whose content the thief has stored again.
+    pub undeleted: Vec<Recorded>,
+    /// Offline names under a channel. Over HTTP they take the place of its release's files.
+    pub hiding: Vec<Recorded>,
     /// Newer names that nothing vouches for. One that was signed again since is still served.
     pub unknown: Vec<Recorded>,
     /// The same, but they may be older.
@@ -105,6 +119,9 @@ pub struct Damage {
     pub lost: Vec<Recorded>,
     /// What the thief changed, and a valid key has changed since to something else than it was.
     pub overruled: Vec<(Name, Act)>,
+    /// What a valid key has put back to a state that a stolen one had made. It may be the owner's choice,
+    /// or the work of an undo that began too late.
+    pub half_undone: Vec<(Name, Original)>,
     /// Other revoked keys that had just changed what the thief changed.
     pub suspects: BTreeSet<KeyId>,
 }
@@ -122,21 +139,6 @@ enum Owner {
     Suspect(KeyId),
     /// It is offline under another revoked key.
     Unrelated,
-}
-
-/// A thief's expiry that ran on under another key.
-struct Inherited<'a> {
-    folder: &'a Name,
-    /// The entries that were made while it was in force.
-    entries: Range<u64>,
-}
-
-impl Inherited<'_> {
-    /// Its retires count as that other key's, and so look like those that were made by hand.
-    fn may_have_retired(&self, item: &Recorded) -> bool {
-        let Life::Held { position, by } = item.life else { return false };
-        by.key.is_some() && self.entries.contains(&position) && item.name().is_under(self.folder)
-    }
 }
 
 impl Evidence {
@@ -159,6 +161,14 @@ impl Evidence {
 impl Theft {
     fn has(&self, key: Option<KeyId>) -> bool {
         key.is_some_and(|key| self.keys.contains(&key))
+    }
+
+    fn keeps(&self, name: &Name) -> bool {
+        self.keep.iter().any(|path| name.is_within(path))
+    }
+
+    pub(crate) fn discards(&self, name: &Name) -> bool {
+        !self.keeps(name) && self.discard.iter().any(|path| name.is_within(path))
     }
 
     /// Refuses a start that is later than all that the keys have done, as a local time or a Unix time
@@ -226,11 +236,14 @@ impl Theft {
             damage.sort(item, age, owner, should_be_live);
             if owner == Owner::Unproven && age == Age::Newer {
                 let is_offline = tables.is_revoked(item.binding.key);
-                if self.discard.iter().any(|path| item.name().is_within(path)) {
+                if self.discards(item.name()) {
                     damage.discard.push(item.clone());
                 } else if should_be_live && is_offline && item.held_at().is_some() {
                     unknown_held.push(item);
                 }
+            } else if !should_be_live && !item.is_gone() && evidence.undeleted.contains(item.name())
+            {
+                damage.undeleted.push(item.clone());
             }
             let is_owners = matches!(owner, Owner::Proven | Owner::Claimed(_));
             if tables.is_revoked(item.binding.key) && !is_owners {
@@ -246,6 +259,17 @@ impl Theft {
         let can_return = |file: &Recorded| names.contains(file.name());
         make_whole(inventory, &mut unknown_held, Recorded::is_live, can_return);
         damage.retired.extend(unknown_held.into_iter().cloned());
+
+        let unknown: HashSet<_> = damage.unknown.iter().map(Recorded::name).collect();
+        damage
+            .half_undone
+            .retain(|(name, _)| !self.keeps(&channel_of(name)) && !unknown.contains(name));
+        let is_hiding = |item: &&Recorded| {
+            item.is_live()
+                && self.has(Some(item.binding.key))
+                && damage.is_under_channel(evidence, item.name())
+        };
+        damage.hiding = inventory.all().filter(is_hiding).cloned().collect();
         Ok(damage)
     }
 
@@ -276,62 +300,6 @@ impl Theft {
         }
         damage.keep_rollouts_whole(evidence);
         exposed
-    }
-
-    /// Whether a change of an expiry came since the theft began.
-    fn covers(&self, change: &ExpiryChange) -> bool {
-        match self.since {
-            Since::Entry(start) => change.position >= start,
-            Since::Time(moment) => change.by.unix_seconds >= moment,
-        }
-    }
-
-    fn assess_expiries(&self, evidence: &Evidence, damage: &mut Damage) {
-        let mut trails = Trails::new(&evidence.tables, &self.keys);
-        for change in evidence.expiry_log.iter().filter(|change| self.covers(change)) {
-            trails.follow(change.folder.clone(), change.was, change.by);
-        }
-        let seconds = |expiry: Option<Expiry>| expiry.map(|expiry| expiry.seconds);
-        for (folder, trail) in trails.by_name {
-            let now = evidence.expiries.get(&folder).copied();
-            if matches!(trail, Trail::Overruled { was, .. } if seconds(was) == seconds(now)) {
-                continue;
-            }
-            let Some(was) = damage.judge(&folder, trail, &now).filter(|was| *was != now) else {
-                continue;
-            };
-            // It would retire names again, and may be the thief's from before a start that is too late.
-            match was.filter(|was| self.has(was.key) && !self.trusts_older) {
-                Some(was) => _ = damage.unvouched_expiries.insert(folder, was.seconds),
-                None => _ = damage.expiries.insert(folder, seconds(was)),
-            }
-        }
-    }
-
-    /// The thief's expiries that another key took over, as it does when it replaces the stolen one.
-    fn inherited_expiries<'a>(&self, evidence: &'a Evidence) -> Vec<Inherited<'a>> {
-        let is_taken_over = |expiry: Option<&Expiry>| {
-            expiry.is_some_and(|expiry| expiry.key.is_some() && !self.has(expiry.key))
-        };
-        let mut inherited = Vec::new();
-        let mut thiefs_since = HashMap::new();
-        for change in evidence.expiry_log.iter().filter(|change| self.covers(change)) {
-            let folder = &change.folder;
-            if let Some(start) = thiefs_since.remove(folder)
-                && is_taken_over(change.was.as_ref())
-            {
-                inherited.push(Inherited { folder, entries: start..change.position });
-            }
-            if self.has(change.by.key) {
-                thiefs_since.insert(folder, change.position);
-            }
-        }
-        for (folder, start) in thiefs_since {
-            if is_taken_over(evidence.expiries.get(folder)) {
-                inherited.push(Inherited { folder, entries: start..u64::MAX });
-            }
-        }
-        inherited
     }
 
     /// A name goes by the key that published it, whichever has signed it since.
@@ -374,7 +342,7 @@ impl Theft {
             Owner::Proven
         } else if !is_stolen(item.publish.key) && !was_signed_by_thief {
             Owner::Unrelated
-        } else if self.keep.iter().any(|path| item.name().is_within(path)) {
+        } else if self.keeps(item.name()) {
             Owner::Claimed(Grounds::Own)
         } else if let Some(other) = former_key.filter(|key| !is_valid(*key) && !is_stolen(*key)) {
             Owner::Suspect(other)
@@ -400,16 +368,40 @@ fn was_exposed(inventory: &Inventory, exposed: &[(Name, Range<u64>)], item: &Rec
 
 impl Damage {
     /// The state to go back to, if the thief has had the last word.
-    fn judge<T: PartialEq>(&mut self, name: &Name, trail: Trail<T>, now: &T) -> Option<T> {
+    fn judge<T: PartialEq + Into<Original>>(
+        &mut self,
+        name: &Name,
+        trail: Trail<T>,
+        now: &T,
+    ) -> Option<T> {
         match trail {
-            Trail::Stolen { was, after_suspect } => {
+            Trail::Stolen { was, after_suspect, .. } => {
                 self.suspects.extend(after_suspect);
                 return Some(was);
             }
-            Trail::Overruled { was, by } if was != *now => self.overruled.push((name.clone(), by)),
+            Trail::Overruled { was, between, .. } if between.contains(now) => {
+                self.half_undone.push((name.clone(), was.into()));
+            }
+            Trail::Overruled { was, by, .. } if was != *now => {
+                self.overruled.push((name.clone(), by))
+            }
             Trail::Overruled { .. } | Trail::Suspect(_) => {}
         }
         None
+    }
+
+    /// Whether a name stands for a file of a channel's release, once the channels are put back.
+    fn is_under_channel(&self, evidence: &Evidence, name: &Name) -> bool {
+        name.folders().any(|channel| {
+            let target = self.wanted_target(evidence, &channel);
+            let target = target.and_then(|target| evidence.inventory.get(target));
+            target.is_some_and(|target| target.is_release() && !target.name().is_under(&channel))
+        })
+    }
+
+    /// What a channel is to point to after the undo.
+    fn wanted_target<'a>(&'a self, evidence: &'a Evidence, channel: &Name) -> Option<&'a Name> {
+        self.channels.get(channel).map_or(evidence.target(channel), Option::as_ref)
     }
 
     /// Puts a name in its lists, but for that of the unsigned ones.

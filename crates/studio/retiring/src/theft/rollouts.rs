@@ -47,7 +47,7 @@ impl Damage {
 
     /// A share holds only for the release that it was given to. Without one, a rollout is halted.
     fn drop_foreign_share(&mut self, evidence: &Evidence, moves: &Moves, rows: &Channels) {
-        let wanted = |row| self.channels.get(row).map_or(evidence.target(row), Option::as_ref);
+        let wanted = |row| self.wanted_target(evidence, row);
         let Some(marker) = wanted(&rows.share) else { return };
         let given = last(moves, &rows.share, |position, moved| {
             let is_owners = position < self.start || is_by_valid_key(evidence, moved);

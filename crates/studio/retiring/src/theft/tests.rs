@@ -222,3 +222,24 @@ fn trust_in_a_stolen_key_does_not_clear_a_name_from_an_earlier_theft() {
         }
     }
 }
+
+/// The owner publishes at about 1,000 s. The theft begins at 5,000 s with two retires, the first of which
+/// gets this date. Gives what an undo brings back, unless it is refused.
+fn undo_with_first_retire_dated(date: u64) -> Option<String> {
+    let mut world = World::new();
+    world.size = 1000;
+    world.file("a").file("b");
+    world.size = 5000;
+    let theft = Theft { since: Since::Time(5000), ..steal(&mut world) };
+    world.retire("a").retire("b");
+    let (_, Entry::Hold { by, .. }) = &mut world.evidence.log[0] else { unreachable!() };
+    by.unix_seconds = date;
+    let damage = theft.assess(&world.evidence, |_| Some(Grounds::Own)).ok()?;
+    Some(short_of(&damage.retired))
+}
+
+#[test]
+fn a_time_is_refused_if_the_act_before_it_was_dated_by_a_clock_that_went_back() {
+    assert_eq!(undo_with_first_retire_dated(5000).unwrap(), "a b");
+    assert_eq!(undo_with_first_retire_dated(900), None);
+}

@@ -1,0 +1,13 @@
+# `retire --undo --recursive` was silent about deleted names
+
+**Showed:** with a live name in the folder, it exited 0 although a release's hold was over.
+
+**Cause:** it failed only if every name was gone.
+
+**Fix:** it brings back what it can, lists what is gone, and exits 3. Names that the operator has purged do not by themselves make it fail.
+
+**Tests:** `the_undo_of_a_folders_retire_names_what_is_deleted`.
+
+**Cost:** it exits 3 in any folder in which a hold has ever run out, as under an expiry. Nothing says which retire is meant.
+
+Found by: a tester of retires.

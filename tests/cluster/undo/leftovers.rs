@@ -1,0 +1,119 @@
+//! An undo succeeds only if it leaves nothing behind.
+
+use ridgeline_overlay::local::Tweak;
+use serde_json::json;
+
+use super::start;
+use super::theft::next_second;
+use crate::common::{Overlay, eventually};
+
+/// Has a thief take these steps, and replaces the key. Gives the command that undoes them.
+fn steal(overlay: &Overlay, steps: &[&str]) -> String {
+    overlay.export("thief");
+    let since = next_second();
+    for step in steps {
+        overlay.on("thief", step).succeeds();
+    }
+    overlay.revoke_key();
+    overlay.add_key("");
+    format!("key undo {} --since {since}", overlay.key)
+}
+
+#[test]
+fn what_a_late_undo_put_back_to_the_thiefs_is_not_taken_for_the_owners_choice() {
+    let overlay = start();
+    ["/studio/1", "/studio/2", "/studio/clip"].iter().for_each(|it| overlay.publish(it, b"x"));
+    overlay.line("channel set /studio/stable /studio/2").succeeds();
+    overlay.export("thief");
+    let right = format!("key undo {} --since {}", overlay.key, next_second());
+    for step in ["channel set /studio/stable /studio/1", "retire /studio/clip"] {
+        overlay.on("thief", step).succeeds();
+    }
+    let late = steal(&overlay, &["channel delete /studio/stable", "retire /studio/clip --undo"]);
+    overlay.line(&late).succeeds();
+
+    let left = overlay.line(&right).fails_with(1);
+    assert!(left.contains("stable: at /studio/2") && left.contains("clip: live"), "{left}");
+    overlay.line(&format!("{right} --keep /studio/stable --keep /studio/clip")).succeeds();
+    overlay.line("retire /studio/clip --undo").succeeds();
+    // Once it has been put right, the owner may move it anywhere.
+    for target in ["/studio/2", "/studio/1"] {
+        overlay.line(&format!("channel set /studio/stable {target}")).succeeds();
+        overlay.line(&right).succeeds();
+    }
+}
+
+#[test]
+fn an_undo_fails_while_a_thiefs_name_hides_a_file_of_a_channel() {
+    let overlay = start();
+    ["good", "evil"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish good /studio/1 --channel /studio/stable").succeeds();
+    let steps = ["channel delete /studio/stable", "publish evil/game /studio/stable/game"];
+    let undo = steal(&overlay, &steps);
+    let left = overlay.line(&undo).fails_with(1);
+    assert!(left.contains("hide the files of the channel"), "{left}");
+    overlay.line(&format!("{undo} --discard-under /studio/stable")).succeeds();
+    eventually("it is served", || {
+        overlay.curl("edge-0", "/studio/stable/game", &["-L"]).1 == b"good"
+    });
+}
+
+#[test]
+fn an_expiry_that_the_thief_set_again_as_it_was_runs_again() {
+    let overlay = start();
+    overlay.line("expire /studio/replays --after 30d").succeeds();
+    let undo = steal(&overlay, &["expire /studio/replays --after 30d"]);
+    overlay.line(&undo).succeeds();
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["stopped"], false);
+}
+
+#[test]
+fn an_expiry_that_stopped_with_the_stolen_key_runs_again_on_the_owners_word() {
+    let overlay = start();
+    overlay.export("studio");
+    overlay.on("studio", "expire /studio/replays --after 30d").succeeds();
+    let undo = steal(&overlay, &[]);
+    assert!(overlay.line(&undo).fails_with(1).contains("/studio/replays"));
+    overlay.line(&format!("{undo} --trust-older")).succeeds();
+    assert_eq!(overlay.line("expire /studio").succeeds()["expiries"][0]["stopped"], false);
+    overlay.line(&undo).succeeds();
+}
+
+#[test]
+fn what_the_thief_brought_back_is_deleted_again_only_if_it_had_been_deleted() {
+    let overlay = start();
+    ["leak", "old"].into_iter().for_each(|build| overlay.build(build));
+    for step in [
+        "publish leak /studio/leak",
+        "publish old /studio/old",
+        "retire /studio/leak --now",
+        "retire /studio/old",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    let undo =
+        steal(&overlay, &["publish leak /studio/leak --revive", "retire /studio/old --undo"]);
+    assert!(overlay.line(&undo).fails_with(1).contains("had been deleted"));
+    overlay.line(&format!("{undo} --discard-under /studio --now")).succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/old"]);
+    assert_eq!(overlay.line(&undo).succeeds()["deleted_again"], json!([]));
+    // Its name is not freed.
+    overlay.line("publish old /studio/leak --revive").fails_with(1);
+    overlay.line("retire /studio/old --undo").succeeds();
+}
+
+#[test]
+fn the_undo_of_a_folders_retire_names_what_is_deleted() {
+    let overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks = vec![Tweak::settings("origin", "origin.hold_seconds = 1")];
+    });
+    overlay.build("one");
+    overlay.line("publish one /studio/game/1").succeeds();
+    overlay.line("retire /studio/game --recursive").succeeds();
+    overlay.publish("/studio/game/2", b"two");
+    eventually("the hold ends", || overlay.names("--held --all").is_empty());
+    let left = overlay.line("retire /studio/game --recursive --undo").fails_with(3);
+    assert_eq!(left.matches("/studio/game/").count(), 1, "{left}");
+    assert!(left.contains("/studio/game/1"), "{left}");
+}
