@@ -117,3 +117,53 @@ fn the_undo_of_a_folders_retire_names_what_is_deleted() {
     assert_eq!(left.matches("/studio/game/").count(), 1, "{left}");
     assert!(left.contains("/studio/game/1"), "{left}");
 }
+
+/// The registry's clock is two hours behind from its start until after the thief's first retire.
+#[cfg(feature = "program-tests")]
+fn check_undo_after_a_slow_clock(meanwhile: impl FnOnce(&mut Overlay), failure: &str) {
+    use ridgeline_check::clock;
+
+    let folder = tempfile::tempdir().unwrap();
+    let replica = "registry-0".parse().unwrap();
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        plan.tweaks.push(clock::preload(folder.path(), &replica).unwrap());
+        clock::set(folder.path(), &replica, -2).unwrap();
+    });
+    ["/studio/a", "/studio/b"].iter().for_each(|it| overlay.publish(it, b"x"));
+    overlay.export("thief");
+    // The replica must have counted for longer than the theft has lasted, however busy the machine is.
+    eventually("the names are old", || {
+        overlay.line("retire /studio/b --recursive --older-than 3s --dry-run").succeeds()["names"]
+            == 1
+    });
+    let since = next_second();
+    overlay.on("thief", "retire /studio/a").succeeds();
+    clock::set(folder.path(), &replica, 0).unwrap();
+    overlay.on("thief", "retire /studio/b").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    meanwhile(&mut overlay);
+    let undone = overlay.line(&format!("key undo {} --since {since}", overlay.key));
+    let is_refused = undone.code == 1 && undone.stderr.contains("give --since an entry number");
+    assert!(is_refused || overlay.names("--held").is_empty(), "{failure}: {undone:?}");
+}
+
+#[cfg(feature = "program-tests")]
+#[test]
+fn an_undo_misses_no_retire_that_a_slow_clock_dated() {
+    check_undo_after_a_slow_clock(|_| {}, "a retire is left");
+}
+
+#[cfg(feature = "program-tests")]
+#[test]
+#[should_panic(expected = "known issue: a slow clock has left no trace")]
+fn an_undo_misses_no_retire_that_a_slow_clock_dated_before_the_replica_began_to_count() {
+    let forget_ages = |overlay: &mut Overlay| {
+        overlay.kill("registry-0").unwrap();
+        let ages = overlay.node("registry-0").unwrap().data_dir.join("catalogue/ages");
+        ridgeline_durable::if_present(std::fs::remove_file(ages)).unwrap();
+        overlay.revive("registry-0");
+    };
+    check_undo_after_a_slow_clock(forget_ages, "known issue: a slow clock has left no trace");
+}

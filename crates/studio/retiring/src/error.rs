@@ -33,6 +33,11 @@ pub enum Error {
     )]
     DateWentBack { from: u64, to: u64 },
     #[error(
+        "entry {entry} is dated before that time but seems younger, so the registry's clock may have \
+         been behind; give --since an entry number"
+    )]
+    Misdated { entry: u64 },
+    #[error(
         "--since is later than all that these keys have done: their entries are below {end}. Times \
          are in UTC, and a bare number is an entry. If the thief did nothing, give --since {end}"
     )]

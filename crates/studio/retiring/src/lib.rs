@@ -31,6 +31,7 @@ mod redo;
 mod retire;
 mod revival;
 mod revive;
+mod slow_clock;
 #[cfg(test)]
 mod testing;
 mod theft;

@@ -13,7 +13,6 @@ use ridgeline_registry_client::{
     Error as RegistryError, Event, Fact, Known, Log, Refusal, RegistryClient, Span, Topic,
 };
 
-use crate::Error;
 use crate::channel_states::{Return, rows_of};
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
@@ -21,8 +20,8 @@ use crate::retire::{Remains, apply, names_of};
 use crate::revival::make_whole;
 use crate::revive::{drop_unstored, restore, signing_order};
 use crate::theft::{Damage, Evidence, ExpiryChange, Since, Theft, place};
-use crate::undeleted;
 use crate::withdrawal::{Depth, Withdrawal, check_revoked};
+use crate::{Error, slow_clock, undeleted};
 
 /// One step can clear the way for an earlier one, as when a freed name lets a channel go back.
 const PASSES_MAX: usize = 3;
@@ -85,6 +84,7 @@ impl Recovery {
     ) -> Result<Recovered, Error> {
         let mut evidence = self.read(client, owner).await?;
         // A repair wipes out traces of the keys, so this is checked only before.
+        slow_clock::check(client, &self.theft, &evidence).await?;
         self.theft.check_not_late(&evidence)?;
         let mut damage = self.assess(&evidence, owner).await?;
         let mut planned = self.tasks(&damage);

@@ -143,7 +143,7 @@ enum Owner {
 
 impl Evidence {
     /// The logged acts on channels and names, with their positions.
-    fn acts(&self) -> impl Iterator<Item = (u64, Act)> {
+    pub(crate) fn acts(&self) -> impl Iterator<Item = (u64, Act)> {
         self.log.iter().filter_map(|(position, entry)| match entry {
             Entry::Channel(ChannelMove { by, .. })
             | Entry::Hold { by, .. }
@@ -159,7 +159,7 @@ impl Evidence {
 }
 
 impl Theft {
-    fn has(&self, key: Option<KeyId>) -> bool {
+    pub(crate) fn has(&self, key: Option<KeyId>) -> bool {
         key.is_some_and(|key| self.keys.contains(&key))
     }
 
