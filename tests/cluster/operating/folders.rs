@@ -321,7 +321,24 @@ fn exporting_again_keeps_another_folder_for_keys() {
     let before = desk.files("theirs");
     let refusal = desk.run("overlay export publisher studio theirs").fails_with(1);
     assert!(refusal.contains("outside its folder") && desk.files("theirs") == before, "{refusal}");
+    desk.run("overlay export publisher studio theirs --no-keys").fails_with(1);
+    fs::remove_dir_all(desk.path("theirs/safe")).unwrap();
     desk.run("overlay export publisher studio theirs --no-keys").succeeds();
     let settings = fs::read_to_string(desk.path("theirs/ridgeline.toml")).unwrap();
     assert!(settings.contains("../elsewhere") && !desk.path("elsewhere").exists());
+}
+
+#[test]
+fn an_export_finds_any_key_in_its_folder_and_writes_none_through_a_link() {
+    let desk = Desk::new();
+    desk.run("publisher add studio").succeeds();
+    desk.run("overlay export publisher studio nested/studio").succeeds();
+    for folder in ["root", "linked", "outside"] {
+        fs::create_dir(desk.path(folder)).unwrap();
+    }
+    fs::copy(desk.path("net/root.key"), desk.path("root/spare")).unwrap();
+    std::os::unix::fs::symlink(desk.path("outside"), desk.path("linked/keys")).unwrap();
+    let exports = ["launcher nested", "launcher root", "publisher studio linked"];
+    assert_eq!(exports.map(|export| desk.run(&format!("overlay export {export}")).code), [1; 3]);
+    assert_eq!(fs::read_dir(desk.path("outside")).unwrap().count(), 0);
 }

@@ -30,6 +30,11 @@ pub fn read_secret(path: &Path) -> Result<SecretKey, ConfigError> {
     file::read_toml(path).map(|file: KeyFile<Option<()>>| SecretKey::from_seed(file.secret))
 }
 
+/// Whether `text` is that of a file which [`read_secret`] reads.
+pub fn is_operator_or_node_key(text: &str) -> bool {
+    toml::from_str::<KeyFile<Option<()>>>(text).is_ok()
+}
+
 /// Writes the key of the operator or of a node.
 pub fn write_secret(path: &Path, key: &SecretKey) -> Result<(), ConfigError> {
     let file = KeyFile { version: Version, secret: key.seed(), grant: None::<()> };

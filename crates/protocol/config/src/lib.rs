@@ -18,7 +18,10 @@ use std::path::PathBuf;
 
 pub use cluster::{ClusterFile, ClusterNode};
 pub use edges::{Edge, EdgeList, Host, KnownEdges, LearnedEdges, Measurements};
-pub use keys::{KEY_LINE_PREFIX, KEY_VARIABLE, KeyFolder, PublisherKey, read_secret, write_secret};
+pub use keys::{
+    KEY_LINE_PREFIX, KEY_VARIABLE, KeyFolder, PublisherKey, is_operator_or_node_key, read_secret,
+    write_secret,
+};
 pub use members::listing_order;
 pub use node::{NodeSection, Seeds};
 pub use node_versions::read_node_file;

@@ -1,10 +1,11 @@
 //! Folders for the people who use an overlay. Each holds only what its user needs.
 
+use std::collections::HashSet;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use ridgeline_config::file::{self, Access};
-use ridgeline_config::{Config, KeyFolder, PublisherKey};
+use ridgeline_config::{Config, KeyFolder, PublisherKey, is_operator_or_node_key};
 use ridgeline_proof::{Label, Role, Standing};
 use ridgeline_watch::prometheus_targets;
 
@@ -72,7 +73,10 @@ impl Operator {
         }
         // Such a path may be meant for another machine, and the record of what was signed lies there.
         ensure!(
-            is_inside(&named),
+            is_inside(
+                &file::beside(config.path(), Path::new(".")),
+                &named.join(publisher.as_str())
+            ),
             "{} sets keys to {}, which is outside its folder: export to a new folder, and copy \
              the keys from there",
             config.path().display(),
@@ -121,16 +125,12 @@ impl Operator {
         let mut config = if path.exists() { file::read_toml(&path)? } else { Config::new(anchor) };
         let replaceable = config.anchor == anchor && config.root_key.is_none();
         ensure!(replaceable, "{} is an operator's, or another overlay's", path.display());
-        let named =
-            config.keys.clone().filter(|keys| keys.is_relative() && !keys.starts_with(".."));
-        for keys in named.into_iter().chain([KEYS.into()]).map(|keys| folder.join(keys)) {
-            if let Some(stray) = find_key(&keys, &|key| !may_stay(key))? {
-                bail!(
-                    "{} is a private key that this export must not include: export to a new \
-                     folder, or move that key out",
-                    stray.display()
-                );
-            }
+        if let Some(stray) = find_key(folder, &may_stay, &mut HashSet::new())? {
+            bail!(
+                "{} is a private key that this export must not include: export to a new folder, \
+                 or move that key out",
+                stray.display()
+            );
         }
         config.registries.clear();
         Ok(config.at(&path))
@@ -149,16 +149,29 @@ impl Operator {
     }
 }
 
-/// Whether a path in a folder's settings leads to somewhere in that folder.
-fn is_inside(path: &Path) -> bool {
-    path.components().all(|part| matches!(part, Component::Normal(_) | Component::CurDir))
+/// Whether a path in the settings of `folder` leads to somewhere in it, through any links.
+fn is_inside(folder: &Path, path: &Path) -> bool {
+    let is_plain =
+        path.components().all(|it| matches!(it, Component::Normal(_) | Component::CurDir));
+    let Ok(top) = folder.canonicalize() else { return is_plain };
+    let reached = top.join(path).ancestors().find_map(|existing| existing.canonicalize().ok());
+    is_plain && reached.is_some_and(|reached| reached.starts_with(&top))
 }
 
-/// Searches a folder and those in it for such a key, whatever its file is called.
-fn find_key(folder: &Path, is_sought: &dyn Fn(&PublisherKey) -> bool) -> Result<Option<PathBuf>> {
+/// Searches a folder and those in it for the key of an operator or a node, or one of a publisher that may
+/// not stay, whatever its file is called.
+fn find_key(
+    folder: &Path,
+    may_stay: &dyn Fn(&PublisherKey) -> bool,
+    searched: &mut HashSet<PathBuf>,
+) -> Result<Option<PathBuf>> {
+    // Links are followed, as they are by most who copy a folder, and may lead in a circle.
+    if folder.canonicalize().is_ok_and(|real| !searched.insert(real)) {
+        return Ok(None);
+    }
     for path in file::list(folder)? {
         if path.is_dir() {
-            if let Some(found) = find_key(&path, is_sought)? {
+            if let Some(found) = find_key(&path, may_stay, searched)? {
                 return Ok(Some(found));
             }
         } else if path.metadata().is_ok_and(|it| it.is_file() && it.len() <= KEY_FILE_BYTES_MAX) {
@@ -166,7 +179,10 @@ fn find_key(folder: &Path, is_sought: &dyn Fn(&PublisherKey) -> bool) -> Result<
                 std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
             // This drops a byte order mark, and what UTF-16 adds.
             let text = bytes.into_iter().filter(|byte| (1..128).contains(byte)).map(char::from);
-            if PublisherKey::parse(&String::from_iter(text)).is_some_and(|it| is_sought(&it)) {
+            let text = String::from_iter(text);
+            if is_operator_or_node_key(&text)
+                || PublisherKey::parse(&text).is_some_and(|it| !may_stay(&it))
+            {
                 return Ok(Some(path));
             }
         }

@@ -12,8 +12,11 @@ use crate::item::unreadable;
 use crate::limits::KEY_FILE_BYTES_MAX;
 use crate::{Error, Item, Opened, Publisher};
 
-/// How `ticket key` begins: an Ed25519 key as PKCS #8, in PEM with the white space removed.
-const TICKET_KEY: &str = "-----BEGINPRIVATEKEY-----MC4CAQAwBQYDK2VwBCIEI";
+/// The first line of a private key in PEM, with the white space removed.
+const PEM_START: &str = "-----BEGINPRIVATEKEY-----";
+
+/// How the key of `ticket key` goes on: Ed25519 as PKCS #8.
+const TICKET_KEY: &str = "MC4CAQAwBQYDK2VwBCIEI";
 
 /// A file of 64 hex digits that has one of these extensions is a checksum, and not a secret.
 const CHECKSUM_EXTENSIONS: [&str; 14] = [
@@ -117,11 +120,14 @@ fn visible(bytes: &[u8]) -> String {
 /// `known` are keys in lower-case hex.
 fn holds_key(text: &str, known: &[String]) -> bool {
     let is_key_line = |rest: &str| rest.starts_with(|digit: char| digit.is_ascii_hexdigit());
+    // In a setting or in JSON, a line's end is written `\n`.
+    let is_ticket_key =
+        |rest: &str| rest.trim_start_matches(['\n', '\\', 'r', 'n']).starts_with(TICKET_KEY);
     let lower = text.to_ascii_lowercase();
     known.iter().any(|digits| lower.contains(digits))
         || text.split(KEY_LINE_PREFIX).skip(1).any(is_key_line)
         || is_key_file(text)
-        || text.chars().filter(|it| *it != '\n').take(TICKET_KEY.len()).eq(TICKET_KEY.chars())
+        || text.split(PEM_START).skip(1).any(is_ticket_key)
 }
 
 fn is_key_digits(text: &str) -> bool {
@@ -162,6 +168,8 @@ mod tests {
             format!("KEY={own}").into(),
             format!("# The beta\nsecret = \"{}\" # until May\n", "ef".repeat(32)).into(),
             format!("RIDGELINE_KEY={}", key.to_line()).into(),
+            format!("# Logins\n-----BEGIN PRIVATE KEY-----\r\n{TICKET_KEY}AAAA").into(),
+            format!(r#"{{"key": "-----BEGIN PRIVATE KEY-----\n{TICKET_KEY}AAAA"}}"#).into(),
             utf16,
         ] {
             assert!(
