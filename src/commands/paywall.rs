@@ -127,6 +127,22 @@ pub fn access(premise: &DeltaPremise) -> Access {
     }
 }
 
+/// Commits all that `account` changes in `old`, but for its paywall. If the registry refuses any of that,
+/// no delta has been deleted yet.
+pub async fn set_all_but_paywall(
+    operator: &RegistryClient,
+    root: &SecretKey,
+    old: &Account,
+    account: &mut Account,
+) -> Result<(), Error> {
+    let rest = Account { paywall: old.paywall.clone(), ..account.clone() };
+    if rest != (Account { serial: rest.serial, ..old.clone() }) {
+        operator.set_publisher(root.sign(&rest)).await?;
+        account.serial += 1;
+    }
+    Ok(())
+}
+
 /// Commits an account, after deleting the deltas that the registry refuses it for. Returns those.
 pub async fn set_deleting_deltas(
     operator: &RegistryClient,

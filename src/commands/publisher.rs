@@ -12,7 +12,7 @@ use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
-use super::paywall::{PaywallArgs, check_nodes_upgraded, set_deleting_deltas};
+use super::paywall::{PaywallArgs, check_nodes_upgraded, set_all_but_paywall, set_deleting_deltas};
 use super::pool::PoolArgs;
 use super::spread::SpreadArgs;
 use crate::context::Context;
@@ -189,7 +189,12 @@ fn set(
     let mut deleted = Vec::new();
     let delivery = if deletes_deltas {
         let operator = registry::as_operator(context.config()?)?;
-        let set = async { set_deleting_deltas(&operator, &root, &account).await.map_err(failed) };
+        let set = async {
+            if let Some(old) = old {
+                set_all_but_paywall(&operator, &root, old, &mut account).await.map_err(failed)?;
+            }
+            set_deleting_deltas(&operator, &root, &account).await.map_err(failed)
+        };
         deleted = context.block_on(set)?;
         Delivery { parcel: None }
     } else {

@@ -2,7 +2,12 @@
 
 use std::fs;
 
-use super::start;
+use ridgeline_publisher::Publisher;
+use ridgeline_wire::{Ask, Refusal};
+use tokio::runtime::Runtime;
+
+use super::{link_to_edge, start};
+use crate::common::{eventually, noise};
 
 #[test]
 fn a_folder_that_misses_its_content_is_refused() {
@@ -33,4 +38,37 @@ fn a_channel_in_a_paid_folder_is_not_given_a_free_release_by_mistake() {
     assert!(refused.contains("would be free"), "{refused}");
     assert_eq!(overlay.get("/studio/skins-1", &[]), Err(3));
     overlay.line("publish skins /studio/dlc/skins-1 --channel /studio/skins").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue: anyone can read the names of paid folders")]
+fn a_stranger_cannot_read_an_account() {
+    let (overlay, ..) = start(1);
+    let tables = Runtime::new().unwrap().block_on(async {
+        let publisher = Publisher::connect(overlay.config(), &"studio".parse().unwrap()).await;
+        publisher.unwrap().registry().tables().await.unwrap()
+    });
+    let ask = || Ask::Account { key: overlay.key, table: tables.head().publishers.root };
+    let mut answer = Err(Refusal::Stale);
+    eventually("the edge has that table", || {
+        answer = link_to_edge(&overlay, b"").ask(ask());
+        answer != Err(Refusal::Stale)
+    });
+    let is_shown = String::from_utf8_lossy(&answer.unwrap_or_default()).contains("/studio/dlc");
+    assert!(!is_shown, "known issue: anyone can read the names of paid folders");
+}
+
+#[test]
+fn an_account_that_is_refused_for_something_else_costs_no_delta() {
+    let (mut overlay, ..) = start(1);
+    overlay.add_node("west-0", "--role origin --region region-0 --group west");
+    fs::create_dir(overlay.path("build")).unwrap();
+    for (seed, rest) in [(1, "/studio/full/1"), (2, "/studio/demo --delta-from /studio/full/1")] {
+        fs::write(overlay.path("build/a.pak"), [noise(0, 100_000), noise(seed, 100)].concat())
+            .unwrap();
+        overlay.line(&format!("publish build {rest}")).succeeds();
+    }
+    let sell = "publisher set studio --require-ticket /studio/full --delete-deltas";
+    overlay.line(&format!("{sell} --spread /studio/full=west")).fails_with(1);
+    assert_eq!(overlay.line(sell).succeeds()["deleted_deltas"].as_array().unwrap().len(), 1);
 }
