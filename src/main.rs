@@ -11,6 +11,7 @@ mod listing;
 mod logging;
 mod output;
 mod registry;
+mod scratch;
 mod submit;
 
 use std::path::PathBuf;

@@ -18,4 +18,6 @@ refused too.
 **What failed, and what is left.** A release's files are still read by path, since there may be 200,000. The folder is listed and
 hashed again before the commit.
 
+Opening without blocking at first failed on a file server's lease (`a_file_servers_lease_is_waited_out`).
+
 Found by: a tester of publishers' rights, and a review.

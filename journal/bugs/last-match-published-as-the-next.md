@@ -16,4 +16,7 @@ pieces. If it is old, or another stream has its video, it must change. The guide
 Comparing by the playlist's last name took two equal qualities of one stream for two streams. A rehearsal that was never published
 and ended within the minute still passes, if the new encoder writes nothing for the time of two pieces.
 
+At first a leftover whose whole addresses led to the last match passed, since it listed no piece of the new one
+(`a_leftover_that_has_the_last_matchs_addresses_begins_no_stream`).
+
 Found by: testers of a studio's week and of outside standards.

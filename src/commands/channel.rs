@@ -15,6 +15,7 @@ use crate::exit::Exit;
 use crate::listing;
 use crate::output::{Report, table};
 use crate::registry::{self, failed, move_failed};
+use crate::scratch::tidily;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -98,7 +99,7 @@ async fn set(
         if seen.release.as_ref() != Some(&release) {
             check_at(&seen, if_at.as_ref())?;
         }
-        deltas.publish(config, &release, seen.release.as_ref()).await?;
+        tidily(context, deltas.publish(config, &release, seen.release.as_ref())).await?;
         // That was slow, and must not overwrite a move that was made meanwhile.
         if_at = seen.release;
     }

@@ -13,6 +13,7 @@ use ridgeline_publisher::Publisher;
 use ridgeline_ticket::Keys;
 use serde_json::json;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use super::publish::{failed, until};
 use crate::context::Context;
@@ -49,7 +50,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
-    let keys = Keys::load(&args.public_key, &args.token_keys)?;
+    let texts = read_all(&args.token_keys);
+    let (new_keys, keys) = watch::channel(Keys::load(&args.public_key, &args.token_keys)?);
+    let given = args.public_key.clone();
+    let files = args.token_keys.clone();
+    std::thread::spawn(move || follow_keys(&given, &files, texts, &new_keys));
     let mut certificate = None;
     if args.certificate.is_some() {
         let files = HttpSettings { certificate: args.certificate, private_key: args.private_key };
@@ -86,6 +91,29 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             () = until(interrupted) => Ok(Report::silent()),
         }
     })
+}
+
+fn read_all(files: &[PathBuf]) -> Vec<Option<Vec<u8>>> {
+    files.iter().map(|file| std::fs::read(file).ok()).collect()
+}
+
+/// Loads the keys again whenever their `files` no longer have these `texts`.
+fn follow_keys(
+    given: &[PublicKey],
+    files: &[PathBuf],
+    mut texts: Vec<Option<Vec<u8>>>,
+    keys: &watch::Sender<Keys>,
+) {
+    loop {
+        std::thread::sleep(Duration::from_secs(1));
+        let earlier = std::mem::replace(&mut texts, read_all(files));
+        if texts != earlier {
+            match Keys::load(given, files) {
+                Ok(loaded) => _ = keys.send_replace(loaded),
+                Err(error) => tracing::warn!("keeping the keys for tokens: {error}"),
+            }
+        }
+    }
 }
 
 async fn keep_current(certificate: Arc<Certificate>) {

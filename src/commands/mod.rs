@@ -23,7 +23,7 @@ mod paid_folders;
 mod parts;
 mod paywall;
 mod pool;
-mod publish;
+pub(crate) mod publish;
 mod publish_checks;
 mod publish_loose;
 mod publish_release;

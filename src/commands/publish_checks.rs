@@ -10,12 +10,13 @@ use ridgeline_proof::{Kind, Name};
 use ridgeline_publisher::{
     Build, BuildError, Error, Intent, Item, KeySearch, LooseFiles, Opened, Publisher, Rules,
 };
-use ridgeline_registry_client::{Form, Outlook};
+use ridgeline_registry_client::{Form, Outlook, RegistryClient};
 
 use super::paid_folders::check_channel;
 use super::publish::failed;
 use super::publish_release::ReleaseArgs;
 use crate::exit::Exit;
+use crate::registry;
 
 // Each `allow` lets through a build that a check refuses, and has no gain to measure. They are off
 // because such a build is usually a mistake, which reaches every player. Turn one on after reading
@@ -56,6 +57,7 @@ impl CheckArgs {
         let (mut files, mut sources) = (Vec::new(), Vec::new());
         let (kind, build) = if found.is_dir() {
             let build = self.list(path).await?;
+            check_no_expiry(publisher.registry(), name).await?;
             for (file, length) in build.listing().files() {
                 let cannot = || format!("a release cannot hold {file:?}");
                 files.push((name.join(file).with_context(cannot)?, length));
@@ -150,6 +152,20 @@ impl CheckArgs {
         let divided = blocking(move || build.with_parts(&text)).await;
         divided.map_err(|error| anyhow!("{}: {error}", file.display()))
     }
+}
+
+/// A release at an expiry's own name never expires, and keeps all of its files.
+async fn check_no_expiry(client: &RegistryClient, release: &Name) -> Result<()> {
+    let expiries = client.expiries(release.as_str()).await.map_err(registry::failed)?;
+    if expiries.iter().any(|(folder, _)| folder == release)
+        && client.record(release).await.map_err(registry::failed)?.is_none()
+    {
+        return Err(Exit::Usage.because(anyhow!(
+            "the names under {release} expire, and a release of that name would keep them for \
+             good; give --each, or a name under it. To keep a release, set its expiry afterwards"
+        )));
+    }
+    Ok(())
 }
 
 /// Why a file of a folder is not published, and what to do about it.

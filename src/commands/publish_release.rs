@@ -187,7 +187,7 @@ impl ReleaseArgs {
                 others.push(base.with_context(|| format!("cannot make a delta from {name}"))?);
             }
         }
-        if job.channel.is_none() {
+        if !others.is_empty() && job.channels_release().await?.is_none() {
             others.iter().try_for_each(|it| job.check_parts(it))?;
         }
 

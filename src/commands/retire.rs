@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::DecimalBytes;
 use ridgeline_proof::Name;
+use ridgeline_publisher::live::restore_channels;
 use ridgeline_retiring::{Depth, Error, Recorded, Remains, Retire, Retired, Revive, Revived};
 use serde_json::json;
 
@@ -54,7 +55,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let name = args.name.clone();
         if args.undo {
             let revived = Revive { name, recursive, dry_run }.run(config, &client).await;
-            return report_undo(&args, &revived.map_err(failed)?);
+            let revived = revived.map_err(failed)?;
+            if recursive && !dry_run && !revived.revival.names.is_empty() {
+                let names = revived.revival.names.iter().map(|it| &it.binding.name).collect();
+                let restored = restore_channels(&client, &args.name, &names).await;
+                let advice =
+                    "the names are back, but streams may lack their channels; see `channel log`";
+                for channel in restored.map_err(registry::move_failed).context(advice)? {
+                    tracing::info!("the channel {channel} is back");
+                }
+            }
+            return report_undo(&args, &revived);
         }
         let depth = match args {
             Args { free: true, .. } => Depth::Free,

@@ -12,6 +12,7 @@ use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::Report;
 use crate::registry;
+use crate::scratch::tidily;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -92,7 +93,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                     deltas.check_form(config, &client, channel, release).await?;
                 }
                 if deltas.any() {
-                    deltas.publish(config, release, present).await?;
+                    tidily(context, deltas.publish(config, release, present)).await?;
                 }
                 let started = rollout.start(release, *percent, *attempt, *allow_kind_change).await;
                 if let Some(present) = present.filter(|_| started.is_ok() && !deltas.no_estimate) {

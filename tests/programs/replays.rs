@@ -4,19 +4,8 @@ use std::fs;
 use std::io::Read;
 use std::process::Stdio;
 
-use crate::common::{Mount, text};
+use crate::common::{Mount, run, text};
 use crate::{overlay, program};
-
-/// Maps a replay and closes it, and writes its second half once stdin ends.
-const SERVER: &str = "
-import mmap, os, sys
-replay = mmap.mmap(os.open('replays/1.dem', os.O_RDWR), 0)
-os.closerange(3, 100)
-replay[:3] = b'one'
-print(flush=True)
-sys.stdin.read()
-replay[3:] = b'two'
-";
 
 #[test]
 fn a_mapped_file_on_overlayfs_is_published_only_once_it_is_unmapped() {
@@ -28,8 +17,13 @@ fn a_mapped_file_on_overlayfs_is_published_only_once_it_is_unmapped() {
     let options = ["-t", "overlay", "-o", &layers.join(","), "overlay"];
     let _mount = Mount::new(overlay.path("replays"), &options);
     fs::write(overlay.path("replays/1.dem"), [0; 6]).unwrap();
-    let mut server = program(&overlay, "python3");
-    server.args(["-c", SERVER]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mapper = overlay.path("mapper");
+    run(
+        "cc",
+        &["-o", text(&mapper), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/programs/mapper.c")],
+    );
+    let mut server = program(&overlay, text(&mapper));
+    server.stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut server = server.spawn().unwrap();
     server.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
 

@@ -18,20 +18,16 @@ pub enum Writer {
 }
 
 #[cfg(target_os = "linux")]
-const OVERLAYFS: u32 = 0x794c_7630;
-
-#[cfg(target_os = "linux")]
-fn file_system(file: &File) -> Option<u32> {
-    Some(rustix::fs::fstatfs(file).ok()?.f_type as u32)
+fn is_on_overlayfs(file: &File) -> bool {
+    const MAGIC: u32 = 0x794c_7630;
+    rustix::fs::fstatfs(file).is_ok_and(|found| found.f_type as u32 == MAGIC)
 }
 
 /// Whether this kernel alone opens and dates the files of that file system.
 #[cfg(target_os = "linux")]
 pub fn is_on_local_disk(file: &File) -> bool {
-    /// The magic numbers of ext4, XFS, Btrfs, ZFS, F2FS, tmpfs and overlayfs.
-    const LOCAL: [u32; 7] =
-        [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0x0102_1994, OVERLAYFS];
-    file_system(file).is_some_and(|kind| LOCAL.contains(&kind))
+    use ridgeline_durable::FileSystem;
+    FileSystem::of(file) == FileSystem::Local
 }
 
 /// No file system of this system is known to be local.
@@ -53,7 +49,7 @@ pub fn writer_of(file: &File, _: &Path) -> Writer {
         Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => return Writer::Present,
         Err(_) => return Writer::Unknown,
     }
-    if file_system(file) == Some(OVERLAYFS) { Writer::MayHaveMapped } else { Writer::Absent }
+    if is_on_overlayfs(file) { Writer::MayHaveMapped } else { Writer::Absent }
 }
 
 /// Asks about the file at `path`. Beside a writer, Windows refuses a reader that will not share with one.

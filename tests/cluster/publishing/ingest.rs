@@ -1,5 +1,6 @@
 //! `ridgeline ingest`, with curl as the game server.
 
+mod queues;
 mod refusals;
 
 use std::io::{BufRead, BufReader, Read, Write};

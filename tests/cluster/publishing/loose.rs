@@ -1,5 +1,6 @@
 //! Loose files and live streams, and what a publish asks of the registry.
 
+mod expiries;
 mod files;
 mod new_keys;
 mod streams;
@@ -12,7 +13,7 @@ use super::{ORIGINS, block_on, start, studio};
 use crate::common::{Outcome, Overlay, eventually, noise, text};
 
 impl Overlay {
-    fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
+    pub(super) fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
         fs::create_dir_all(self.path(path).parent().unwrap()).unwrap();
         fs::write(self.path(path), bytes).unwrap();
     }

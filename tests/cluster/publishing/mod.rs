@@ -11,6 +11,7 @@ mod ingest;
 mod loose;
 mod mending;
 mod overload;
+mod parts;
 mod piecing;
 mod pools;
 mod protocol;
@@ -19,6 +20,7 @@ mod refusals;
 mod releases;
 mod repair;
 mod resign;
+mod scratch;
 mod sharing;
 
 use std::fs;

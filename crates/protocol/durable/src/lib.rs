@@ -18,7 +18,6 @@ pub mod seal;
 #[cfg(target_os = "linux")]
 mod space;
 pub mod state_file;
-mod writers;
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -35,7 +34,6 @@ pub use crate::panics::{catch_panic, panic_is_caught};
 pub use crate::reads::{longest_read, timed_read};
 #[cfg(target_os = "linux")]
 pub use crate::space::{Space, space};
-pub use crate::writers::has_writer;
 
 /// Makes `file` the one at `path`, which is in the same folder. After a crash, `path` has the old
 /// bytes or the new.

@@ -44,7 +44,10 @@ impl Held {
             Err(TicketError::NoHolder) => Err(TicketError::NoHolder),
             // Its end may be the key of a token that was damaged.
             _ if text.contains(&(KEY_MARK as u8)) => Err(TicketError::Malformed),
-            _ => Ok(Self { credential: text.to_vec(), paid: None }),
+            _ => {
+                let bare = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).trim_ascii();
+                Ok(Self { credential: bare.to_vec(), paid: None })
+            }
         }
     }
 
@@ -106,4 +109,16 @@ fn with_holder(signer: &SecretKey, mut claims: Value) -> Result<String, TicketEr
         return Err(TicketError::TooLong);
     }
     Ok(format!("{token}{KEY_MARK}{}", BASE64.encode(holder.seed())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_ticket_for_priority_is_read_however_its_file_was_saved() {
+        let ticket = crate::mint(&SecretKey::generate(), "player", 2000).unwrap();
+        let held = Held::parse(format!("\u{feff}{ticket}\r\n").as_bytes()).unwrap();
+        assert_eq!(held.credential(), ticket.as_bytes());
+    }
 }

@@ -48,14 +48,14 @@ pub fn check(token: &[u8], keys: &Keys, name: &Name, now: u64) -> Result<(), Den
     let Folders { names } = decode(token.split('.').nth(1).unwrap_or_default())?;
     let latest = now as f64 + CLOCK_SKEW_SECONDS;
     let is_under =
-        |folder: &String| name.as_str().starts_with(&format!("{}/", folder.trim_end_matches('/')));
+        |folder: &str| !folder.is_empty() && name.as_str().starts_with(&format!("{folder}/"));
     if claims.exp <= now as f64 {
         Err(TicketError::Expired.into())
     } else if claims.nbf.is_some_and(|start| start > latest) {
         Err(TicketError::Early.into())
     } else if claims.exp > latest + LIFE_SECONDS_MAX as f64 {
         Err(Denied::TooLasting)
-    } else if !names.iter().filter(|folder| folder.len() > 1).any(is_under) {
+    } else if !names.iter().map(|folder| folder.trim_end_matches('/')).any(is_under) {
         Err(Denied::OtherFolder)
     } else {
         Ok(())
@@ -72,7 +72,10 @@ mod tests {
         let keys = Keys::ed25519(&[key.public()]);
         let folder = "/studio/replays".parse().unwrap();
         let good = mint(&key, "server", &folder, 2000);
+        let claims = json!({"sub": "server", "aud": AUDIENCE, "exp": 2000, "names": ["//"]});
+        let for_no_folder = sign(&key, r#"{"alg":"EdDSA"}"#, claims.to_string().as_bytes());
         for (token, name, expected) in [
+            (&for_no_folder, "/studio/replays/1", Err(Denied::OtherFolder)),
             (&good, "/studio/replays/a/1", Ok(())),
             (&good, "/studio/replays", Err(Denied::OtherFolder)),
             (&good, "/studio/replays-2/1", Err(Denied::OtherFolder)),

@@ -5,6 +5,7 @@
 
 mod limits;
 mod put;
+mod shares;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -15,14 +16,17 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use ridgeline_proof::Name;
 use ridgeline_publisher::Publisher;
 use ridgeline_ticket::Keys;
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use crate::limits::{ACCEPT_RETRY_PAUSE, BUFFER_BYTES_MAX, CONNECTIONS_MAX, HEAD_TIME_MAX};
+use crate::limits::{
+    ACCEPT_RETRY_PAUSE, BUFFER_BYTES_MAX, CONNECTIONS_MAX, HEAD_TIME_MAX, LINGER_MAX,
+};
+use crate::shares::Shares;
 
 /// What a gateway publishes with, and for whom.
 pub struct Gateway {
@@ -30,20 +34,25 @@ pub struct Gateway {
     pub publisher: Publisher,
     /// No token reaches outside this.
     pub folder: Name,
-    /// Whose tokens count.
-    pub keys: Keys,
+    /// Whose tokens count. The sender can replace them.
+    pub keys: watch::Receiver<Keys>,
     /// The longest body.
     pub bytes_max: u64,
 }
 
-/// A connection locks this while it carries a request with a valid token.
-type Busy = Arc<Mutex<()>>;
+struct Connection {
+    /// Locked while it carries a request with a valid token.
+    busy: Mutex<()>,
+    /// Those of the whole gateway.
+    shares: Arc<Shares>,
+}
 
 impl Gateway {
     /// Takes uploads for ever, by HTTPS if there is `tls`.
     pub async fn serve(self, listener: TcpListener, tls: Option<TlsAcceptor>) -> Infallible {
         let gateway = Arc::new(self);
-        let mut open = Vec::<(AbortHandle, Busy)>::new();
+        let mut open = Vec::<(AbortHandle, Arc<Connection>)>::new();
+        let shares = Arc::<Shares>::default();
         loop {
             let tcp = match listener.accept().await {
                 Ok((tcp, _)) => tcp,
@@ -55,40 +64,54 @@ impl Gateway {
             };
             open.retain(|(task, _)| !task.is_finished());
             if open.len() >= CONNECTIONS_MAX {
-                let Some(idle) = open.iter().position(|(_, busy)| busy.try_lock().is_ok()) else {
+                let Some(idle) = open.iter().position(|(_, it)| it.busy.try_lock().is_ok()) else {
                     continue;
                 };
                 open.remove(idle).0.abort();
             }
-            let busy = Busy::default();
-            let task = tokio::spawn(gateway.clone().greet(tcp, tls.clone(), busy.clone()));
-            open.push((task.abort_handle(), busy));
+            let connection =
+                Arc::new(Connection { busy: Mutex::default(), shares: shares.clone() });
+            let task = tokio::spawn(gateway.clone().greet(tcp, tls.clone(), connection.clone()));
+            open.push((task.abort_handle(), connection));
         }
     }
 
-    async fn greet(self: Arc<Self>, tcp: TcpStream, tls: Option<TlsAcceptor>, busy: Busy) {
+    async fn greet(
+        self: Arc<Self>,
+        tcp: TcpStream,
+        tls: Option<TlsAcceptor>,
+        connection: Arc<Connection>,
+    ) {
         let _ = tcp.set_nodelay(true);
-        let Some(tls) = tls else { return self.converse(tcp, busy).await };
+        let Some(tls) = tls else { return self.converse(tcp, &connection).await };
         match timeout(HEAD_TIME_MAX, tls.accept(tcp)).await {
-            Ok(Ok(stream)) => self.converse(stream, busy).await,
+            Ok(Ok(stream)) => self.converse(stream, &connection).await,
             Ok(Err(error)) => tracing::debug!(%error, "a TLS handshake failed"),
             Err(_) => tracing::debug!("a TLS handshake stalled"),
         }
     }
 
-    async fn converse(&self, stream: impl AsyncRead + AsyncWrite + Unpin, busy: Busy) {
-        let busy = &busy;
-        let service =
-            service_fn(
-                |request| async move { Ok::<_, Infallible>(self.answer(request, busy).await) },
-            );
+    async fn converse(
+        &self,
+        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        connection: &Connection,
+    ) {
+        let service = service_fn(|request| async move {
+            Ok::<_, Infallible>(self.answer(request, connection).await)
+        });
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new())
             .header_read_timeout(HEAD_TIME_MAX)
             .max_buf_size(BUFFER_BYTES_MAX)
             .half_close(true);
-        if let Err(error) = http.serve_connection(TokioIo::new(stream), service).await {
+        if let Err(error) = http.serve_connection(TokioIo::new(&mut stream), service).await {
             tracing::debug!(%error, "a connection ended");
         }
+        // Closing with a body unread would reset the connection, and the client would lose our answer.
+        let drain = async {
+            let _ = stream.shutdown().await;
+            tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+        };
+        let _ = timeout(LINGER_MAX, drain).await;
     }
 }

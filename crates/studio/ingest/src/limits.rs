@@ -19,3 +19,6 @@ pub const BODY_BYTES_PER_SECOND_MIN: u64 = 8 << 10;
 
 /// The pause after the kernel fails to hand over a connection, as when no descriptor is free.
 pub const ACCEPT_RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// How long the rest of a refused body is read and dropped, for a client that reads no answer before.
+pub const LINGER_MAX: Duration = Duration::from_secs(30);

@@ -19,12 +19,27 @@ use serde_json::json;
 use tokio::time::{Duration, Instant, timeout_at};
 
 use crate::limits::{BODY_BYTES_PER_SECOND_MIN, BODY_STALL_MAX};
-use crate::{Busy, Gateway};
+use crate::shares::Share;
+use crate::{Connection, Gateway};
 
 struct Failure(StatusCode, String);
 
 fn failure(status: StatusCode, why: impl Display) -> Failure {
     Failure(status, why.to_string())
+}
+
+fn over_its_share() -> Failure {
+    failure(StatusCode::SERVICE_UNAVAILABLE, "this token has too many uploads under way")
+}
+
+/// Adds the free bytes of the file's disk.
+fn with_room(file: File) -> io::Result<(File, u64)> {
+    let disk = rustix::fs::fstatvfs(&file)?;
+    // A file system with no limit reports no blocks at all.
+    Ok((
+        file,
+        if disk.f_blocks == 0 { u64::MAX } else { disk.f_bavail.saturating_mul(disk.f_frsize) },
+    ))
 }
 
 impl From<Error> for Failure {
@@ -57,9 +72,9 @@ impl Gateway {
     pub(crate) async fn answer(
         &self,
         request: Request<Incoming>,
-        busy: &Busy,
+        connection: &Connection,
     ) -> Response<Full<Bytes>> {
-        let (status, body) = match self.put(request, busy).await {
+        let (status, body) = match self.put(request, connection).await {
             Ok(Published { bindings, new_names, .. }) => {
                 let file = &bindings[0];
                 let status = if new_names == 0 { StatusCode::OK } else { StatusCode::CREATED };
@@ -83,17 +98,23 @@ impl Gateway {
         response.body(format!("{body}\n").into()).expect("the headers are constants")
     }
 
-    async fn put(&self, request: Request<Incoming>, busy: &Busy) -> Result<Published, Failure> {
-        let name = self.admit(&request)?;
-        let _busy = busy.lock().await;
-        let file = Opened::unlinked(self.receive(request.into_body()).await?, name.as_str())?;
+    async fn put(
+        &self,
+        request: Request<Incoming>,
+        connection: &Connection,
+    ) -> Result<Published, Failure> {
+        let (name, token) = self.admit(&request)?;
+        let mut share = connection.shares.begin(token).ok_or_else(over_its_share)?;
+        let _busy = connection.busy.lock().await;
+        let file = self.receive(request.into_body(), &mut share).await?;
+        let file = Opened::unlinked(file, name.as_str())?;
         let publisher = self.publisher.clone();
         let item = blocking(move || publisher.check(name, file, &KeySearch::default())).await?;
         Ok(self.publisher.publish(vec![item]).await?)
     }
 
-    /// Gives the name to publish. No byte of the body is read before this.
-    fn admit(&self, request: &Request<Incoming>) -> Result<Name, Failure> {
+    /// Gives the name to publish, and the token. No byte of the body is read before this.
+    fn admit<'a>(&self, request: &'a Request<Incoming>) -> Result<(Name, &'a str), Failure> {
         if request.method() != Method::PUT {
             return Err(failure(StatusCode::METHOD_NOT_ALLOWED, "only PUT is taken"));
         }
@@ -113,12 +134,11 @@ impl Gateway {
                 "send the header Authorization: Bearer TOKEN",
             ));
         };
-        upload::check(token.as_bytes(), &self.keys, &name, ridgeline_ticket::unix_time()).map_err(
-            |why| match why {
+        upload::check(token.as_bytes(), &self.keys.borrow(), &name, ridgeline_ticket::unix_time())
+            .map_err(|why| match why {
                 Denied::OtherFolder => failure(StatusCode::FORBIDDEN, why),
                 _ => failure(StatusCode::UNAUTHORIZED, why),
-            },
-        )?;
+            })?;
         if !name.is_under(&self.folder) || name.as_str().split('/').any(|part| part == STATE_FOLDER)
         {
             let why = format!(
@@ -152,12 +172,16 @@ impl Gateway {
                 "send the whole file as it is, with no range or encoding",
             ));
         }
-        Ok(name)
+        if headers.contains_key(header::IF_MATCH) {
+            let why = "a name is never replaced, so send no If-Match";
+            return Err(failure(StatusCode::PRECONDITION_FAILED, why));
+        }
+        Ok((name, token.trim_ascii()))
     }
 
     /// Gives a file with the whole body. It has no name, so a gateway that is killed leaves nothing.
-    async fn receive(&self, mut body: Incoming) -> Result<File, Failure> {
-        let mut file = blocking(tempfile::tempfile).await?;
+    async fn receive(&self, mut body: Incoming, share: &mut Share<'_>) -> Result<File, Failure> {
+        let (mut file, mut room) = blocking(|| tempfile::tempfile().and_then(with_room)).await?;
         let mut length = 0;
         let began = Instant::now();
         loop {
@@ -173,7 +197,11 @@ impl Gateway {
             let frame = frame.map_err(|why| failure(StatusCode::BAD_REQUEST, why))?;
             let Ok(bytes) = frame.into_data() else { continue };
             length += bytes.len() as u64;
-            file = blocking(move || file.write_all(&bytes).map(|()| file)).await?;
+            if !share.grow(bytes.len() as u64, room) {
+                return Err(over_its_share());
+            }
+            (file, room) =
+                blocking(move || file.write_all(&bytes).and_then(|()| with_room(file))).await?;
         }
     }
 }

@@ -5,10 +5,12 @@
 //! for company, and the heavier the load, the more each upload carries.
 
 use std::collections::{HashSet, VecDeque};
+use std::slice::from_ref;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_registry_client::Usage;
+use ridgeline_durable::blocking;
+use ridgeline_registry_client::{NameState, Refusal, Terms, Usage};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::item::Source;
@@ -55,20 +57,26 @@ impl Batcher {
         };
         waiting.swap(0, at);
         let (mut batch, mut total, mut names) = (Vec::new(), Usage::default(), HashSet::new());
+        let mut repeats = Vec::new();
         while let Some(call) = waiting.pop_front() {
             let its_names = || call.sources.iter().map(|source| source.item.name.clone());
             if call.done.is_closed() {
                 continue;
             }
-            total = total + size(&call.sources);
             // Two calls for one name are settled by the registry, one after the other.
-            if !total.fits(BATCH_MAX) || its_names().any(|name| names.contains(&name)) {
+            if its_names().any(|name| names.contains(&name)) {
+                repeats.push(call);
+                continue;
+            }
+            total = total + size(&call.sources);
+            if !total.fits(BATCH_MAX) {
                 waiting.push_front(call);
                 break;
             }
             names.extend(its_names());
             batch.push(call);
         }
+        waiting.extend(repeats);
         batch
     }
 }
@@ -95,7 +103,8 @@ impl Publisher {
         }
     }
 
-    /// Publishes the calls as one. After a failure that may be one call's own, it tries each half.
+    /// Publishes the calls as one. After a failure that may be one call's own, it refuses those that are
+    /// bound to fail, or else tries each half.
     async fn carry(&self, calls: Vec<Call>) {
         let mut batches = vec![calls];
         while let Some(mut calls) = batches.pop().filter(|calls| !calls.is_empty()) {
@@ -113,10 +122,52 @@ impl Publisher {
                         .zip(errors)
                         .for_each(|(it, error)| _ = it.done.send(Err(error)));
                 }
-                Err(_) => batches.extend([calls.split_off(calls.len() / 2), calls]),
+                Err(_) => {
+                    let count = calls.len();
+                    calls = self.refuse_hopeless(calls, &sources).await;
+                    if calls.len() == count {
+                        batches.push(calls.split_off(count / 2));
+                    }
+                    batches.extend(Some(calls).filter(|calls| !calls.is_empty()));
+                }
             }
         }
     }
+
+    /// Answers the calls for a file whose name is not to be had, and gives the others. `sources` are
+    /// those of all.
+    async fn refuse_hopeless(&self, calls: Vec<Call>, sources: &Sources) -> Vec<Call> {
+        let names = Vec::from_iter(sources.iter().map(|source| source.item.name.clone()));
+        let Ok(states) = self.registry().look_up(&names).await else { return calls };
+        let terms = self.terms.clone();
+        blocking(move || {
+            let mut states = states.into_iter();
+            let mut others = Vec::new();
+            for call in calls {
+                let own = Vec::from_iter(states.by_ref().take(call.sources.len()));
+                let refusal = match (&call.sources[..], &own[..]) {
+                    ([source], [state]) => refusal_of(source, state, &terms),
+                    _ => None,
+                };
+                match refusal {
+                    Some(refusal) => _ = call.done.send(Err(refusal.into())),
+                    None => others.push(call),
+                }
+            }
+            others
+        })
+        .await
+    }
+}
+
+/// Blocks.
+fn refusal_of(source: &Source, state: &NameState, terms: &Terms) -> Option<Refusal> {
+    let (NameState::Bound(old) | NameState::Retired(old)) = state else { return None };
+    if !source.has_bytes_of(old).ok()? {
+        return Some(Refusal::Conflict(old.name.clone()));
+    }
+    let NameState::Retired(_) = state else { return None };
+    terms.first_revived(from_ref(old), from_ref(&old.name)).cloned().map(Refusal::Retired)
 }
 
 /// Gives each call its own bindings, and its share of what was sent.

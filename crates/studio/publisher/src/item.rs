@@ -5,6 +5,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::FILE_BYTES_MAX;
@@ -102,6 +103,8 @@ impl Item {
 pub(crate) struct Source {
     pub(crate) item: Item,
     pub(crate) length: u64,
+    /// When its publish was asked for.
+    pub(crate) since: Instant,
     stamp: Stamp,
     /// Its digest when it was first hashed.
     hashed: OnceLock<Hash>,
@@ -115,7 +118,14 @@ impl Source {
         if length > FILE_BYTES_MAX {
             return Err(Error::TooLarge { name: item.name, length });
         }
-        let source = Self { item, length, stamp, hashed: OnceLock::new(), hashes: OnceLock::new() };
+        let source = Self {
+            item,
+            length,
+            since: Instant::now(),
+            stamp,
+            hashed: OnceLock::new(),
+            hashes: OnceLock::new(),
+        };
         if let Some((_, hashes)) = source.item.hashes.as_ref().filter(|(then, _)| *then == length) {
             source.learn(hashes.clone())?;
         }

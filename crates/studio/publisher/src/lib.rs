@@ -32,6 +32,7 @@ mod lost;
 mod mend;
 mod opened;
 mod origins;
+mod outage;
 mod outlook;
 mod parts;
 mod placing;

@@ -98,7 +98,23 @@ fn flags() -> rustix::fs::OFlags {
 
 #[cfg(unix)]
 fn open(path: &Path) -> io::Result<File> {
-    Ok(rustix::fs::open(path, flags(), rustix::fs::Mode::empty())?.into())
+    Ok(patiently(|| rustix::fs::open(path, flags(), rustix::fs::Mode::empty()))?.into())
+}
+
+/// Waits while a file server gives up its lease on the file. By default Linux allows it 45 s.
+#[cfg(unix)]
+fn patiently<T>(open: impl Fn() -> rustix::io::Result<T>) -> rustix::io::Result<T> {
+    use std::time::{Duration, Instant};
+
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        match open() {
+            Err(rustix::io::Errno::WOULDBLOCK) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(10));
+            }
+            opened => return opened,
+        }
+    }
 }
 
 #[cfg(unix)]
@@ -107,10 +123,11 @@ fn open_beneath(folder: &Path, relative: &str) -> io::Result<File> {
 
     let mut reached = open(folder)?;
     for part in relative.split('/') {
-        reached = match openat(&reached, part, flags() | OFlags::NOFOLLOW, Mode::empty()) {
-            Err(rustix::io::Errno::LOOP) => return Err(is_a_link()),
-            opened => opened?.into(),
-        };
+        reached =
+            match patiently(|| openat(&reached, part, flags() | OFlags::NOFOLLOW, Mode::empty())) {
+                Err(rustix::io::Errno::LOOP) => return Err(is_a_link()),
+                opened => opened?.into(),
+            };
     }
     Ok(reached)
 }
@@ -148,6 +165,23 @@ mod tests {
     use std::os::unix::fs::symlink;
 
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_file_servers_lease_is_waited_out() {
+        use ridgeline_durable::file_lease::{self, Barring};
+
+        let served = tempfile::NamedTempFile::new().unwrap();
+        file_lease::take(served.as_file(), Barring::Everyone).unwrap();
+        std::thread::scope(|scope| {
+            let opening = scope.spawn(|| Opened::at(served.path()));
+            while file_lease::is_undisturbed(served.as_file()) {
+                std::thread::yield_now();
+            }
+            file_lease::release(served.as_file());
+            opening.join().unwrap().unwrap();
+        });
+    }
 
     #[test]
     fn a_link_that_takes_a_files_place_is_not_read() {

@@ -8,6 +8,7 @@ use ridgeline_proof::{Challenge, Label, Name, Tables};
 use ridgeline_registry_client::{Outlook, Query};
 
 use crate::limits::CHALLENGE_AGE_MAX;
+use crate::outage::Outages;
 use crate::{Error, Publisher};
 
 #[derive(Default)]
@@ -15,6 +16,7 @@ pub(crate) struct Heard {
     pub(crate) tables: Mutex<Tables>,
     /// When each origin group last failed to take an upload.
     pub(crate) failed_groups: Mutex<HashMap<Label, Instant>>,
+    pub(crate) outages: Mutex<Outages>,
     /// With the time at which it was asked for. Locked while a newer one is fetched.
     challenge: tokio::sync::Mutex<Option<(Challenge, Instant)>>,
 }

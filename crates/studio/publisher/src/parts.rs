@@ -147,19 +147,32 @@ impl<'a> Tree<'a> {
             let is_inherited = found.is_none() && folder.is_some_and(|folder| is_matched[folder]);
             is_matched.push(found.is_ignore() || is_inherited);
         }
-        for (pattern, line) in patterns.iter().zip(&lines) {
-            if !decisive.contains(line.as_str())
-                && !self.has_match(&compile(std::slice::from_ref(line))?)
-            {
-                return Err(PartsError::Unused(pattern.clone()));
-            }
+        let mut hidden = lines.clone();
+        hidden.retain(|line| !decisive.contains(line.as_str()));
+        if let Some(unused) = self.first_unused(hidden)? {
+            let at = lines.iter().position(|line| *line == unused).expect("it is one of them");
+            return Err(PartsError::Unused(patterns[at].clone()));
         }
         Ok((0..is_matched.len()).filter(|entry| is_matched[*entry]).collect())
     }
 
-    fn has_match(&self, pattern: &Gitignore) -> bool {
-        let mut entries = self.outline.entries().iter();
-        entries.any(|entry| !pattern.matched(&entry.path, entry.node == Node::Folder).is_none())
+    /// A match names only the last line that fits, so each pass uncovers those that such lines hid.
+    fn first_unused(&self, mut lines: Vec<String>) -> Result<Option<String>, PartsError> {
+        while let Some(first) = lines.first() {
+            let all = compile(&lines)?;
+            let mut used = HashSet::new();
+            for entry in self.outline.entries() {
+                let found = all.matched(&entry.path, entry.node == Node::Folder);
+                used.extend(found.inner().map(|glob| glob.original()));
+            }
+            let first = first.clone();
+            let count = lines.len();
+            lines.retain(|line| !used.contains(line.as_str()));
+            if lines.len() == count {
+                return Ok(Some(first));
+            }
+        }
+        Ok(None)
     }
 }
 

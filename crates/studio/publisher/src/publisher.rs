@@ -222,6 +222,12 @@ impl Publisher {
             };
             match checked.await {
                 Err(Error::Withdrawn(_)) if attempts < ATTEMPTS_MAX => attempts += 1,
+                // Another key has just bound one of the names, so the next attempt finds it published.
+                Err(error)
+                    if matches!(error.refusal(), Some(Refusal::AddOnly(_))) && attempts == 1 =>
+                {
+                    attempts += 1;
+                }
                 Err(error) if attempts == ATTEMPTS_MAX => return Err(error),
                 Err(error) => {
                     // A batch is signed by the call that carries it, whose key may be older than ours.
@@ -279,7 +285,7 @@ impl Publisher {
     }
 
     /// Also says of each source whether its name is new.
-    pub(crate) async fn publish_in_one_group(
+    pub(crate) async fn attempt(
         &self,
         sources: Sources,
         mode: Mode,

@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::time::{Duration, SystemTime};
 
 use super::start;
-use crate::common::{Outcome, Overlay, run, text};
+use crate::common::{Outcome, Overlay, eventually, run, text};
 
 const END: &str = "#EXT-X-ENDLIST\n";
 
@@ -85,11 +85,24 @@ fn a_stream_whose_pieces_names_had_other_bytes_fails() {
 #[test]
 fn pieces_with_whole_addresses_are_published_or_refused() {
     let overlay = start(&[]);
-    overlay.write("out/0.ts", "video");
-    list(&overlay, &["https://edge.example/studio/live/0.ts"], END);
-    assert!(follow_as(&overlay, "/studio/other").fails_with(1).contains("edge.example"));
+    overlay.write("out/seg/0.ts", "video");
+    let follower = overlay.follow("out/index.m3u8");
+    eventually("it has met a new playlist", || {
+        list(&overlay, &["https://edge.example/match/seg/0.ts"], END);
+        follower.is_finished()
+    });
+    assert!(follower.join().unwrap().fails_with(1).contains("edge.example"));
+
+    list(&overlay, &["https://edge.example/studio/live/seg/0.ts"], END);
     follow_as(&overlay, "/studio/live").succeeds();
-    assert_eq!(overlay.get("/studio/live/0.ts", &[]).unwrap(), b"video");
+    assert_eq!(overlay.get("/studio/live/seg/0.ts", &[]).unwrap(), b"video");
+}
+
+#[test]
+fn a_leftover_that_has_the_last_matchs_addresses_begins_no_stream() {
+    let overlay = start(&[]);
+    list(&overlay, &["https://edge.example/studio/first/0.ts"], END);
+    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
 }
 
 #[test]

@@ -19,7 +19,10 @@ impl Stream {
     /// Whether `version` may be the first that is published. If not, the encoder has written another.
     pub(super) async fn may_begin_with(&self, version: &Version) -> Result<bool, LiveError> {
         let is_as_found = self.found.is_some_and(|found| found.is_like(&version.stamp));
-        if !is_as_found || version.playlist.video.is_empty() || self.goes_on_with(version).await? {
+        if !is_as_found
+            || !version.playlist.variants.is_empty()
+            || self.goes_on_with(version).await?
+        {
             return Ok(true);
         }
         let suspicion = self.suspicion(version).await?;
@@ -49,6 +52,9 @@ impl Stream {
     }
 
     async fn suspicion(&self, version: &Version) -> Result<Option<String>, LiveError> {
+        if version.playlist.video.is_empty() {
+            return Ok(Some("it lists no video in this stream's folder".into()));
+        }
         let path = self.location.path();
         let age = blocking(move || path.metadata().ok()?.modified().ok()?.elapsed().ok()).await;
         if let Some(age) = age.filter(|age| *age > LEFTOVER_AGE + 2 * version.playlist.piece_time) {

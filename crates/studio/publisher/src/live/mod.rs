@@ -7,6 +7,7 @@
 mod leftover;
 mod location;
 mod playlist;
+mod revival;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
@@ -24,6 +25,7 @@ use tokio::time::sleep;
 use self::location::Location;
 use self::playlist::Playlist;
 pub use self::playlist::Unfit;
+pub use self::revival::restore_channels;
 use crate::channel::{MoveError, move_channel_seen, start_of};
 use crate::item::unreadable;
 use crate::limits::{OPEN_PIECES_MAX, PLAYLIST_BYTES_MAX, PLAYLIST_PAUSE, RETRY_PAUSE};
@@ -271,8 +273,10 @@ impl Stream {
         }
         let location = self.location.clone();
         let mut elsewhere = playlist.elsewhere.clone().into_iter();
-        match blocking(move || elsewhere.find(|(_, file)| location.open_piece(file).is_ok())).await
-        {
+        let is_here = move |(_, path): &(String, String)| {
+            path.match_indices('/').any(|(at, _)| location.open_piece(&path[at + 1..]).is_ok())
+        };
+        match blocking(move || elsewhere.find(is_here)).await {
             Some((address, _)) => {
                 let folder = folder_of(&self.channel).to_owned();
                 Err(self.unfit(Unfit::Misdirected { address, folder }))

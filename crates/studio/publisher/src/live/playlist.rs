@@ -11,7 +11,7 @@ pub(super) struct Playlist {
     pub(super) video: Vec<String>,
     /// Other such files: what decoders begin with, and session data.
     pub(super) extras: Vec<String>,
-    /// The addresses outside the stream's folder, each with its last part.
+    /// The addresses outside the stream's folder, each with its decoded path.
     pub(super) elsewhere: Vec<(String, String)>,
     /// How long a piece may last, if it says so.
     pub(super) piece_time: Duration,
@@ -94,9 +94,12 @@ impl Playlist {
             };
             lists_any = true;
             let Some(uri) = uri else { continue };
-            match target(uri, folder)? {
-                Target::Local(path) => list.push(path),
-                Target::Elsewhere(file) => playlist.elsewhere.push((uri.to_owned(), file)),
+            match target(uri, folder) {
+                Ok(Target::Local(path)) => list.push(path),
+                Ok(Target::Elsewhere(path)) => playlist.elsewhere.push((uri.to_owned(), path)),
+                // Many streams may share it.
+                Err(_) if tag == "#EXT-X-SESSION-DATA" => {}
+                Err(unfit) => return Err(unfit),
             }
         }
         Ok(Some(playlist).filter(|playlist| lists_any || playlist.is_ended))
@@ -106,7 +109,7 @@ impl Playlist {
 enum Target {
     /// A path from the playlist's folder.
     Local(String),
-    /// The last part of an address that is not the stream's.
+    /// An address that is not the stream's, decoded and with no query.
     Elsewhere(String),
 }
 
@@ -119,7 +122,7 @@ fn target(uri: &str, folder: &str) -> Result<Target, Unfit> {
     let path = match whole.split_once(&format!("{folder}/")) {
         Some((before, inside)) if has_host || before.is_empty() => inside,
         _ if has_host => {
-            return Ok(Target::Elsewhere(whole.rsplit('/').next().unwrap_or_default().into()));
+            return Ok(Target::Elsewhere(whole.to_string()));
         }
         _ => &whole,
     };
@@ -165,6 +168,7 @@ mod tests {
                 r#"["0.ts", "v/1.ts"] [] false"#,
             ),
             ("http://e/s/live/../key\n", r#"Outside("http://e/s/live/../key")"#),
+            ("#EXT-X-SESSION-DATA:DATA-ID=\"a\",URI=\"/s/teams.json\"\n", "[] [] false"),
             ("1.ts\n2.t", "wait"),
             ("#EXT-X-VERSION:3\n", "wait"),
             ("%2e%2e/secret\n", r#"Outside("%2e%2e/secret")"#),
