@@ -10,7 +10,7 @@ The registry never compared labels, and a launcher did not on a channel that it 
 
 ## Fix
 
-The leader refuses such a move or rollout without `--allow-kind-change`, which protects older launchers too. A launcher compares labels on every channel.
+The leader refuses such a move or rollout without `--allow-kind-change`, which protects older launchers too. A launcher whose channel has changed its label keeps the files that it replaces or drops.
 
 ## Test
 
@@ -18,6 +18,10 @@ The leader refuses such a move or rollout without `--allow-kind-change`, which p
 
 ## Cost
 
-If a studio does change a game's label, its installs need `--replace`.
+If a studio does change a game's label, players keep those copies until they delete them.
+
+## What failed
+
+At first the launcher refused the update. A tester showed that this also bars the way back: whoever had installed a thief's release with another label kept it after `key undo`.
 
 Found by: a tester of a studio's week.

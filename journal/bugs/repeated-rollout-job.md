@@ -11,11 +11,11 @@ A step named only its channel.
 ## Fix
 
 Each step takes the release. Without it, a step that would reach more installs is refused once the channel has had another release's rollout.
-`start` is refused if that release has had as many rollouts there as `--attempt` says.
+Such a step, and `start`, are also refused if that release has had as many rollouts there as `--attempt` says.
 
 ## Test
 
-`a_repeated_start_does_not_undo_an_abort` and `a_repeated_step_does_not_widen_the_next_rollout`.
+The three `a_repeated_` tests in `tests/cluster/releases/rollouts/one_state.rs`.
 
 ## Cost
 

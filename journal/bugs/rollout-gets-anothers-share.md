@@ -13,6 +13,7 @@ Both moved the rows one at a time, in the order of their names. The share pointe
 
 `retiring/src/channel_states.rs` puts each channel back [in one change](half-a-rollout.md). If that is refused, it still ends a rollout that should not be there.
 `theft/rollouts.rs` keeps a share only for the release that it was given to, and drops a rollout if the owner has moved the channel since it ended.
+An `abort` by the owner stands in both: it overrules a lost `finish`, and is logged even if a thief had ended the rollout first.
 
 ## Test
 

@@ -31,9 +31,8 @@ enum Action {
         /// From 0 to 100, such as 1 or 0.25
         #[arg(long, value_name = "N")]
         percent: Share,
-        /// Which rollout of this release on this channel it is. Give 2 to begin again after an abort
-        #[arg(long, value_name = "N", default_value = "1")]
-        attempt: NonZeroUsize,
+        #[command(flatten)]
+        attempt: Attempt,
         /// Let it go from public to secret, from parts to none, or to another game
         // `CheckArgs` says why this is off, and when to turn it on.
         #[arg(long)]
@@ -69,14 +68,24 @@ struct Of {
     /// Act only on a rollout of this release. After a channel's first rollout, a step that gives the
     /// release to more installs needs it
     release: Option<Name>,
+    #[command(flatten)]
+    attempt: Attempt,
+}
+
+#[derive(clap::Args)]
+struct Attempt {
+    /// Which rollout of the release on this channel is meant, such as 2 after an abort
+    #[arg(long = "attempt", value_name = "N", default_value = "1")]
+    number: NonZeroUsize,
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let config = context.config()?;
-    let (channel, meant) = match &args.action {
-        Action::Start { channel, .. } | Action::Show { channel } => (channel, None),
+    let (channel, meant, attempt) = match &args.action {
+        Action::Start { channel, attempt, .. } => (channel, None, attempt.number),
+        Action::Show { channel } => (channel, None, NonZeroUsize::MIN),
         Action::Set { of, .. } | Action::Halt(of) | Action::Abort(of) | Action::Finish(of) => {
-            (&of.channel, of.release.clone())
+            (&of.channel, of.release.clone(), of.attempt.number)
         }
     };
     context.block_on(async {
@@ -84,10 +93,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         if !matches!(args.action, Action::Show { .. }) {
             client.check_may_change().map_err(registry::failed)?;
         }
-        let rollout = Rollout::of(&client, channel).map_err(failed)?.with_release(meant);
+        let rollout = Rollout::of(&client, channel)
+            .map_err(failed)?
+            .with_release(meant)
+            .with_attempt(attempt);
         let mut cost = String::new();
         let state = match &args.action {
-            Action::Start { release, percent, attempt, allow_kind_change, deltas, .. } => {
+            Action::Start { release, percent, allow_kind_change, deltas, .. } => {
                 let present = tables.channels.get(&channel.id()).map(|row| &row.release);
                 if !allow_kind_change {
                     deltas.check_form(config, &client, channel, release).await?;
@@ -95,7 +107,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 if deltas.any() {
                     tidily(context, deltas.publish(config, release, present)).await?;
                 }
-                let started = rollout.start(release, *percent, *attempt, *allow_kind_change).await;
+                let started = rollout.start(release, *percent, *allow_kind_change).await;
                 if let Some(present) = present.filter(|_| started.is_ok() && !deltas.no_estimate) {
                     let command = format!(
                         "rollout start {channel} {release} --percent {}",

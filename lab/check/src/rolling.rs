@@ -71,9 +71,10 @@ impl Story<'_> {
             let skipped = if random.bool() { 2 } else { 0 };
             let mut attempt = "1";
             for (step, percent, have_new) in STEPS.into_iter().skip(skipped) {
-                let mut words = vec!["rollout", step, channel, new.as_str()];
+                let mut words = vec!["rollout", step, channel, new.as_str(), "--attempt", attempt];
                 if step == "start" {
-                    words.extend(["--attempt", attempt, "--no-estimate"]);
+                    words.push("--no-estimate");
+                } else if step == "abort" {
                     attempt = "2";
                 }
                 words.extend(percent.into_iter().flat_map(|percent| ["--percent", percent]));

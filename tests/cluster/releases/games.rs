@@ -127,8 +127,13 @@ fn a_followed_channel_that_goes_to_another_game_deletes_no_install() {
     overlay.publish_alike("moss", " --game moss");
     overlay.line("update /studio/fern game").succeeds();
 
-    overlay.line("channel set /studio/fern /studio/moss-1 --allow-kind-change").succeeds();
-    overlay.assert_other_game("update /studio/fern game", "fern");
-    overlay.line("update /studio/fern game --replace").succeeds();
-    overlay.assert_installed("moss");
+    // A player cannot give a launcher a flag, and the second move may be the undoing of a theft.
+    for game in ["moss", "fern"] {
+        let words = format!("channel set /studio/fern /studio/{game}-1 --allow-kind-change");
+        overlay.line(&words).succeeds();
+        overlay.line("update /studio/fern game").succeeds();
+        overlay.assert_installed(game);
+    }
+    let restored = overlay.line("restore game game.exe").succeeds();
+    assert_eq!(kept(&overlay, &restored), ["fern", "moss"]);
 }

@@ -70,7 +70,7 @@ fn each_step_is_seen_by_the_next_update() {
         (&["set /studio/stable --percent 0"], "221"),
         (&["abort /studio/stable"], "111"),
         (&["start /studio/stable /studio/2 --percent 10 --attempt 2"], "221"),
-        (&["finish /studio/stable"], "222"),
+        (&["finish /studio/stable --attempt 2"], "222"),
     ] {
         assert_eq!(overlay.curl("edge-0", "/studio/stable/game", &[]), (200, b"1".into()));
         for step in steps {

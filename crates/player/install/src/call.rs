@@ -598,8 +598,8 @@ impl Call {
         // A cancelled survey takes the files that it has not read for unreadable.
         watcher.check().map_err(at(&site.root))?;
         let game = self.game_after(&record, &disk, manifests, kinship)?;
-        if kinship.relation == Relation::Unstated && !self.options.replacing {
-            // It only looks like the same game.
+        let may_be_another = matches!(kinship.relation, Relation::Unstated | Relation::Relabelled);
+        if may_be_another && !self.options.replacing {
             Arc::make_mut(&mut record).disown_files_changed_by(manifest);
         }
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
@@ -666,7 +666,7 @@ impl Call {
         // A channel of an earlier overlay may have moved to a secret single file.
         let becomes_a_file = new.layout().single_file && !old.layout().single_file;
         let may_pass = match kinship.relation {
-            Relation::SameGame => true,
+            Relation::SameGame | Relation::Relabelled => true,
             Relation::OtherGame => false,
             Relation::CommonPredecessor | Relation::Unstated => {
                 resembles(&record.rows, disk, [new, old])

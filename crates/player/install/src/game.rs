@@ -37,6 +37,9 @@ pub(crate) struct Kinship {
 pub(crate) enum Relation {
     SameGame,
     OtherGame,
+    /// A channel that the install follows has gone to another label, which its mover had to confirm. It may
+    /// also be coming back from one, as after a theft.
+    Relabelled,
     /// At most one names a game, and they share a predecessor. A sequel may have one too.
     CommonPredecessor,
     /// At most one names a game, and nothing links them. So it is with a beta from before version 0.4.
@@ -91,7 +94,7 @@ impl Game {
         Ok(Kinship { id, relation })
     }
 
-    /// A channel that the install follows may change everything but the label.
+    /// A channel that the install follows may change everything.
     async fn relation_by_label(
         &self,
         fetcher: &Fetcher,
@@ -104,7 +107,7 @@ impl Game {
             recorded => recorded,
         };
         let is_same = ours.is_none_or(|ours| ours == theirs);
-        Ok(if is_same { Relation::SameGame } else { Relation::OtherGame })
+        Ok(if is_same { Relation::SameGame } else { Relation::Relabelled })
     }
 
     /// The families of `installed`, and of what the followed channels point to now.

@@ -39,8 +39,8 @@ pub enum RolloutError {
     )]
     Overtaken(Name),
     #[error(
-        "{channel} has had {ended} rollout(s) of {release}, so this may be a repeated job. To begin \
-         another, give --attempt {}",
+        "{channel} has had {ended} rollout(s) of {release}, so this may be a repeated job. If it means \
+         the next, give --attempt {}",
         ended + 1
     )]
     Ended { channel: Name, release: Name, ended: usize },
@@ -133,12 +133,18 @@ pub struct Rollout {
     client: RegistryClient,
     rows: Channels,
     meant: Option<Name>,
+    attempt: NonZeroUsize,
 }
 
 impl Rollout {
     /// Asks nothing yet.
     pub fn of(client: &RegistryClient, channel: &Name) -> Result<Self, RolloutError> {
-        Ok(Self { client: client.clone(), rows: Channels::of(channel)?, meant: None })
+        Ok(Self {
+            client: client.clone(),
+            rows: Channels::of(channel)?,
+            meant: None,
+            attempt: NonZeroUsize::MIN,
+        })
     }
 
     /// Has its steps act only on a rollout of this release. Once a channel has had several, a step that
@@ -147,18 +153,22 @@ impl Rollout {
         Self { meant: release, ..self }
     }
 
+    /// Says which rollout of its release on this channel is meant, by default the first. A step of an
+    /// earlier one neither starts a later one, nor gives its release to more installs.
+    pub fn with_attempt(self, attempt: NonZeroUsize) -> Self {
+        Self { attempt, ..self }
+    }
+
     /// Fails if there is no rollout.
     pub async fn state(&self) -> Result<State, RolloutError> {
         State::of(&self.look().await?).ok_or_else(|| RolloutError::NoRollout(self.channel()))
     }
 
-    /// Begins to give `release` to a share of the installs. `attempt` counts the rollouts of that release
-    /// on this channel, so that a start which is run again does not undo an abort.
+    /// Begins to give `release` to a share of the installs.
     pub async fn start(
         &self,
         release: &Name,
         share: Share,
-        attempt: NonZeroUsize,
         allow_kind_change: bool,
     ) -> Result<State, RolloutError> {
         for _ in 0..MOVE_TRIES_MAX {
@@ -175,7 +185,7 @@ impl Rollout {
                     let open = Refusal::RolloutOpen { channel: self.channel(), release };
                     return Err(RegistryError::from(open).into());
                 }
-                None => self.check_start(&state, attempt).await?,
+                None => self.check_start(&state).await?,
             }
             if !allow_kind_change {
                 check_parts(&self.client, &self.rows.channel, &state.from, release).await?;
@@ -201,7 +211,7 @@ impl Rollout {
         Ok(())
     }
 
-    async fn check_start(&self, state: &State, attempt: NonZeroUsize) -> Result<(), RolloutError> {
+    async fn check_start(&self, state: &State) -> Result<(), RolloutError> {
         let release = state.release.clone();
         if state.from == release {
             return Err(RolloutError::AlreadyThere { channel: self.channel(), release });
@@ -213,8 +223,12 @@ impl Rollout {
             Some(NameState::Bound(_)) => return Err(RolloutError::NotARelease(release)),
             _ => return Err(RegistryError::from(Refusal::UnknownName(release)).into()),
         }
+        self.check_attempt(&past, release)
+    }
+
+    fn check_attempt(&self, past: &[Past], release: Name) -> Result<(), RolloutError> {
         let ended = past.iter().filter(|past| past.release == release).count();
-        if ended >= attempt.get() {
+        if ended >= self.attempt.get() {
             return Err(RolloutError::Ended { channel: self.channel(), release, ended });
         }
         Ok(())
@@ -267,13 +281,12 @@ impl Rollout {
     }
 
     async fn check_is_meant(&self, release: &Name) -> Result<(), RolloutError> {
-        if self.meant.is_none() && self.past().await?.iter().any(|past| past.release != *release) {
-            return Err(RolloutError::Unnamed {
-                channel: self.channel(),
-                release: release.clone(),
-            });
+        let past = self.past().await?;
+        let release = release.clone();
+        if self.meant.is_none() && past.iter().any(|past| past.release != release) {
+            return Err(RolloutError::Unnamed { channel: self.channel(), release });
         }
-        Ok(())
+        self.check_attempt(&past, release)
     }
 
     /// Answers a step whose rollout is not open. It succeeds if it is what ended that one, and the channel
@@ -285,10 +298,8 @@ impl Rollout {
         meant: Option<Name>,
     ) -> Result<State, RolloutError> {
         // Version 0.4 could leave the rows of a rollout that it had finished.
-        if let Some(state @ ChannelState { rollout: None, .. }) = seen.state()
-            && matches!(seen.rows, [_, Some(_), _])
-        {
-            self.client.set_channel_state(seen, state, true).await?;
+        if matches!(seen.rows, [_, Some(_), _]) {
+            self.confirm_no_rollout(seen).await?;
         }
         let (mut past, channel) =
             tokio::try_join!(self.past(), self.client.see_channel(&self.rows.channel))?;
@@ -301,6 +312,7 @@ impl Rollout {
                 }
                 (_, Some(_)) if target == release => return Err(RolloutError::Finished(release)),
                 (Step::Abort, None) if target != release => {
+                    self.confirm_no_rollout(seen).await?;
                     return Ok(State { from: target, release, share: None });
                 }
                 _ => {}
@@ -312,6 +324,17 @@ impl Rollout {
             }
             None => RolloutError::NoRollout(self.channel()),
         })
+    }
+
+    /// Has the registry log that this key too wants none, in case a thief's key has ended the last.
+    async fn confirm_no_rollout(&self, seen: &StateSighting) -> Result<(), RegistryError> {
+        let Some(state) = seen.state().filter(|state| state.rollout.is_none()) else {
+            return Ok(());
+        };
+        match self.client.set_channel_state(seen, state, true).await {
+            Err(RegistryError::Refused(Refusal::ChannelMoved(_))) => Ok(()),
+            confirmed => confirmed,
+        }
     }
 
     /// The channel's earlier rollouts, oldest first.

@@ -81,6 +81,7 @@ impl Return {
         if let Some(found) = self.found.state().filter(|found| found.rollout != wanted.rollout) {
             states.push(found.without_rollout());
         }
+        states.retain(|state| Some(state) != self.found.state().as_ref());
         states
     }
 }

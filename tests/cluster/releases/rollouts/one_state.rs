@@ -83,6 +83,18 @@ fn a_repeated_step_does_not_widen_the_next_rollout() {
 }
 
 #[test]
+fn a_repeated_finish_does_not_ship_the_next_attempt_at_its_release() {
+    let overlay = start();
+    let finish = "rollout finish /studio/stable /studio/2";
+    let again = format!("{START} --attempt 2");
+    for step in [START, finish, "channel set /studio/stable /studio/1", &again] {
+        overlay.line(step).succeeds();
+    }
+    assert!(overlay.line(finish).fails_with(1).contains("--attempt 2"));
+    assert_eq!(versions(&overlay), "221");
+}
+
+#[test]
 fn a_channel_takes_another_games_release_only_when_asked() {
     let overlay = start();
     publish(&overlay, 3, " --game fern --channel /studio/stable");

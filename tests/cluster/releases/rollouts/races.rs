@@ -79,11 +79,13 @@ fn hold_up<T>(
 
 /// The channel's rollout, for an operator with links of its own.
 fn connect(runtime: &Runtime, overlay: &Overlay) -> Rollout {
-    Rollout::of(runtime.block_on(overlay.studio()).registry(), &CHANNEL.parse().unwrap()).unwrap()
+    let publisher = runtime.block_on(overlay.studio());
+    let rollout = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
+    rollout.with_attempt(NonZeroUsize::MAX)
 }
 
 async fn start_for_all(rollout: &Rollout, release: &str) -> Result<State, RolloutError> {
-    rollout.start(&release.parse().unwrap(), "100".parse().unwrap(), NonZeroUsize::MAX, false).await
+    rollout.start(&release.parse().unwrap(), "100".parse().unwrap(), false).await
 }
 
 fn percent(overlay: &Overlay) -> Value {
@@ -136,7 +138,7 @@ fn no_start_ends_a_halt_whether_it_is_under_way_or_is_run_again() {
     assert!(overlay.line(again).fails_with(1).contains("rollout set"));
     assert_eq!(versions(&overlay), "111");
 
-    overlay.line("rollout set /studio/stable --percent 1").succeeds();
+    overlay.line("rollout set /studio/stable --percent 1 --attempt 1000").succeeds();
     overlay.line(again).fails_with(1);
     assert_eq!(percent(&overlay), 1.0);
 }
@@ -240,7 +242,7 @@ fn an_abort_or_a_halt_that_is_held_up_anywhere_changes_only_the_rollout_that_it_
 #[test]
 fn a_finish_or_an_abort_that_is_run_again_says_how_the_rollout_ended() {
     let overlay = start();
-    let step = |word: &str| overlay.line(&format!("rollout {word} /studio/stable"));
+    let step = |word: &str| overlay.line(&format!("rollout {word} /studio/stable --attempt 2"));
     for word in ["abort", "finish"] {
         overlay.line(&format!("{START_ANEW} --percent 10")).succeeds();
         let mut first = step(word).succeeds();

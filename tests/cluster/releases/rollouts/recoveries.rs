@@ -46,6 +46,26 @@ fn an_undo_gives_no_rollout_the_share_of_another() {
     assert_eq!([&shown["release"], &shown["state"]], ["/studio/2", "halted"]);
 }
 
+#[test]
+fn an_undo_reopens_no_rollout_that_the_owner_has_aborted_after_the_thief() {
+    let overlay = start();
+    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 10"], "");
+    let stolen = steal_key(&overlay);
+    take_steps(&overlay, &["abort /studio/stable"], AS_THIEF);
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    take_steps(&overlay, &["abort /studio/stable"], "");
+    overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+    assert_eq!(versions(&overlay), "111");
+}
+
+#[test]
+fn a_redo_ships_no_release_whose_rollout_was_aborted_since_the_restore() {
+    let overlay = restored(|it| _ = it.line("channel set /studio/stable /studio/3").succeeds());
+    take_steps(&overlay, &["abort /studio/stable"], "");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(versions(&overlay), "111");
+}
+
 /// Restores a backup in which `/studio/3` is rolled out to all, and which lacks what `lost` does.
 fn restored(lost: impl FnOnce(&Overlay)) -> Overlay {
     let mut overlay = start();

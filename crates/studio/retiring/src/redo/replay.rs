@@ -48,8 +48,14 @@ impl SinceRestore {
                         since.revived.insert(name.clone());
                     }
                     // Any change of a channel settles its whole rollout too.
-                    if matches!(entry, Entry::Channel(_)) {
-                        since.decided.extend(rows_below(&channel_of(&name)));
+                    if let Entry::Channel(moved) = &entry {
+                        let channel = channel_of(&name);
+                        since.decided.extend(rows_below(&channel));
+                        // An abort overrules a lost finish.
+                        if moved.from.is_some() && lost.channels.get(&channel) == Some(&moved.from)
+                        {
+                            since.decided.insert(channel);
+                        }
                     }
                     since.decided.insert(name);
                 }

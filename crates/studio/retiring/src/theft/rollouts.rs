@@ -19,7 +19,7 @@ impl Damage {
         let mut moves = Moves::new();
         for (position, entry) in &evidence.log {
             if let Entry::Channel(moved) = entry
-                && moved.from != moved.to
+                && (moved.from != moved.to || is_repeated_abort(moved))
                 && channels.contains(&channel_of(&moved.channel))
             {
                 moves.entry(&moved.channel).or_default().push((*position, moved));
@@ -31,15 +31,16 @@ impl Damage {
         }
     }
 
-    /// A rollout does not come back over a release to which the owner has moved the channel since.
+    /// A rollout does not come back over a release to which the owner has moved the channel since, nor
+    /// after the owner's own abort.
     fn drop_superseded_rollout(&mut self, evidence: &Evidence, moves: &Moves, rows: &Channels) {
         let Some(Some(release)) = self.channels.get(&rows.release) else { return };
         let ended = last(moves, &rows.release, |_, moved| moved.from.as_ref() == Some(release));
         let Some((ended, _)) = ended else { return };
-        let later = last(moves, &rows.channel, |position, moved| {
-            position > ended && is_by_valid_key(evidence, moved)
-        });
-        if let Some((_, later)) = later {
+        let is_owners = |position, moved: &_| position > ended && is_by_valid_key(evidence, moved);
+        let moved = last(moves, &rows.channel, is_owners);
+        let aborted = last(moves, &rows.release, is_owners);
+        if let Some((_, later)) = moved.or(aborted) {
             self.overruled.push((rows.release.clone(), later.by));
             self.remove_row(evidence, &rows.release);
         }
@@ -66,6 +67,11 @@ impl Damage {
             None => self.channels.remove(row),
         };
     }
+}
+
+fn is_repeated_abort(moved: &ChannelMove) -> bool {
+    let rows = Channels::of(&channel_of(&moved.channel));
+    moved.to.is_none() && rows.is_ok_and(|rows| rows.release == moved.channel)
 }
 
 fn is_by_valid_key(evidence: &Evidence, moved: &ChannelMove) -> bool {

@@ -37,6 +37,8 @@ impl Draft<'_> {
         if last.as_ref().map(|(position, _)| *position) != seen_last {
             return Err(Refusal::ChannelMoved(channel).into());
         }
+        let follows_another_key =
+            last.as_ref().is_some_and(|(_, moved)| moved.by.key != self.by.key);
         // A thief who has filled the history must not keep the owner from putting the channel back.
         let is_repair = self.is_by_revoked_key(last);
         let room = if is_repair { Ok(()) } else { self.check_history(&channel.publisher()) };
@@ -56,8 +58,14 @@ impl Draft<'_> {
             let target = ChannelRow { channel, release: state.target };
             self.move_channel(target, allow_kind_change, exemption)?;
         }
+        let is_idle = self.entries.is_empty() && self.target_of(&rows.release).is_none();
         match state.rollout {
             Some(staged) => self.stage(&rows, staged, room),
+            None if is_idle && follows_another_key && room.is_ok() => {
+                // It tells `key undo` that the owner has aborted a rollout which a thief had ended.
+                self.log(rows.release, None, None);
+                Ok(())
+            }
             None => self.end_rollout(&rows),
         }
     }
