@@ -22,6 +22,6 @@ The old group keeps its copy until its hold would have ended.
 
 ## What failed, and what is left
 
-Taking the new trees in every case was rejected: a stolen key could then swap held content for junk.
+At first a revival went to whichever group was drawn, so names moved although their own group was well. It now tries the holder first. Taking the new trees in every case was rejected: a stolen key could then swap held content for junk.
 
 Found by: a tester of origin groups.

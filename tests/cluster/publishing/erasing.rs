@@ -348,3 +348,74 @@ fn a_purge_lists_the_next_secret_build_but_not_one_that_only_shares_its_label() 
         [json!([]), json!(["/studio/beta-2"]), json!([])]
     );
 }
+
+#[test]
+fn a_rerun_of_a_purge_by_age_still_lists_the_origin_that_is_down() {
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/replays/1", b"replay");
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-2").unwrap();
+    let purge =
+        || overlay.line("retire /studio/replays --recursive --older-than 1s --now").succeeds();
+    eventually("it is old enough", || purge()["names"] == 1);
+    assert_eq!(purge()["bytes_may_be_on"], json!(["origin-2"]));
+}
+
+#[test]
+fn signing_the_neighbours_again_does_not_put_off_an_erasure() {
+    let overlay = start(&[]);
+    overlay.publish_in_one_tree();
+    overlay.line("key add studio").succeeds();
+    overlay.line("retire /studio/leak").succeeds();
+    eventually("the hold ends", || overlay.listed("held_names") == 0);
+    overlay.await_indexes();
+    overlay.line("key resign studio --all").succeeds();
+    // Origins leave a tree alone for this long after its last change.
+    std::thread::sleep(Duration::from_secs(30));
+    eventually("it is erased", || ORIGINS.iter().all(|id| !overlay.stores(id, "/studio/leak")));
+    overlay.assert_only_the_leak_is_gone();
+}
+
+/// `origin-0` has the leak and is down. Its hold outlasts the test, and that of the others takes no time.
+fn with_a_slow_origin_down() -> Overlay {
+    let mut overlay = start(&[Tweak::settings("origin-0", "origin.hold_seconds = 3600")]);
+    overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.settle(&ORIGINS, 1);
+    overlay.kill("origin-0").unwrap();
+    overlay
+}
+
+#[test]
+fn a_purge_reaches_an_origin_that_also_missed_an_earlier_end_of_the_name() {
+    let mut overlay = with_a_slow_origin_down();
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.settle(&ORIGINS[1..], 0);
+    overlay.publish_purged("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.revive("origin-0");
+    overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
+fn a_purge_from_before_a_restore_reaches_an_origin_that_was_down() {
+    let mut overlay = with_a_slow_origin_down();
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.restore_registry();
+    overlay.revive("origin-0");
+    overlay.line("registry redo").succeeds();
+    overlay.settle(&ORIGINS, 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the purge of an ended name leaves no order")]
+fn a_purge_of_a_name_whose_hold_has_ended_reaches_an_origin_that_was_down() {
+    let mut overlay = with_a_slow_origin_down();
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.settle(&ORIGINS[1..], 0);
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.revive("origin-0");
+    std::thread::sleep(3 * super::evidence::TIME_TO_COLLECT);
+    let is_kept = overlay.stores("origin-0", "/studio/leak");
+    assert!(!is_kept, "known issue: the purge of an ended name leaves no order");
+}

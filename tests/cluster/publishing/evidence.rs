@@ -23,13 +23,13 @@ fn start_impatient() -> Overlay {
 
 impl Overlay {
     /// Publishes a release of enough files that dropping their entries is worth a compaction.
-    fn publish_many(&self, name: &str) {
+    pub(super) fn publish_many(&self, name: &str) {
         fs::create_dir_all(self.path("many")).unwrap();
         (0..700).for_each(|at| fs::write(self.path(&format!("many/{at}")), "x").unwrap());
         self.line(&format!("publish many {name}")).succeeds();
     }
 
-    fn has_compacted(&self, id: &str) -> bool {
+    pub(super) fn has_compacted(&self, id: &str) -> bool {
         self.metrics(id).unwrap().sum("follower_compactions") > 0.0
     }
 

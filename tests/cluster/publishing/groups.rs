@@ -1,5 +1,7 @@
 //! Several origin groups, and a group whose members change.
 
+mod faults;
+
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
 

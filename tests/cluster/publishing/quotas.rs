@@ -83,3 +83,13 @@ fn nor_do_they_if_each_takes_several_commits() {
     };
     only_two_of_three_racers_get_in(&mut overlay, many);
 }
+
+#[test]
+#[should_panic(expected = "known issue: each upload keeps some history")]
+fn all_history_is_given_back_when_the_last_hold_ends() {
+    let overlay = start(&[]);
+    overlay.publish("/studio/replay", b"replay");
+    overlay.line("retire /studio/replay").succeeds();
+    overlay.settle(&super::ORIGINS, 0);
+    assert_eq!(overlay.listed("history_bytes"), 0, "known issue: each upload keeps some history");
+}

@@ -79,3 +79,23 @@ fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
     overlay.ridgeline(&["publish", "game", "/studio/1.0"]).succeeds();
     assert_eq!(overlay.get("/studio/1.0/a", &[]).unwrap(), b"a");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a part of a release is served")]
+fn a_large_publish_that_is_killed_leaves_none_of_its_files_served() {
+    let overlay = start(&[]);
+    fs::create_dir(overlay.path("build")).unwrap();
+    for number in 0..20_000 {
+        fs::write(overlay.path(&format!("build/{number:05}")), "x").unwrap();
+    }
+    let mut command = overlay.command();
+    command.arg("publish").arg(overlay.path("build")).arg("/studio/game");
+    let mut publish = command.spawn().unwrap();
+    let entries = || overlay.metric("registry-0", "registry_catalogue_entries");
+    while publish.try_wait().unwrap().is_none() && entries() < 100 {}
+    publish.kill().unwrap();
+    publish.wait().unwrap();
+    let [file, release] =
+        ["/studio/game/00000", "/studio/game"].map(|name| overlay.curl("edge-0", name, &[]).0);
+    assert_eq!(file, release, "known issue: a part of a release is served");
+}

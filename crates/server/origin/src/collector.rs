@@ -105,9 +105,9 @@ async fn pass(replica: &Replica, view: &Arc<View>, settler: &mut Settler) -> io:
         if batch.is_empty() {
             break;
         }
-        let view = view.clone();
+        let shared = view.clone();
         let Review { last, uploads, edits, deleted, disputes } =
-            replica.blocking(move |replica| review(replica, &view, batch)).await?;
+            replica.blocking(move |replica| review(replica, &shared, batch)).await?;
         after = last;
         if let Some(edits) = edits {
             edits.done().await?;
@@ -117,7 +117,7 @@ async fn pass(replica: &Replica, view: &Arc<View>, settler: &mut Settler) -> io:
         if !uploads.is_empty() {
             abort(replica, era, uploads).await?;
         }
-        settler.settle(replica, era, disputes).await?;
+        settler.settle(replica, view, disputes).await?;
     }
     Ok(())
 }

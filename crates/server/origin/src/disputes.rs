@@ -5,7 +5,7 @@
 //! order that the registry hands on, or by calling the origin. An end from before the overlay had seats
 //! needs no order: see [`crate::before_seats`].
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::time::Duration;
 
@@ -87,6 +87,16 @@ struct Ordered {
 }
 
 impl Ordered {
+    /// An order of this era, or of the one that it was restored from, for the bindings in the backup.
+    fn open_in(order: &SignedOrder, anchor: &PublicKey, view: &View) -> Option<Self> {
+        Self::open(order, anchor, view.bulletin.era).or_else(|| {
+            let branch = view.branch()?;
+            let mut ordered = Self::open(order, anchor, branch.era)?;
+            ordered.catalogue_size = ordered.catalogue_size.min(branch.catalogue.size);
+            Some(ordered)
+        })
+    }
+
     fn open(order: &SignedOrder, anchor: &PublicKey, era: u64) -> Option<Self> {
         let (author, order) = order.open(anchor).ok()?;
         let (Change::Purge(names) | Change::Free(names)) = order.change else { return None };
@@ -114,43 +124,47 @@ impl Settler {
     pub async fn settle(
         &mut self,
         replica: &Replica,
-        era: u64,
+        view: &View,
         disputes: Vec<Dispute>,
     ) -> io::Result<()> {
         let now = replica.store.running_time();
         let Some(earliest) = disputes.iter().map(|dispute| dispute.ended_at).min() else {
             return Ok(());
         };
-        let before_seats = self.before_seats.entries(replica, era, earliest).await?;
+        let before_seats = self.before_seats.entries(replica, view.bulletin.era, earliest).await?;
         let is_over = |dispute: &Dispute| dispute.until <= now || dispute.ended_at < before_seats;
         let (over, mut open): (Vec<_>, Vec<_>) = disputes.into_iter().partition(is_over);
         remove(replica, over).await?;
         self.without_order.retain(|_, (_, asked)| Time::now() < *asked + ORDER_RETRY_PAUSE);
-        open.retain(|dispute| {
+        let mut to_ask = Vec::from_iter(open.iter().filter(|dispute| {
             let known = self.without_order.range(..=dispute.ended_at).next_back();
             known.is_none_or(|(_, (end, _))| *end <= dispute.ended_at)
-        });
-        open.sort_by_key(|dispute| dispute.ended_at);
-        let mut rest = &open[..];
-        let mut ordered = Vec::new();
+        }));
+        to_ask.sort_by_key(|dispute| dispute.ended_at);
+        let mut rest = &to_ask[..];
+        let mut purged_at = HashMap::new();
+        let mut lacks_an_order = false;
         while let Some(first) = rest.first().map(|dispute| dispute.ended_at) {
             let (order, end) =
                 replica.registry()?.purge_order(first).await.map_err(io::Error::other)?;
             let end = end.max(first + 1);
             let anchor = replica.follower.identity().anchor();
             let order =
-                order.and_then(|order| Ordered::open(&order, anchor, era)).unwrap_or_default();
+                order.and_then(|order| Ordered::open_in(&order, anchor, view)).unwrap_or_default();
             let of_one_change;
             (of_one_change, rest) =
                 rest.split_at(rest.partition_point(|dispute| dispute.ended_at < end));
-            let before = ordered.len();
-            let is_covered = |dispute: &&Dispute| order.covers(&dispute.name, dispute.bound_at);
-            ordered.extend(of_one_change.iter().filter(is_covered).cloned());
-            if ordered.len() == before {
+            let mut covered = 0;
+            for dispute in of_one_change.iter().filter(|it| order.covers(&it.name, it.bound_at)) {
+                purged_at.insert(dispute.name.clone(), dispute.ended_at);
+                covered += 1;
+            }
+            lacks_an_order |= covered < of_one_change.len();
+            if covered == 0 {
                 self.without_order.insert(first, (end, Time::now()));
             }
         }
-        if ordered.len() < open.len() {
+        if lacks_an_order {
             // A restart must not begin their wait again.
             replica
                 .blocking(move |replica| {
@@ -158,7 +172,11 @@ impl Settler {
                 })
                 .await?;
         }
-        remove(replica, ordered).await
+        // An earlier end of a purged name would keep the same bytes.
+        open.retain(|dispute| {
+            purged_at.get(&dispute.name).is_some_and(|at| dispute.ended_at <= *at)
+        });
+        remove(replica, open).await
     }
 }
 

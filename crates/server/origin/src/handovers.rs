@@ -54,15 +54,27 @@ impl Handovers {
 /// The handovers to index the view's entries under. `None` if they had to be changed first. Blocks.
 pub fn follow(replica: &Replica, view: &View) -> io::Result<Option<Handovers>> {
     let known = replica.store.read(|index| index.handovers())?;
-    let began_at = view.branch().map_or(0, |branch| branch.catalogue.size);
-    let mut wanted = known.clone();
-    wanted.follow(&replica.group, &view.tables, began_at);
+    let wanted = wanted(&known, replica, view);
     if wanted == known {
         return Ok(Some(known));
     }
     tracing::info!("names are handed over between groups; indexing the catalogue again");
     replica.store.change(|edit| edit.change_handovers(|stored| *stored = wanted))?;
     Ok(None)
+}
+
+fn wanted(known: &Handovers, replica: &Replica, view: &View) -> Handovers {
+    let began_at = view.branch().map_or(0, |branch| branch.catalogue.size);
+    let mut wanted = known.clone();
+    wanted.follow(&replica.group, &view.tables, began_at);
+    wanted
+}
+
+/// Whether the index reads the catalogue under the handovers of the latest view.
+pub async fn are_followed(replica: &Replica) -> io::Result<bool> {
+    let Some(view) = replica.follower.view() else { return Ok(false) };
+    let known = read(replica).await?;
+    Ok(wanted(&known, replica, &view) == known)
 }
 
 /// The origins of the groups whose names have passed to `own`.

@@ -73,6 +73,9 @@ async fn compare(replica: &Replica) -> io::Result<()> {
     replica.standing.lock().incarnation = Some((incarnation, sides.1));
     let view = replica.follower.fresh().await;
     let view = view.or(Err(io::Error::other("the registry does not answer")))?;
+    while !crate::handovers::are_followed(replica).await? {
+        sleep(INDEX_PAUSE).await;
+    }
     replica.until_indexed(view.bulletin.catalogue.size).await;
     if replica.store.summary().missing.lacking() == 0 {
         replica.note_whole().await;

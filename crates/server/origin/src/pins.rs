@@ -13,7 +13,7 @@ use ridgeline_upload::{Layout, Refused};
 use crate::Replica;
 use crate::limits::{INTAKE_BYTES_PER_PUBLISHER_MAX, PINS_MAX};
 use crate::session::disk;
-use crate::store::{Pin, TreeRow};
+use crate::store::{Pin, TreeRow, Wants};
 
 /// Gives the row of each root of which the key's publisher has a good copy here, which `pin` then
 /// keeps. The copy may have gaps. With no pin nothing is promised, so the index's word is taken.
@@ -21,10 +21,10 @@ pub async fn pin_those_here(
     replica: &Replica,
     key: &GrantedKey,
     roots: &[Hash],
-    pin: Option<Pin>,
+    pin: Option<(Pin, Wants)>,
 ) -> Result<Vec<Option<TreeRow>>, Refused> {
     let is_ours = |row: &TreeRow| row.intact().is_some() && row.publisher == *key.publisher();
-    let is_kept = |row: &TreeRow| pin.is_none_or(|pin| row.is_pinned_by(pin.upload));
+    let is_kept = |row: &TreeRow| pin.is_none_or(|(pin, _)| row.is_pinned_by(pin.upload));
     let mut rows = read_rows(replica, roots).await?;
     let mut unpinned = Vec::new();
     for (root, row) in roots.iter().zip(&rows) {
@@ -35,9 +35,12 @@ pub async fn pin_those_here(
             None => {}
         }
     }
-    if let Some(pin) = pin.filter(|_| !unpinned.is_empty()) {
+    if let Some((pin, wants)) = pin.filter(|_| !unpinned.is_empty()) {
         read_all_back(replica, key, unpinned.clone()).await?;
-        replica.blocking(move |replica| replica.store.pin(unpinned, pin)).await.map_err(disk)?;
+        replica
+            .blocking(move |replica| replica.store.pin(unpinned, pin, wants))
+            .await
+            .map_err(disk)?;
         rows = read_rows(replica, roots).await?;
     }
     Ok(rows.into_iter().map(|row| row.filter(|row| is_ours(row) && is_kept(row))).collect())

@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
-use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, span};
+use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, Wants, span};
 use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
 
 /// A reply that may still be waiting for the disk.
@@ -207,7 +207,8 @@ impl Session<'_> {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let rows = pin_those_here(self.replica, &self.key, &roots, pin).await?;
+        let rows = pin_those_here(self.replica, &self.key, &roots, pin.zip(Some(Wants::AllLeaves)))
+            .await?;
         let key = self.key.clone();
         let offer = move |replica: &Replica| {
             let borrower = Borrower::Key(&key);
@@ -345,7 +346,9 @@ impl Session<'_> {
         let (bindings, needed) = self.replica.blocking(check_signatures).await?;
         let roots = Vec::from_iter(needed.keys().copied());
         // Pinned first, so that no tree can be collected once it has been looked at.
-        let rows = pin_those_here(self.replica, &self.key, &roots, Some(pin)).await?;
+        let rows =
+            pin_those_here(self.replica, &self.key, &roots, Some((pin, Wants::SealedLeaves)))
+                .await?;
         check_kept(&needed, rows, pin.upload)?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {

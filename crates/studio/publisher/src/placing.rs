@@ -46,6 +46,13 @@ impl Publisher {
         mode: Mode,
     ) -> Result<Upload, Error> {
         let mut groups = plan.groups(self.account(tables)?);
+        if self.terms.may_revive_purged
+            && groups.len() > 1
+            && let Some(first) = plan.bindings.first()
+            && let Some(at) = self.origins().await?.holder_among(&groups, &first.name).await
+        {
+            groups[..=at].rotate_right(1);
+        }
         let failed = self.heard.failed_groups.lock().clone();
         groups.sort_by_cached_key(|group| {
             failed.get(*group).filter(|at| at.elapsed() < GROUP_PASSED_OVER)
@@ -104,6 +111,21 @@ impl Origins {
         }
         located.retain(|(_, items)| !items.is_empty());
         Ok(located)
+    }
+
+    /// The place of a group that says it holds `name`. A revival there sends and moves nothing.
+    async fn holder_among(&self, groups: &[&Label], name: &Name) -> Option<usize> {
+        let mut answers = FuturesUnordered::new();
+        for (at, group) in groups.iter().enumerate() {
+            let Ok(origins) = self.of_group(group) else { continue };
+            answers.push(async move { (at, origins.keep(std::slice::from_ref(name)).await) });
+        }
+        while let Some((at, kept)) = answers.next().await {
+            if kept.is_ok_and(|kept| kept == [true]) {
+                return Some(at);
+            }
+        }
+        None
     }
 
     /// Whether this one group stores each name.

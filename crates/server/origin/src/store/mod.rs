@@ -56,7 +56,7 @@ pub use self::leaves::{Fate, Urgency};
 use self::packs::{Packs, Retainer, Written};
 use self::record::Header;
 pub use self::record::{Located, Outline, bounds, span};
-pub use self::row::{Pin, Placement, Purpose, TreeRow};
+pub use self::row::{Pin, Placement, Purpose, TreeRow, Wants};
 pub use self::sharing::{Borrower, hooks};
 pub use self::summary::Summary;
 use self::summing::summarize;
@@ -253,8 +253,9 @@ impl Store {
     }
 
     /// Pins those of these trees that have a row.
-    pub fn pin(&self, roots: Vec<Hash>, pin: Pin) -> io::Result<()> {
-        let pin = move |row: &mut Option<TreeRow>| row.iter_mut().for_each(|row| row.pin(pin));
+    pub fn pin(&self, roots: Vec<Hash>, pin: Pin, wants: Wants) -> io::Result<()> {
+        let pin =
+            move |row: &mut Option<TreeRow>| row.iter_mut().for_each(|row| row.pin(pin, wants));
         self.change(move |edit| roots.into_iter().try_for_each(|root| edit.update(root, pin)))
     }
 
@@ -298,7 +299,12 @@ impl Store {
     pub fn put(&self, record: Record, arrival: Arrival) -> io::Result<Commit> {
         let Record { header, own, borrowed, gaps } = record;
         let front = header.encode();
-        self.check_room((front.len() + own.len()) as u64)?;
+        let old = || self.read(|index| Ok(index.tree(&header.root)?.and_then(|row| row.stored)));
+        // The damaged copy then gives back as much.
+        let replaces_damage = arrival == Arrival::Repair && old()?.is_some_and(|copy| copy.damaged);
+        if !replaces_damage {
+            self.check_room((front.len() + own.len()) as u64)?;
+        }
         let (pack, at, retainer) =
             self.shared.timed(|| self.shared.packs.append([&front, &own]))?;
         let unreadable = || io::Error::other("a tree's header would not read back");
@@ -319,7 +325,8 @@ impl Store {
         retainers: Vec<Retainer>,
     ) -> Commit {
         let (root, publisher) = (header.root, header.layout.publisher());
-        let hooks = if placement.is_old { Vec::new() } else { hooks(&header.sketch) };
+        let hooks =
+            if placement.is_old || placement.damaged { Vec::new() } else { hooks(&header.sketch) };
         let change = move |edit: &mut Edit| {
             let (record, mut is_new) = (placement.record, false);
             // A tree that an index in use does not list was deleted, or never got a receipt.
@@ -333,12 +340,16 @@ impl Store {
                     });
                 }
                 let Some(row) = slot else { return };
-                is_new = row.intact().is_none_or(|copy| placement.improves_on(copy));
+                is_new = if placement.damaged {
+                    row.stored.is_none()
+                } else {
+                    row.intact().is_none_or(|copy| placement.improves_on(copy))
+                };
                 if is_new {
                     row.stored = Some(placement);
                 }
                 if let Arrival::Upload(pin) = arrival {
-                    row.pin(pin);
+                    row.pin(pin, Wants::AllLeaves);
                 }
             })?;
             if is_new { edit.hook(&publisher, record, root, &hooks) } else { Ok(()) }

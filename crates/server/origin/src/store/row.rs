@@ -54,6 +54,15 @@ pub struct Pin {
     pub key: Option<KeyId>,
 }
 
+/// What an upload may bind of a tree that it pins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wants {
+    /// It has offered the whole tree, perhaps to publish ended files again.
+    AllLeaves,
+    /// It has only named some, so the others need not wait for it to be erased.
+    SealedLeaves,
+}
+
 /// Why a tree is on disk. Bytes that several trees share count for the first of these that applies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
@@ -176,9 +185,11 @@ impl TreeRow {
     }
 
     /// Keeps the tree for an upload, even if it was dropped.
-    pub fn pin(&mut self, pin: Pin) {
+    pub fn pin(&mut self, pin: Pin, wants: Wants) {
         self.dropped = false;
-        self.leaves.urgency = Urgency::Postponed;
+        if wants == Wants::AllLeaves {
+            self.leaves.urgency = Urgency::Postponed;
+        }
         if !self.is_pinned_by(pin.upload) {
             self.pins.push(pin);
         }

@@ -10,7 +10,7 @@ use super::check::Damage;
 use super::coverage::Extent;
 use super::packs::{Retainer, unless_lost};
 use super::record::{Located, bounds};
-use super::{Arrival, Commit, Store};
+use super::{Arrival, Commit, Placement, Store};
 
 impl Store {
     /// Whether there are ranges that [`Store::salvage`] has yet to look through.
@@ -48,18 +48,21 @@ impl Store {
         let next_data = |offset| unless_lost(self.shared.packs.next_data(range.pack, offset));
         let (mut commits, mut offset) =
             (Vec::new(), range.offset.next_multiple_of(BLOCK_BYTES as u32));
+        let mut found = 0;
         while let Some(start) = next_data(offset)?.flatten().filter(|&at| at < range.end()) {
             let at = Extent { offset: start.max(offset), len: BLOCK_BYTES as u32, ..range };
-            let (record, commit) = self.adopt(at)?.unzip();
+            let (copy, commit) = self.adopt(at)?.unzip();
             commits.extend(commit);
-            offset = record.unwrap_or(at).end();
+            // A later record may lie where the rest of a torn one would have been.
+            let good = copy.filter(|copy| !copy.damaged);
+            found += usize::from(good.is_some());
+            offset = good.map_or(at, |copy| copy.record).end();
         }
-        let found = commits.len();
         commits.into_iter().try_for_each(Commit::wait).map(|()| found)
     }
 
     /// `None` has the block freed, so a read that may succeed later must stay an error.
-    fn adopt(&self, at: Extent) -> io::Result<Option<(Extent, Commit)>> {
+    fn adopt(&self, at: Extent) -> io::Result<Option<(Placement, Commit)>> {
         let packs = &self.shared.packs;
         let Some(located) = Located::read(at, |extent, into| packs.read(extent, into, true))?
         else {
@@ -67,14 +70,17 @@ impl Store {
         };
         let Some((located, retainers)) = self.keep_good_leaves(located)? else { return Ok(None) };
         let Located { header, placement, .. } = located;
-        let record = placement.record;
-        let pack = packs.reopen(record.pack)?;
-        Ok(Some((record, self.list(&header, placement, Arrival::Salvage, pack, retainers))))
+        let pack = packs.reopen(placement.record.pack)?;
+        let commit = self.list(&header, placement.clone(), Arrival::Salvage, pack, retainers);
+        Ok(Some((placement, commit)))
     }
 
     /// Retains what is good of a record. Only a tree of several files can have had some erased, so a
-    /// bad leaf of any other shows a torn write or rot, and gives `None`.
-    fn keep_good_leaves(&self, located: Located) -> io::Result<Option<(Located, Vec<Retainer>)>> {
+    /// bad leaf of any other shows a torn write or rot. It is kept as damaged, since no peer may have its good leaves.
+    fn keep_good_leaves(
+        &self,
+        mut located: Located,
+    ) -> io::Result<Option<(Located, Vec<Retainer>)>> {
         let Located { header, placement, .. } = &located;
         let packs = &self.shared.packs;
         let mut retainers = Vec::from_iter(packs.retain(placement.used.clone()));
@@ -106,6 +112,10 @@ impl Store {
         }
         if may_have_gaps && has_a_leaf {
             return Ok(Some((located.trimmed(&gaps), retainers)));
+        }
+        if is_retained_whole && has_a_leaf {
+            located.placement.damaged = true;
+            return Ok(Some((located, retainers)));
         }
         Ok(None)
     }

@@ -167,6 +167,39 @@ fn salvage_finds_whole_trees_around_a_torn_one_when_the_index_is_gone() {
 }
 
 #[test]
+fn salvage_keeps_the_good_segments_of_a_rotten_tree_until_it_is_repaired() {
+    let (folder, file) = (tempfile::tempdir().unwrap(), random(1, 100_000));
+    file.upload(&open(&folder));
+    overwrite(&first_pack(folder.path()), 90_000);
+    fs::remove_file(folder.path().join("index.redb")).unwrap();
+    let store = open(&folder);
+    store.salvage().unwrap();
+    assert_eq!(store.summary().trees, 0);
+    let good = store.check_part(&file.put.root, &(0..50_000).into()).unwrap().expect("it is gone");
+    assert!(good.payloads[..50_000] == file.bytes[..50_000]);
+    file.upload(&store);
+    file.assert_served(&store);
+}
+
+#[test]
+fn only_the_repair_of_a_damaged_copy_may_use_the_reserve() {
+    let (folder, [rotten, new]) =
+        (tempfile::tempdir().unwrap(), [1, 2].map(|it| random(it, 100_000)));
+    let mut store = open(&folder);
+    rotten.upload(&store);
+    overwrite(&first_pack(folder.path()), 90_000);
+    assert!(matches!(rotten.check(&store), Loaded::Damaged(1)));
+    store.reserve_bytes = u64::MAX;
+    let repair = |file: &File| {
+        let record = file.assemble(&store, Need::whole(100_000)).unwrap();
+        store.put(record, Arrival::Repair)?.wait()
+    };
+    assert_eq!(repair(&new).unwrap_err().kind(), io::ErrorKind::StorageFull);
+    repair(&rotten).unwrap();
+    rotten.assert_served(&store);
+}
+
+#[test]
 fn a_pack_that_is_cut_short_loses_only_the_trees_that_use_its_end() {
     let (folder, files) = (tempfile::tempdir().unwrap(), [1, 2].map(|it| random(it, 100_000)));
     let store = open(&folder);

@@ -103,12 +103,13 @@ impl Withdrawal {
         let lacks_manifest =
             unsure.iter().any(|item| item.belonging(name) == Some(Belonging::InDoubt));
         let all = inventory.under(name).chain(top).filter(|item| depth.concerns(item)).count();
-        let (mut chosen, done): (Vec<_>, Vec<_>) =
+        let (mut chosen, mut done): (Vec<_>, Vec<_>) =
             reached.into_iter().partition(|item| depth.concerns(item));
         let others = all - chosen.len();
 
         if let Reach::Older(cutoff) = reach {
             chosen.retain(|item| is_due(inventory, cutoff, item));
+            done.retain(|item| is_due(inventory, cutoff, item));
         }
         let spared = spare_needed(inventory, tables, &mut chosen);
         let is_release = top.is_some_and(Recorded::is_release);
@@ -132,8 +133,7 @@ impl Withdrawal {
             chosen.iter().try_for_each(|item| check_revoked(tables, item))?;
         }
 
-        let looks_back = depth == Depth::Purge && !matches!(reach, Reach::Older(_));
-        let gone = if looks_back { done } else { Vec::new() };
+        let gone = if depth == Depth::Purge { done } else { Vec::new() };
         let unsure = unsure.into_iter().map(|item| item.name().clone()).collect();
         Ok(Self {
             spared,

@@ -175,6 +175,10 @@ impl<'a> Edit<'a> {
     /// Forgets all that came from the catalogue, to follow it from its start. Pins go too, as with a
     /// lost index: their uploads may have been committed, so their end says nothing of a tree.
     pub fn rewind(&mut self) -> Indexed<()> {
+        self.rewind_but(|_| false)
+    }
+
+    fn rewind_but(&mut self, stays: impl Fn(&TreeRow) -> bool) -> Indexed<()> {
         self.names.retain(|_, _| false)?;
         self.disputes.retain(|_, _| false)?;
         self.holds.retain(|_, _| false)?;
@@ -182,6 +186,9 @@ impl<'a> Edit<'a> {
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));
         for root in roots.collect::<Indexed<Vec<_>>>()? {
             self.update(root, |row| {
+                if row.as_ref().is_some_and(&stays) {
+                    return;
+                }
                 let unnamed = |row: TreeRow| TreeRow {
                     stored: row.stored,
                     spared: true,
@@ -196,10 +203,10 @@ impl<'a> Edit<'a> {
         self.set_cursor(START)
     }
 
-    /// The same, though nothing that it knew is in doubt.
+    /// The same, though nothing that it knew is in doubt. So an unfinished upload stays one.
     pub(super) fn rewind_for_handover(&mut self) -> Indexed<()> {
         let is_only_cause = !self.changes.is_rewound || self.changes.is_handover;
-        self.rewind()?;
+        self.rewind_but(|row| row.leaves.count == 0 && !row.is_needed())?;
         self.changes.is_handover = is_only_cause;
         Ok(())
     }
