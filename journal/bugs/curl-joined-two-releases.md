@@ -22,6 +22,6 @@ Such clients resume only by the release's own name, and aria2 gets one connectio
 
 ## What failed, and what is left
 
-Video players were first redirected to the release, so that their seeks needed no exception. ffmpeg 5.1 goes back to the first address for each seek, and failed. wget2 1.99 exits 0 after 403, 412, 428, 500 and a reset. It notices only 404, which would be false.
+Video players were first redirected to the release, so that their seeks needed no exception. ffmpeg 5.1 goes back to the first address for each seek, and failed. wget2 1.99 exits 0 after 403, 412, 428, 500 and a reset. It notices only 404, which would be false. The first version also refused ffmpeg's seeks in a replay with no extension, which a tester of the fix found. A client that sends a name of its own can still join two videos, or any files if its ranges have an end.
 
 Found by: a review.

@@ -3,11 +3,12 @@
 //! A resume through a channel that names no version may go on from another release, so it is refused.
 //! wget resumes by itself after a failure, so it is first sent to the release's own name.
 
-use hyper::header::{self, HeaderValue};
+use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
 use ridgeline_proof::Name;
 
+use super::content_type::OCTETS;
 use super::file::text;
 use super::routes::{Response, failure};
 
@@ -30,7 +31,9 @@ pub(super) fn divert<B>(
     }
     let range = text(headers, header::RANGE).map(str::to_ascii_lowercase);
     let later_range = range.as_ref().filter(|range| !range.starts_with("bytes=0-"));
-    if later_range.is_some_and(|range| is_resume(range, agent, content_type)) {
+    let is_played =
+        matches!(text(headers, HeaderName::from_static("sec-fetch-dest")), Some("video" | "audio"));
+    if !is_played && later_range.is_some_and(|range| is_resume(range, agent, content_type)) {
         return Some(Err(StatusCode::PRECONDITION_REQUIRED));
     }
     if !is_wget {
@@ -53,9 +56,12 @@ pub(super) fn divert<B>(
 fn is_resume(range: &str, agent: &str, content_type: &str) -> bool {
     let is_to_the_end = range.ends_with('-');
     let is_media = content_type.starts_with("video/") || content_type.starts_with("audio/");
+    // A replay may have no extension, and these players then look at its bytes.
+    let is_opaque = content_type == OCTETS;
     match agent.to_ascii_lowercase().split('/').next() {
         Some("aria2") => true,
         Some("curl" | "wget" | "wget2") => is_to_the_end,
+        Some("lavf" | "vlc" | "libmpv" | "applecoremedia") if is_opaque => false,
         _ => is_to_the_end && !is_media,
     }
 }

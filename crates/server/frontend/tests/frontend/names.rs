@@ -84,6 +84,8 @@ fn no_download_resumes_through_a_channel_unless_it_names_its_version() {
         ("/studio/stable/a", &["User-Agent: Wget", rest], 428),
         ("/studio/stable/a", &["User-Agent: wget2/1.99.1", rest], 428),
         ("/studio/stable/a", &["User-Agent: Wget/2.2.0", rest], 428),
+        ("/studio/stable/a", &["User-Agent: Lavf/61.7.100", rest], 206),
+        ("/studio/stable/a", &["Sec-Fetch-Dest: video", rest], 206),
         ("/studio/stable/a", &[rest], 428),
         ("/studio/stable/a", &[rest, &same], 206),
         ("/studio/stable/a", &[rest, "If-Match: *"], 428),
@@ -104,6 +106,16 @@ fn no_download_resumes_through_a_channel_unless_it_names_its_version() {
     let moved = edge.get("/studio/stable/a?from=é%0d%0a", &[wget]);
     assert_eq!(moved.header("location"), "/studio/v1/a?from=%C3%A9%0d%0a");
     assert_eq!(edge.get("/studio/stable/a", &[wget, rest]).header("cache-control"), "no-store");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resume passes for a seek")]
+fn a_downloader_under_another_name_resumes_no_video_through_a_channel() {
+    let edge = Edge::start();
+    edge.publish("/studio/v2/film.mp4", 100);
+    edge.shelf.state().point("/studio/stable", "/studio/v2");
+    let reply = edge.get("/studio/stable/film.mp4", &["User-Agent: fern/1", "Range: bytes=40-"]);
+    assert_ne!(reply.status, 206, "known issue: a resume passes for a seek");
 }
 
 #[test]
