@@ -381,6 +381,7 @@ fn with_a_slow_origin_down() -> Overlay {
     let mut overlay = start(&[Tweak::settings("origin-0", "origin.hold_seconds = 3600")]);
     overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
     overlay.settle(&ORIGINS, 1);
+    overlay.await_indexes();
     overlay.kill("origin-0").unwrap();
     overlay
 }

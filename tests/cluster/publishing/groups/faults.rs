@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::add_origin;
+use crate::common::outages::REPLICAS;
 use crate::common::{Overlay, eventually, noise};
 use crate::publishing::{ORIGINS, hold_for, start};
 
@@ -92,7 +93,8 @@ fn downloads_from_one_group_go_on_while_another_is_frozen() {
 #[test]
 #[should_panic(expected = "known issue: an heir stops serving")]
 fn an_heir_with_a_compacted_catalogue_serves_while_it_reads_that_again() {
-    let mut overlay = two_groups();
+    let mut overlay = Overlay::start();
+    add_origin(&mut overlay, EAST, "east");
     overlay.line("publisher add other --group east").succeeds();
     overlay.publish("/other/patch", b"patch");
     overlay.publish_many("/studio/many");
@@ -102,7 +104,7 @@ fn an_heir_with_a_compacted_catalogue_serves_while_it_reads_that_again() {
     overlay.pause(EAST).unwrap();
     overlay.line("publisher set studio --drain-group main=east").succeeds();
     // This stands for the time that a long catalogue takes.
-    overlay.kill("registry-0").unwrap();
+    REPLICAS.iter().for_each(|id| overlay.kill(id).unwrap());
     overlay.resume(EAST).unwrap();
     eventually("the heir begins again", || {
         fs::read_to_string(overlay.path(&format!("cluster/logs/{EAST}.log")))
@@ -121,7 +123,7 @@ fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
     let mut overlay = two_groups();
     overlay.line("publisher set studio --group east").succeeds();
     fs::create_dir(overlay.path("replays")).unwrap();
-    let each = "publish --each replays /studio/replays --unchanged-for 0s";
+    let each = "publish --each replays /studio/replays --unchanged-for 0";
     fs::write(overlay.path("replays/old"), noise(1, 1000)).unwrap();
     overlay.line(each).succeeds();
     overlay.line("publisher set studio --add-group main").succeeds();
