@@ -20,9 +20,9 @@ pub fn become_owner_of(folder: &Path) -> Result<()> {
     }
     #[cfg(target_os = "linux")]
     if ridgeline_durable::other_users::is_root() {
-        // Root would refuse the folders that it had made for anyone to write.
+        // Root would refuse the folders that it had made for others to write.
         use rustix::{fs::Mode, process::umask};
-        umask(umask(Mode::RWXG | Mode::RWXO) | Mode::WOTH);
+        umask(umask(Mode::RWXG | Mode::RWXO) | Mode::WGRP | Mode::WOTH);
     }
     Ok(())
 }

@@ -7,9 +7,12 @@ An update with nothing to do failed on a full disk.
 **Cause.** Only the two manifests at hand said which files were `once`, and nothing said who had written one. Whether it was there was asked
 before the download. Its row was dropped by the next update, which so had to write the record.
 
-**Fix.** `.ridgeline/once` has each such file's release, key and digest. A changed file stays the player's under any release. An unchanged one is
+**Fix.** `.ridgeline/once` has each such file's release, key and digest. A changed file stays the player's in a rollback. An unchanged one is
 replaced by a release that ships it as any file, which lets a studio mend a wrong mark. It is displaced if its key is revoked and its release is not
 served under another. The commit looks again before it writes one, and leaves no row.
+
+A first version kept a changed file under every later release, and knew a release by its name alone. A tester showed that a damaged file was then never
+repaired, nor one that a thief had marked and altered, and that a freed name hid the thief. So the file also has each release's digest, and the ancestors of the last to mark anything.
 
 It is a file of its own, since a launcher of 0.4.0 that comes back with a rollback would refuse a record of a later format for good.
 

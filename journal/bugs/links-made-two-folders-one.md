@@ -9,6 +9,8 @@ A link that was made before its part was added was displaced, and a `once` file 
 holds nothing but the game's. Following every such link would let a hostile release write wherever a player has a link. A first try counted any file
 that a release had marked `once` as the game's, which opened that hole, and the third test caught it.
 
+Two folders that a bind mount has made one are refused.
+
 **Tests.** `releases/links.rs`, `settings_behind_a_link_that_is_displaced_are_written`.
 
 **Cost.** One more look at each folder.

@@ -413,6 +413,30 @@ fn root_enters_no_folder_in_which_a_user_could_swap_one_for_a_link() {
     run("chown", &["61001", text(&overlay.path("game/data"))]);
     assert!(overlay.line("update /studio/stable game").fails_with(1).contains("user 61001 owns"));
     overlay.assert_installed("1");
+    // A folder in which nothing changes may be anyone's.
+    overlay.release("3", &[("data/pack", file("1")), ("z", file("3"))]);
+    overlay.update();
+}
+
+#[test]
+fn two_folders_that_a_mount_has_made_one_are_refused() {
+    let overlay = small();
+    overlay.release("1", &["en/lines", "ja/lines"].map(|path| (path, file(path))));
+    overlay.update();
+    let _en = Mount::new(overlay.path("game/en"), &["--bind", text(&overlay.path("game/ja"))]);
+    assert!(overlay.line("verify game").fails_with(1).contains("the same file on this disk"));
+    assert_eq!(overlay.text_at("ja/lines"), "ja/lines");
+}
+
+#[test]
+fn root_makes_no_folder_that_it_would_refuse() {
+    let overlay = small();
+    overlay.release("1", &[("data/a", file("1"))]);
+    run("install", &["-d", "-g", "61000", "-m", "2755", text(&overlay.path("game"))]);
+    let mut update = Command::new("sh");
+    update.args(["-c", r#"umask 0; exec "$@""#, "sh", BINARY, "update", CHANNEL, "game"]);
+    update.env("RIDGELINE_CONFIG", overlay.config_path()).current_dir(overlay.path(""));
+    Outcome::of(&mut update).succeeds();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use serde_json::json;
 
 use super::player::update_meanwhile;
 use super::{CHANNEL, Thing, file, listing, make, small};
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 const ONCE: &str = "once = ['settings']\n";
 
@@ -22,6 +22,13 @@ impl Overlay {
 
     pub(super) fn text_at(&self, path: &str) -> String {
         fs::read_to_string(self.path("game").join(path)).unwrap()
+    }
+
+    fn retire_and_wait(&self, version: &str) {
+        self.line(&format!("retire /studio/{version}")).succeeds();
+        eventually("edges have heard", || {
+            self.get(&format!("/studio/{version}/game"), &[]) == Err(3)
+        });
     }
 
     fn replace_key(&self) {
@@ -149,4 +156,103 @@ fn settings_behind_a_link_that_is_displaced_are_written() {
     make(&overlay.path("game"), &own);
     overlay.update();
     assert_eq!(overlay.text_at("user/settings"), "1");
+}
+
+#[test]
+fn the_players_settings_outlast_a_rollback_from_a_release_that_is_retired() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.retire_and_wait("2");
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "mine");
+}
+
+#[test]
+fn a_later_release_that_drops_the_mark_repairs_the_file() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "").unwrap();
+    overlay.release_in_parts("2", "game settings", "");
+    overlay.update();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_thiefs_marks_protect_no_file_from_the_release_before() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game engine", "");
+    overlay.update();
+    let stolen = overlay.line("key add studio").succeeds()["key_id"].take();
+    overlay.release_in_parts("evil", "game engine", "once = ['engine']");
+    overlay.update();
+    fs::write(overlay.path("game/engine"), "altered").unwrap();
+    overlay.line("key add studio").succeeds();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.line(&format!("key revoke {}", stolen.as_str().unwrap())).succeeds();
+    overlay.update();
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_thiefs_file_goes_though_the_studio_uses_the_name_of_its_release() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game hook", "once = ['hook']");
+    overlay.update();
+    overlay.replace_key();
+    overlay.line("channel delete /studio/stable").succeeds();
+    overlay.line("retire /studio/1 --now --free").succeeds();
+    fs::remove_dir_all(overlay.path("1")).unwrap();
+    overlay.release_in_parts("1", "game", "");
+    overlay.update();
+    overlay.assert_installed("1");
+}
+
+#[test]
+fn a_change_of_keys_takes_away_no_edit_of_a_file_that_is_marked_later() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.retire_and_wait("1");
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "mine");
+}
+
+/// A player cannot tell such a release from a thief's.
+#[test]
+#[should_panic(expected = "known issue: an unchanged file gets today's defaults")]
+fn a_change_of_keys_leaves_what_a_retired_release_has_shipped_once() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.retire_and_wait("1");
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    assert!(
+        overlay.text_at("settings") == "1",
+        "known issue: an unchanged file gets today's defaults"
+    );
+}
+
+#[test]
+fn the_players_settings_outlast_a_return_from_a_release_that_names_no_ancestor() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.update();
+    fs::write(overlay.path("parts.toml"), ONCE).unwrap();
+    overlay.line("publish 1 /studio/2 --channel /studio/beta --parts parts.toml").succeeds();
+    overlay.line("update /studio/beta game").succeeds();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "mine");
 }

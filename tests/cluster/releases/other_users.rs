@@ -110,3 +110,15 @@ fn root_of_an_unprivileged_container_installs_in_its_own_folder() {
     assert!(output.status.success(), "{output:?}");
     assert_eq!(overlay.path("volume/game/a").metadata().unwrap().uid(), 100_000);
 }
+
+#[test]
+fn a_file_that_root_replaces_in_its_owners_folder_keeps_its_owner_and_mode() {
+    let overlay = with_a_shared_folder();
+    let out = overlay.path("shared/out");
+    fs::write(&out, "old").unwrap();
+    set_mode(&out, 0o664);
+    run("chown", &["-R", "61001", text(&overlay.path("shared"))]);
+    overlay.line("get /studio/news -o shared/out").succeeds();
+    let found = out.metadata().unwrap();
+    assert_eq!((found.uid(), found.mode() & 0o777), (61001, 0o664));
+}

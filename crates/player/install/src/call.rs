@@ -1,6 +1,6 @@
 //! The order of one call's steps.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use crate::kept::{Base, Kept};
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::local::Local;
-use crate::once::{Origins, Source};
+use crate::once::Origins;
 use crate::outcome::Outcome;
 use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
@@ -28,13 +28,14 @@ use crate::preload::{Log, Preload};
 use crate::preloading::{self, Preloading};
 use crate::prepare::Prepared;
 use crate::progress::{Progress, Step, Watcher};
+use crate::provenance::{Provenance, Source};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped, read_manifest};
 use crate::release::Release;
 use crate::replaced::Store;
 use crate::resemblance::resembles;
 use crate::rollout::Draw;
-use crate::scope::{Provenance, Scope};
+use crate::scope::{History, Scope};
 use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
 use crate::syncing::{settle_stage, sync_disks_for};
@@ -126,7 +127,7 @@ struct Findings {
 struct Fetched {
     manifest: Arc<Manifest>,
     encoded: Arc<Vec<u8>>,
-    key: KeyId,
+    source: Source,
 }
 
 /// A call's manifests.
@@ -225,7 +226,7 @@ impl Call {
         let fetched = Fetched {
             manifest: remote.manifest().clone(),
             encoded: remote.bound.take_encoded(),
-            key: remote.bound.file().binding().key,
+            source: Source::of(remote.bound.file().binding()),
         };
         let (work, mut findings) =
             match self.look(site.clone(), Some(fetched), &kept, kinship, watcher.clone()).await {
@@ -347,7 +348,7 @@ impl Call {
         let fetched = Fetched {
             manifest: remote.manifest().clone(),
             encoded: remote.bound.encoded().clone(),
-            key: file.binding().key,
+            source: Source::of(file.binding()),
         };
         // A preload deletes no game, so only the update asks whose version it is.
         let (work, findings) =
@@ -490,13 +491,12 @@ impl Call {
         kinship: Kinship,
         watcher: Watcher,
     ) -> Result<(Arc<Work>, Findings), Error> {
-        let provenance = self.provenance(&site, kept, fetched.as_ref(), kinship).await?;
+        let history = self.history(&site, kept, fetched.as_ref(), kinship).await?;
         let (fetched, encoded) = fetched.map(|it| (it.manifest, it.encoded)).unzip();
         let manifests = Manifests { fetched, kept: kept.clone() };
         let call = self.clone();
-        let adopt = move |site: &Site| {
-            Ok::<_, Error>((call.adopt(site, &manifests, provenance)?, manifests))
-        };
+        let adopt =
+            move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests, history)?, manifests));
         let (scope, manifests) = blocking(&site, adopt).await?;
         let manifest = scope.manifest.clone();
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
@@ -507,33 +507,36 @@ impl Call {
         Ok((work, findings))
     }
 
-    async fn provenance(
+    async fn history(
         &self,
         site: &Arc<Site>,
-        kept: &Kept,
+        kept: &Arc<Kept>,
         fetched: Option<&Fetched>,
         kinship: Kinship,
-    ) -> Result<Provenance, Error> {
-        let source = Source { release: self.release.clone(), key: fetched.map(|it| it.key) };
+    ) -> Result<History, Error> {
+        let ships_once = fetched.is_some_and(|it| it.manifest.shipped_once().next().is_some());
         let mut origins = blocking(site, |site| Origins::read(&site.root)).await?;
-        let mut disowned = BTreeSet::new();
-        if let Some(fetched) = fetched {
-            let has_parts =
-                fetched.manifest.parts().is_some() || kept.record.parts.installed.is_some();
-            let installed = Source::installed(&kept.record).filter(|_| has_parts);
-            disowned = origins.disowned(&self.options.client, installed, &source).await?;
+        let mut installed = None;
+        if ships_once || kept.record.parts.installed.is_some() {
+            installed = blocking(kept, Source::installed).await;
+        }
+        let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
+        let provenance = match fetched {
+            Some(it) => {
+                Provenance::ask(&fetcher, &mut origins, installed, it.source.clone()).await?
+            }
+            None => Provenance::of_retired(self.release.clone(), installed),
+        };
+        if ships_once && self.mode.commits() && kept.record.release.as_ref() != Some(&self.release)
+        {
+            provenance.mark(&fetcher, &mut origins, kept.record.release.as_ref()).await?;
         }
         let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
-        Ok(Provenance { source, origins, disowned, is_other_game })
+        Ok(History { origins, provenance, is_other_game })
     }
 
     /// Gives what the install is to have of the release.
-    fn adopt(
-        &self,
-        site: &Site,
-        manifests: &Manifests,
-        provenance: Provenance,
-    ) -> Result<Scope, Error> {
+    fn adopt(&self, site: &Site, manifests: &Manifests, history: History) -> Result<Scope, Error> {
         let record = &manifests.kept.record;
         let unknown = || ridgeline_client::Error::NotFound(self.release.clone());
         let whole = manifests.whole().ok_or_else(unknown)?;
@@ -551,7 +554,7 @@ impl Call {
                 &self.options.parts,
             )?,
         };
-        let scope = Scope::of(&site.root, &manifests.kept, whole, parts, provenance)?;
+        let scope = Scope::of(&site.root, &manifests.kept, whole, parts, history)?;
         if manifests.fetched.is_none() && !manifests.record_lists(&scope.manifest) {
             return Err(unknown().into());
         }

@@ -227,6 +227,7 @@ impl UndoLog {
     pub fn recover(&self, site: &Site) -> Result<(), Error> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
         let path = site.root.join(self.path());
+        crate::commit::check_way(site, self.path()).map_err(at(&path))?;
         // The earlier call may not have synced it, or its sync may have failed.
         let synced = sync_one(&path);
         forget_cached(&File::open(&path).map_err(at(&path))?);

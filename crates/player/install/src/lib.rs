@@ -65,6 +65,7 @@ mod preload;
 mod preloading;
 mod prepare;
 mod progress;
+mod provenance;
 mod rate;
 mod record;
 mod release;

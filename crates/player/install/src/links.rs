@@ -3,19 +3,20 @@
 //! A player may move a folder to another disk and link it. But a hostile release must not reach their
 //! documents by naming a link to those, and two of the install's paths must never be one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::path::{Component, Path, PathBuf};
 
-use ridgeline_release::{LOCAL_FOLDER, Manifest, Node, STATE_FOLDER, portable};
+use ridgeline_release::{LOCAL_FOLDER, Manifest, ManifestError, Node, STATE_FOLDER, portable};
 use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{Error, at};
+use crate::inode::{Identity, identity};
 use crate::once::Origins;
-use crate::ownership;
 use crate::record::{Row, Rows, Shipped};
 use crate::site::check_link;
 use crate::survey::digest;
+use crate::volume::mount_of;
 
 /// The links that are where the install has a folder, or is to have one.
 #[derive(Debug, Default)]
@@ -28,7 +29,7 @@ pub(crate) struct Links {
 type Top<'a> = (&'a str, PathBuf);
 
 impl Links {
-    /// Also fails if root may not enter one of the folders.
+    /// Fails if a mount has made two of the folders one.
     pub fn find(
         root: &Path,
         rows: &Rows,
@@ -44,13 +45,16 @@ impl Links {
                 || wanted.get(path).is_some()
         };
         let mut links = Self::default();
+        let mut folders = Folders::default();
         let mut tops = Vec::from_iter(root.canonicalize().map(|real| ("", real)));
         for path in BTreeSet::from_iter(recorded.chain(listed.map(|entry| &entry.path))) {
             let full = root.join(path);
             let found = full.symlink_metadata().ok().filter(|_| !links.hide(path));
             let Some(found) = found else { continue };
             if !found.is_symlink() {
-                ownership::check_folder(&full, &found)?;
+                if found.is_dir() {
+                    folders.add(path, full)?;
+                }
                 continue;
             }
             let is_moved = leaves_the_install(&full, path)?
@@ -61,6 +65,7 @@ impl Links {
                 let is_doubled =
                     |other: &Top| holds(other, &top, is_ours) || holds(&top, other, is_ours);
                 if !tops.iter().any(is_doubled) {
+                    folders.add(path, top.1.clone())?;
                     tops.push(top);
                     links.followed.insert(path.clone());
                     continue;
@@ -74,6 +79,22 @@ impl Links {
     /// Whether `path` is behind a link that is not followed.
     pub fn hide(&self, path: &str) -> bool {
         path.match_indices('/').any(|(at, _)| self.others.contains(&path[..at]))
+    }
+}
+
+/// The install's folders, each by its path there and its full one.
+#[derive(Default)]
+struct Folders<'a>(HashMap<Identity, (&'a str, PathBuf)>);
+
+impl<'a> Folders<'a> {
+    /// Two spellings of a folder also have one identity, but they are on one mount.
+    fn add(&mut self, path: &'a str, full: PathBuf) -> Result<(), ManifestError> {
+        match identity(&full).and_then(|identity| self.0.insert(identity, (path, full.clone()))) {
+            Some((other, its_full)) if mount_of(&its_full) != mount_of(&full) => {
+                Err(ManifestError::Collision(other.into(), path.into()))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

@@ -1,54 +1,26 @@
 //! Files that are shipped once, and are then the player's.
 //!
 //! They have no row in the record. `.ridgeline/once` remembers where each came from, for two reasons. One
-//! that the player has changed stays theirs under a release that ships it as any other file. And a
+//! that the player has changed stays theirs in a rollback to a release that ships it as any other file. And a
 //! thief's must go, though no later release knows of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use ridgeline_client::Client;
 use ridgeline_durable::{if_present, state_file};
-use ridgeline_proof::{Hash, KeyId, Name};
+use ridgeline_proof::Hash;
 use ridgeline_release::{Content, Manifest, Node, STATE_FOLDER};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, at};
 use crate::links::Links;
+use crate::provenance::{Marker, Provenance, Source};
 use crate::record::{Owner, Record, Row, Shipped, read_or_default};
 use crate::site::{ONCE, replace_file};
 use crate::survey::digest;
 
 const FORMAT: u8 = 1;
-
-/// A release, and the key that it was last seen to be signed by.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Source {
-    pub release: Name,
-    pub key: Option<KeyId>,
-}
-
-impl Source {
-    pub fn installed(record: &Record) -> Option<Self> {
-        Some(Self { release: record.release.clone()?, key: record.signers.last().copied() })
-    }
-
-    /// Asks whether its key is revoked, and no other has signed it since. If one has, notes that.
-    async fn is_disowned(&mut self, client: &Client) -> Result<bool, Error> {
-        use ridgeline_client::Error::{NotEntitled, NotFound, Revoked};
-        let Some(key) = self.key else { return Ok(false) };
-        if !client.is_revoked(key).await? {
-            return Ok(false);
-        }
-        match client.open(&self.release).await {
-            Ok(file) => self.key = Some(file.binding().key),
-            Err(NotFound(_) | Revoked(_) | NotEntitled { .. }) => return Ok(true),
-            Err(error) => return Err(error.into()),
-        }
-        Ok(false)
-    }
-}
 
 /// Bytes that a release has had at a path.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +40,11 @@ impl Origin {
 /// What each such file has, unless the player has changed it. They are stored before a commit, so a file
 /// that is being replaced has two.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origins(BTreeMap<String, Vec<Origin>>);
+pub(crate) struct Origins {
+    files: BTreeMap<String, Vec<Origin>>,
+    /// The latest release that marked them.
+    pub marker: Option<Marker>,
+}
 
 impl Origins {
     pub fn path(root: &Path) -> PathBuf {
@@ -77,13 +53,13 @@ impl Origins {
 
     pub fn read(root: &Path) -> Result<Self, Error> {
         let mut origins: Self = read_or_default(&Self::path(root), FORMAT)?;
-        origins.0.retain(|path, _| crate::record::stays_inside(path));
+        origins.files.retain(|path, _| crate::record::stays_inside(path));
         Ok(origins)
     }
 
     pub fn write(&self, root: &Path) -> Result<(), Error> {
         let path = Self::path(root);
-        if self.0.is_empty() {
+        if self.files.is_empty() {
             return if_present(fs::remove_file(&path)).map(drop).map_err(at(&path));
         }
         if Self::read(root)? == *self {
@@ -94,33 +70,12 @@ impl Origins {
 
     /// Whether an update has written a file at `path`, and not only found one.
     pub fn was_written(&self, path: &str) -> bool {
-        self.0.get(path).into_iter().flatten().any(|origin| origin.owner == Owner::Install)
+        self.files.get(path).into_iter().flatten().any(|origin| origin.owner == Owner::Install)
     }
 
-    /// Which of their releases, and of the `installed` one, may be a thief's. The key of the `wanted`
-    /// release is known to be valid, so usually nothing is asked.
-    pub async fn disowned(
-        &mut self,
-        client: &Client,
-        installed: Option<Source>,
-        wanted: &Source,
-    ) -> Result<BTreeSet<Name>, Error> {
-        let sources = self.0.values().flatten().map(|origin| origin.source.clone());
-        let mut disowned = BTreeSet::new();
-        let mut keys = BTreeMap::from([(wanted.release.clone(), wanted.key)]);
-        for mut source in BTreeSet::from_iter(sources.chain(installed)) {
-            let is_in_doubt = source.key != wanted.key && !keys.contains_key(&source.release);
-            if is_in_doubt && source.is_disowned(client).await? {
-                disowned.insert(source.release);
-            } else {
-                keys.entry(source.release).or_insert(source.key);
-            }
-        }
-        for Origin { source, .. } in self.0.values_mut().flatten() {
-            source.key = keys.get(&source.release).copied().unwrap_or(source.key);
-        }
-        disowned.retain(|release| !keys.contains_key(release));
-        Ok(disowned)
+    pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
+        let of_files = self.files.values_mut().flatten().map(|origin| &mut origin.source);
+        of_files.chain(self.marker.as_mut().map(|marker| &mut marker.source))
     }
 }
 
@@ -146,19 +101,19 @@ pub(crate) struct Facts<'a> {
     pub record: &'a Record,
     /// The installed release's manifest, if it may ship anything once.
     pub old: Option<&'a Manifest>,
-    pub source: &'a Source,
     /// The wanted release's manifest.
     pub whole: &'a Manifest,
     /// The chosen parts of that.
     pub wanted: &'a Manifest,
-    pub disowned: &'a BTreeSet<Name>,
+    pub provenance: &'a Provenance,
 }
 
 impl Facts<'_> {
     /// Blocks.
-    pub fn decide(&self, Origins(mut known): Origins) -> Once {
+    pub fn decide(&self, Origins { files: mut known, marker }: Origins) -> Once {
         let was_once = BTreeSet::from_iter(self.old.into_iter().flat_map(Manifest::shipped_once));
         let mut once = Once::default();
+        once.origins.marker = marker;
         once.shipped.extend(self.whole.shipped_once().map(String::from));
         for path in self.whole.shipped_once().chain(was_once.iter().copied()) {
             known.entry(path.into()).or_default();
@@ -177,7 +132,10 @@ impl Facts<'_> {
                 origins.clear();
             }
             let mut is_written = found.is_none();
-            if let Some(found) = found.filter(|_| !self.links.hide(&path)) {
+            if matches!(row.and_then(Row::shipped), Some(Shipped::Folder | Shipped::Link(_))) {
+                // What is there is the last release's, and makes way as for any file.
+                is_written = true;
+            } else if let Some(found) = found.filter(|_| !self.links.hide(&path)) {
                 let digest = std::cell::LazyCell::new(|| digest_of(&full, &found));
                 if let Some(row) = row {
                     self.add_origin_of_row(row, found.len(), || *digest, &mut origins);
@@ -194,10 +152,10 @@ impl Facts<'_> {
                 once.missing.insert(path.clone());
             }
             if let Some(content) = content.filter(|_| is_once && is_written) {
-                add(&mut origins, Origin::new(self.source, content, Owner::Install));
+                add(&mut origins, Origin::new(&self.provenance.wanted, content, Owner::Install));
             }
             if !origins.is_empty() {
-                once.origins.0.insert(path, origins);
+                once.origins.files.insert(path, origins);
             }
         }
         once
@@ -220,9 +178,9 @@ impl Facts<'_> {
         digest: impl Fn() -> Option<Hash>,
         origins: &mut Vec<Origin>,
     ) {
-        let Some(source) = Source::installed(self.record) else { return };
-        if self.disowned.contains(&source.release) {
-            // It is the thief's even if the game has saved it since.
+        let Some(source) = self.provenance.installed.clone() else { return };
+        if self.provenance.disowned.contains(&source) && !origins.is_empty() {
+            // It has taken the place of one that was shipped once, and is the thief's even if the game has saved it since.
             if let Some(digest) = digest() {
                 add(origins, Origin { source, digest, length, owner: Owner::Player });
             }
@@ -238,8 +196,8 @@ impl Facts<'_> {
     /// For a file that version 0.4.0 wrote, or that the player had first.
     fn likely_origin(&self, path: &str, was_once: bool) -> Option<Origin> {
         let (source, manifest) = match was_once {
-            true => (&Source::installed(self.record)?, self.old?),
-            false => (self.source, self.whole),
+            true => (self.provenance.installed.as_ref()?, self.old?),
+            false => (&self.provenance.wanted, self.whole),
         };
         Some(Origin::new(source, manifest.get(path)?.content()?, Owner::Player))
     }
@@ -253,15 +211,18 @@ impl Facts<'_> {
         wanted: Option<&Content>,
         is_once: bool,
     ) -> Option<Row> {
-        let is_disowned = |origin: &Origin| self.disowned.contains(&origin.source.release);
+        let is_disowned = |origin: &Origin| self.provenance.disowned.contains(&origin.source);
         let is_from = |origin: &&Origin| origin.length == length && digest() == Some(origin.digest);
         let is_wanted =
             || wanted.is_some_and(|it| it.length() == length && digest() == Some(it.digest));
-        let row = |owner| Some(Row::placed(owner, Shipped::File(digest()?, None)));
+        let row = |owner| {
+            let row = digest().map(|digest| Row::placed(owner, Shipped::File(digest, None)));
+            Some(row.unwrap_or_default())
+        };
         if wanted.is_some() && !is_once {
             return match origins.iter().find(is_from) {
                 Some(origin) => row(origin.owner),
-                None if origins.iter().all(is_disowned) || is_wanted() => row(Owner::Player),
+                None if !self.provenance.is_rollback || is_wanted() => row(Owner::Player),
                 None => None,
             };
         }

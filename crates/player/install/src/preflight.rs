@@ -10,12 +10,12 @@ use ridgeline_release::{Entry, Node};
 use crate::changes::{Changes, parent};
 use crate::commit::make_link;
 use crate::error::{Error, at, of_trial};
-use crate::found::Disk;
+use crate::found::{Disk, Found};
 use crate::record::{Row, Shipped};
-use crate::running;
 use crate::spelling::{self, ShortNames};
 use crate::volume::mount_of;
 use crate::work::Work;
+use crate::{ownership, running};
 
 /// Fails if the commit of `changes` can be seen to fail.
 pub(crate) fn check(work: &Work, disk: &Disk, changes: &Changes) -> Result<(), Error> {
@@ -24,6 +24,11 @@ pub(crate) fn check(work: &Work, disk: &Disk, changes: &Changes) -> Result<(), E
     // A killed commit leaves the files that it replaced, and their space may be needed.
     site.tidy();
     for folder in changes.paths(manifest).map(parent).collect::<BTreeSet<_>>() {
+        let above = folder.rmatch_indices('/').map(|(at, _)| &folder[..at]);
+        let is_there = |path: &&str| disk.found.get(*path) == Some(&Found::Folder);
+        if let Some(entered) = [folder].into_iter().chain(above).find(is_there) {
+            ownership::check(&site.root.join(entered))?;
+        }
         // Where something else has the path, the commit makes the folder.
         if folder.is_empty()
             || changes.rows.get(folder).and_then(Row::shipped) == Some(&Shipped::Folder)

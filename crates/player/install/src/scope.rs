@@ -1,17 +1,16 @@
 //! What an install is to have of a release: its chosen parts, less the files that are the player's.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use ridgeline_proof::Name;
 use ridgeline_release::{Entry, Manifest};
 
 use crate::error::Error;
 use crate::kept::Kept;
 use crate::links::Links;
-use crate::once::{Facts, Once, Origins, Source};
+use crate::once::{Facts, Once, Origins};
 use crate::parts::Selection;
+use crate::provenance::Provenance;
 use crate::record::{Owner, Record, Row, Shipped};
 
 pub(crate) struct Scope {
@@ -21,12 +20,10 @@ pub(crate) struct Scope {
     pub once: Once,
 }
 
-/// Where the wanted release and the files that were shipped once come from.
-pub(crate) struct Provenance {
-    pub source: Source,
+/// What is known of the files that were shipped once.
+pub(crate) struct History {
     pub origins: Origins,
-    /// See [`Origins::disowned`].
-    pub disowned: BTreeSet<Name>,
+    pub provenance: Provenance,
     /// The release replaces another game, whose settings are not its own.
     pub is_other_game: bool,
 }
@@ -38,7 +35,7 @@ impl Scope {
         kept: &Kept,
         whole: &Arc<Manifest>,
         parts: Selection,
-        Provenance { source, origins, disowned, is_other_game }: Provenance,
+        History { origins, provenance, is_other_game }: History,
     ) -> Result<Self, Error> {
         let mut manifest = whole.clone();
         if whole.parts().is_some() {
@@ -52,10 +49,9 @@ impl Scope {
             links: &links,
             record: &kept.record,
             old: kept.manifest_with_parts().filter(|_| !is_other_game),
-            source: &source,
             whole,
             wanted: &manifest,
-            disowned: &disowned,
+            provenance: &provenance,
         };
         let once = facts.decide(origins);
         let stays =

@@ -128,11 +128,13 @@ mod system {
         is_shared(path, found) && found.mode() & STICKY == 0 && !is_from_outside(path, found)
     }
 
-    /// Whether it is another user's, in a folder where they may have put it to catch what we write.
+    /// Whether it is another user's, in a shared folder that is not theirs. They may have put it to catch what we write.
     pub fn is_planted(path: &Path, found: &Metadata) -> bool {
         let folder = folder_of(path);
         found.uid() != rustix::process::geteuid().as_raw()
-            && folder.metadata().is_ok_and(|found| is_shared(folder, &found))
+            && folder
+                .metadata()
+                .is_ok_and(|above| above.uid() != found.uid() && is_shared(folder, &above))
     }
 
     /// With such a list, the group's part of a mode stands for every user that it names.

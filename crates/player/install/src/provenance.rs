@@ -1,0 +1,138 @@
+//! Asks how the releases that have shipped files [once](crate::once) stand today.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ridgeline_client::Client;
+use ridgeline_proof::{Binding, Hash, KeyId, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::deltas;
+use crate::error::Error;
+use crate::fetch::Fetcher;
+use crate::kept::Kept;
+use crate::once::Origins;
+
+/// A release, and the key that it was last seen to be signed by.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Source {
+    release: Name,
+    /// It tells the release from a later one under the same name, which may have been freed.
+    digest: Option<Hash>,
+    key: Option<KeyId>,
+}
+
+impl Source {
+    pub fn of(binding: &Binding) -> Self {
+        Self { release: binding.name.clone(), digest: Some(binding.digest), key: Some(binding.key) }
+    }
+
+    /// Blocks.
+    pub fn installed(kept: &Kept) -> Option<Self> {
+        let base = kept.installed.as_ref()?;
+        // A secret release is bound by the digest of its encrypted manifest.
+        let is_as_bound =
+            !kept.record.is_unfinished && base.manifest().is_some_and(|it| !it.layout().secret);
+        let digest = is_as_bound.then(|| Hash::of(&base.kept.encoded()));
+        Some(Self { release: base.name.clone(), digest, key: kept.record.signers.last().copied() })
+    }
+
+    /// The same release under a valid key. `None` if its key is revoked, and it is not served under another.
+    /// That of the `wanted` release is known to be valid, so usually nothing is asked.
+    async fn vouched_for(&self, client: &Client, wanted: &Self) -> Result<Option<Self>, Error> {
+        use ridgeline_client::Error::{NotEntitled, NotFound, Revoked};
+        match self.key {
+            Some(key) if self.key != wanted.key && client.is_revoked(key).await? => {}
+            _ => return Ok(Some(self.clone())),
+        }
+        let now = match client.open(&self.release).await {
+            Ok(file) => Self::of(file.binding()),
+            Err(NotFound(_) | Revoked(_) | NotEntitled { .. }) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(Some(now).filter(|now| self.digest.is_none() || self.digest == now.digest))
+    }
+}
+
+/// A release that ships files once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Marker {
+    pub source: Source,
+    /// The releases before it. They are kept, since a release that is rolled back is often retired too.
+    ancestors: Vec<Name>,
+}
+
+impl Marker {
+    async fn of(fetcher: &Fetcher, source: &Source) -> Result<Self, Error> {
+        Ok(Self {
+            source: source.clone(),
+            ancestors: deltas::ancestors(fetcher, &source.release).await?,
+        })
+    }
+
+    fn covers(&self, other: &Source) -> bool {
+        self.source.release == other.release || self.ancestors.contains(&other.release)
+    }
+}
+
+/// The answers.
+pub(crate) struct Provenance {
+    pub wanted: Source,
+    pub installed: Option<Source>,
+    /// The releases that may be a thief's.
+    pub disowned: BTreeSet<Source>,
+    /// The wanted release is older than the marks, which so still protect the player's changes.
+    pub is_rollback: bool,
+}
+
+impl Provenance {
+    /// For the installed `release`, when that is retired. Nothing changes hands then.
+    pub fn of_retired(release: Name, installed: Option<Source>) -> Self {
+        let wanted = Source { release, digest: None, key: None };
+        Self { wanted, installed, disowned: BTreeSet::new(), is_rollback: true }
+    }
+
+    /// Also brings the keys in `origins` up to date.
+    pub async fn ask(
+        fetcher: &Fetcher,
+        origins: &mut Origins,
+        mut installed: Option<Source>,
+        wanted: Source,
+    ) -> Result<Self, Error> {
+        // A launcher of 0.4.0 notes none.
+        if let Some(installed) = installed.as_ref().filter(|it| it.release != wanted.release)
+            && !origins.marker.as_ref().is_some_and(|marker| marker.covers(installed))
+        {
+            origins.marker = Some(Marker::of(fetcher, installed).await?);
+        }
+        let mut answers = BTreeMap::new();
+        let mut disowned = BTreeSet::new();
+        for source in origins.sources_mut().chain(&mut installed).collect::<Vec<_>>() {
+            if !answers.contains_key(source) {
+                answers
+                    .insert(source.clone(), source.vouched_for(fetcher.client(), &wanted).await?);
+            }
+            match &answers[source] {
+                Some(now) => source.clone_from(now),
+                None => _ = disowned.insert(source.clone()),
+            }
+        }
+        origins.marker.take_if(|it| disowned.contains(&it.source) || !it.covers(&wanted));
+        Ok(Self { is_rollback: origins.marker.is_some(), wanted, installed, disowned })
+    }
+
+    /// Notes that the wanted release ships files once, unless a later one has. The release that it `replaces`
+    /// counts as an ancestor, since that of a rollout or a beta may name none.
+    pub async fn mark(
+        &self,
+        fetcher: &Fetcher,
+        origins: &mut Origins,
+        replaces: Option<&Name>,
+    ) -> Result<(), Error> {
+        if origins.marker.is_none() {
+            let mut marker = Marker::of(fetcher, &self.wanted).await?;
+            marker.ancestors.extend(replaces.cloned());
+            origins.marker = Some(marker);
+        }
+        Ok(())
+    }
+}
