@@ -10,4 +10,7 @@
 
 **Cost:** two reads of the key folder for each publish, which overlapping calls share.
 
+**Still open:** an add-only key cannot sign a late name again, so its publish only warns. Nor does the registry stop a machine that lacks the new key.
+A cure is for `key resign` to have the registry refuse the old key's commits before it lists the names.
+
 Found by: a tester of a studio's routine.

@@ -140,6 +140,8 @@ fn check_undo_after_a_slow_clock(meanwhile: impl FnOnce(&mut Overlay), failure: 
     let since = next_second();
     overlay.on("thief", "retire /studio/a").succeeds();
     clock::set(folder.path(), &replica, 0).unwrap();
+    // The replica reads its clock's offset once a second.
+    std::thread::sleep(std::time::Duration::from_secs(2));
     overlay.on("thief", "retire /studio/b").succeeds();
     overlay.revoke_key();
     overlay.add_key("");

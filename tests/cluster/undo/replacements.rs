@@ -20,14 +20,17 @@ fn a_narrower_key_does_not_call_the_old_one_safe_to_revoke() {
     let old = overlay.key;
     ["/studio/game", "/studio/replays/1"].iter().for_each(|it| overlay.publish(it, b"x"));
     overlay.export("studio");
-    overlay.on("studio", "expire /studio/replays/clips --after 30d").succeeds();
+    overlay.on("studio", "expire /studio/clips --after 30d").succeeds();
     equip(&overlay, "server", REPLAYS);
     for options in [format!("--all --trust {old}"), format!("--from {old}"), "--all".into()] {
         let left = overlay.on("server", &format!("key resign {options}")).fails_with(1);
-        for part in ["/studio/game", "/studio/replays/clips", &format!("Do not revoke {old}")] {
+        for part in ["/studio/game", "/studio/clips", &format!("Do not revoke {old}")] {
             assert!(left.contains(part), "{options}: {left}");
         }
     }
+    // Nor can it take over a wider key's expiry inside its folder.
+    overlay.on("studio", "expire /studio/replays/old --after 30d").succeeds();
+    assert!(overlay.on("server", "key resign --all").fails_with(1).contains("/studio/replays/old"));
 }
 
 #[test]

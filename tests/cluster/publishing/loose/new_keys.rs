@@ -1,6 +1,6 @@
 //! Commands that are running while their key is replaced.
 
-use std::thread;
+use std::{fs, thread};
 
 use super::super::ingest::put;
 use super::{ORIGINS, start};
@@ -48,19 +48,45 @@ fn a_gateway_goes_on_under_the_new_key() {
     assert_eq!(send(2), 201);
 }
 
-#[test]
-fn a_publish_that_commits_after_the_resign_signs_its_names_again() {
-    let mut overlay = start(&[]);
+/// Publishes with these options, and holds the commit up until `meanwhile` is done.
+fn publish_slowly(overlay: &mut Overlay, options: &[&str], meanwhile: impl FnOnce(&Overlay)) {
     overlay.write("file", "slow");
     ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
     let mut command = overlay.command();
-    command
-        .current_dir(overlay.path(""))
-        .args("publish file /studio/slow --timeout 100".split(' '));
+    command.current_dir(overlay.path(""));
+    command.args("publish file /studio/replays/slow --timeout 100".split(' ')).args(options);
     let slow = thread::spawn(move || Outcome::of(&mut command));
     eventually("the upload has begun", || overlay.metric(ORIGINS[0], "origin_bytes_uploaded") > 0);
-    hand_over(&overlay);
+    meanwhile(overlay);
     ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
     slow.join().unwrap().succeeds();
+}
+
+#[test]
+fn a_publish_that_commits_after_the_resign_signs_its_names_again() {
+    let mut overlay = start(&[]);
+    publish_slowly(&mut overlay, &[], hand_over);
     revoke_with_no_loss(&overlay);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a late name stays under the old key")]
+fn an_add_only_publish_that_commits_after_the_resign_stays_online() {
+    let mut overlay = start(&[]);
+    let equip = |overlay: &Overlay| {
+        let added = overlay.line("key add studio --folder /studio/replays --add-only").succeeds();
+        let key = added["key_id"].as_str().unwrap().to_owned();
+        overlay.line(&format!("overlay export publisher studio {key} --key {key}")).succeeds();
+        key
+    };
+    let old = equip(&overlay);
+    publish_slowly(&mut overlay, &["--config", &format!("{old}/ridgeline.toml")], |overlay| {
+        let keys = |machine: &str| overlay.path(machine).join("keys/studio");
+        let new = fs::read_dir(keys(&equip(overlay))).unwrap().next().unwrap().unwrap();
+        fs::copy(new.path(), keys(&old).join("9.key")).unwrap();
+        overlay.line("key add studio").succeeds();
+        overlay.line(&format!("key resign --from {old} --trust {old}")).succeeds();
+    });
+    let revoked = overlay.line(&format!("key revoke {old}")).succeeds();
+    assert_eq!(revoked["offline"]["names"], 0, "known issue: a late name stays under the old key");
 }
