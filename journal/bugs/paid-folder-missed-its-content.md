@@ -15,4 +15,7 @@ that order, `publish --channel` refuses a free release for a channel in a paid f
 **What failed, and what is left.** Closing a release by its channel would break the promise that a channel opens and closes
 nothing, and the release's own name would stay free.
 
+With the root key offline, `overlay submit` warns of a channel. It was also to look for other spellings, but a node may list no
+names (`a_folder_in_the_wrong_case_is_pointed_out_with_the_root_key_offline` is expected to fail).
+
 Found by: testers of a studio's week, and public reports.

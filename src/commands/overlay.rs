@@ -346,7 +346,12 @@ fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Re
         });
         outbox.note(checked);
     }
+    let sellers = Vec::from_iter(outbox.sellers());
+    let client = outbox.client().filter(|_| !sellers.is_empty());
     let changes = outbox.outcome()?;
+    if let Some(client) = client {
+        context.block_on(super::paid_folders::warn_of_misses(&sellers, &client).map(Ok))?;
+    }
     Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
 }
 

@@ -11,42 +11,59 @@ use ridgeline_release::folded;
 use crate::exit::Exit;
 use crate::registry::failed;
 
-/// Checks `folders`, which are to become paid by `paywall`.
+/// Checks a `folder` that is to become paid by `paywall`.
 pub async fn check(
-    folders: &[String],
+    folder: &str,
     paywall: &Paywall,
     tables: &Tables,
     registry: &RegistryClient,
 ) -> Result<()> {
-    for folder in folders {
-        let mut channels = tables.channels.rows().filter(|row| row.channel.is_within(folder));
-        let free = channels.find(|row| !paywall.covers(&row.release)).map(|row| {
-            format!(
-                "the channel {} points to {}, which stays free, since a channel neither opens nor \
-                 closes anything; give the folder that has its releases",
-                row.channel, row.release
-            )
-        });
-        if has_names(folder, registry).await.map_err(failed)? {
-            // What is in the folder must not stay free on a channel's account.
-            free.inspect(|free| tracing::warn!("{free}"));
-        } else if let Some(free) = free {
-            return Err(Exit::Usage.because(anyhow!(free)));
-        } else if let Some(meant) =
-            other_spelling(folder, paywall, registry).await.map_err(failed)?
-        {
-            return Err(Exit::Usage.because(anyhow!(
-                "nothing is published in {folder:?}, and {meant:?} would stay free; give that"
-            )));
-        } else {
-            check_spaces(folder)?;
-            tracing::warn!(
-                "nothing is published in {folder} yet. Only that name and those that begin with \
+    let free = free_channel(folder, paywall, tables);
+    if has_names(folder, registry).await.map_err(failed)? {
+        // What is in the folder must not stay free on a channel's account.
+        free.inspect(|free| tracing::warn!("{free}"));
+    } else if let Some(free) = free {
+        return Err(Exit::Usage.because(anyhow!(free)));
+    } else if let Some(meant) = other_spelling(folder, paywall, registry).await.map_err(failed)? {
+        return Err(Exit::Usage.because(anyhow!(
+            "nothing is published in {folder:?}, and {meant:?} would stay free; give that"
+        )));
+    } else {
+        check_spaces(folder)?;
+        tracing::warn!(
+            "nothing is published in {folder} yet. Only that name and those that begin with \
                  {folder}/ will need a ticket"
-            );
-        }
+        );
     }
     Ok(())
+}
+
+/// Describes a channel in `folder` whose release needs no ticket.
+fn free_channel(folder: &str, paywall: &Paywall, tables: &Tables) -> Option<String> {
+    let mut channels = tables.channels.rows().filter(|row| row.channel.is_within(folder));
+    let row = channels.find(|row| !paywall.covers(&row.release))?;
+    Some(format!(
+        "the channel {} points to {}, which stays free, since a channel neither opens nor closes \
+         anything; give the folder that has its releases",
+        row.channel, row.release
+    ))
+}
+
+/// For accounts that were signed offline, and are in force by now. A node may read channels, but no names.
+#[cfg(unix)]
+pub async fn warn_of_misses(publishers: &[ridgeline_proof::Label], registry: &RegistryClient) {
+    let tables = match registry.tables().await {
+        Ok(tables) => tables,
+        Err(error) => return tracing::warn!("cannot check the paid folders: {error}"),
+    };
+    let accounts = tables.publishers.rows().filter(|account| publishers.contains(&account.name));
+    for paywall in accounts.filter_map(|account| account.paywall.as_ref()) {
+        for folder in &paywall.folders {
+            if let Some(free) = free_channel(folder, paywall, &tables) {
+                tracing::warn!("--require-ticket {folder}: {free}");
+            }
+        }
+    }
 }
 
 /// All that can be checked with no registry to ask.

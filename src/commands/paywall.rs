@@ -62,7 +62,9 @@ impl PaywallArgs {
             return folders.iter().try_for_each(|folder| paid_folders::check_spaces(folder));
         };
         let operator = registry::as_operator(context.config()?)?;
-        context.block_on(paid_folders::check(folders, new, tables, &operator))
+        folders.iter().try_for_each(|folder| {
+            context.block_on(paid_folders::check(folder, new, tables, &operator))
+        })
     }
 
     /// The rules that follow from the `old` ones, which are not known where the root key is offline.

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context as _, Result, anyhow};
+use anyhow::{Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
@@ -13,7 +13,6 @@ use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, St
 use ridgeline_registry_client::{Error as RegistryError, Form, Outlook, Refusal, Statement};
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
-use tempfile::TempDir;
 
 use super::publish_checks::CheckArgs;
 use super::publish_loose;
@@ -86,11 +85,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         return Err(Exit::Usage.because(anyhow!("--live needs a file to publish")));
     }
     let interrupted = context.catch_interrupts()?;
-    // A release's blocks can be gigabytes, so they go in a folder that an interrupt removes too.
     let is_release = args.path.is_dir() || args.release.secret.is_some();
-    let scratch = is_release.then(|| TempDir::with_prefix("ridgeline-")).transpose();
-    let scratch = scratch.context("cannot make a temporary folder")?;
-    scratch.iter().for_each(|it| _ = tempfile::env::override_temp_dir(it.path()));
+    let _scratch = is_release.then(crate::scratch::gather).transpose()?;
     context.block_on(async {
         tokio::select! {
             report = publish(&args, context.config()?) => report,

@@ -45,6 +45,16 @@ impl<'a> Outbox<'a> {
         changes.filter_map(|change| record_in(change, self.identity.anchor()))
     }
 
+    /// The publishers whose accounts in them have paid folders.
+    pub fn sellers(&self) -> impl Iterator<Item = Label> {
+        let changes = self.parcels.iter().flat_map(|(_, parcel)| &parcel.changes);
+        changes.filter_map(|change| {
+            let Change::SetPublisher(signed) = change else { return None };
+            let account = signed.open(self.identity.anchor()).ok()?;
+            account.paywall.and(Some(account.name))
+        })
+    }
+
     /// A client of the replicas that the latest file names, unless they did not answer.
     pub fn client(&self) -> Option<RegistryClient> {
         let replicas = replicas_for_each(&self.parcels).swap_remove(by_age(&self.parcels).pop()?);

@@ -72,3 +72,31 @@ fn an_account_that_is_refused_for_something_else_costs_no_delta() {
     overlay.line(&format!("{sell} --spread /studio/full=west")).fails_with(1);
     assert_eq!(overlay.line(sell).succeeds()["deleted_deltas"].as_array().unwrap().len(), 1);
 }
+
+/// Sells `folder` with the root key offline, and gives the warnings of `overlay submit`.
+fn submit_sale(folder: &str) -> String {
+    let (overlay, ..) = start(1);
+    overlay.publish("/studio/skins/1", b"skins");
+    overlay.line("channel set /studio/latest /studio/skins/1").succeeds();
+    overlay.take_the_root_key_offline();
+    let account = "publisher set studio --quota-bytes 1GB --quota-names 99 --ticket-keys login.pub";
+    let folders = format!("--require-ticket /studio/dlc --require-ticket {folder}");
+    let parcel = overlay.line(&format!("{account} {folders}")).succeeds()["parcel"].take();
+    let node = "cluster/nodes/origin-0/node.toml";
+    let submitted =
+        overlay.ridgeline(&["overlay", "submit", parcel.as_str().unwrap(), "--as", node]);
+    assert_eq!(submitted.code, 0, "{submitted:?}");
+    submitted.stderr
+}
+
+#[test]
+fn a_channel_is_pointed_out_with_the_root_key_offline() {
+    assert!(submit_sale("/studio/latest").contains("/studio/skins/1, which stays free"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing compares an offline account with the names")]
+fn a_folder_in_the_wrong_case_is_pointed_out_with_the_root_key_offline() {
+    let is_named = submit_sale("/studio/Skins").contains("/studio/skins");
+    assert!(is_named, "known issue: nothing compares an offline account with the names");
+}

@@ -89,10 +89,12 @@ fn a_key_that_leaves_the_file_of_token_keys_counts_no_more() {
 #[test]
 fn two_gateways_with_keys_of_their_own_take_one_upload_at_once() {
     let mut overlay = start(&[]);
-    overlay.revoke_key();
-    let gateways = [(); 2].map(|()| {
-        overlay.line("key add studio --folder /studio/replays --add-only").succeeds();
-        overlay.gateway(&["--timeout", "60"])
+    let gateways = ["one", "two"].map(|folder| {
+        let key = overlay.line("key add studio --folder /studio/replays --add-only").succeeds();
+        let key = key["key_id"].as_str().unwrap();
+        overlay.line(&format!("overlay export publisher studio {folder} --key {key}")).succeeds();
+        let config = overlay.path(folder).join("ridgeline.toml");
+        overlay.gateway(&["--timeout", "60", "--config", text(&config)])
     });
     assert_ne!(gateways[0].key, gateways[1].key);
     let token = &overlay.token("/studio/replays");

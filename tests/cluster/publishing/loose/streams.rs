@@ -122,3 +122,18 @@ fn a_stream_with_session_data_a_gap_and_no_last_line_end_is_whole() {
     assert_eq!(follow_as(&overlay, "/studio/live").succeeds()["pieces"], 2);
     assert_eq!(overlay.get("/studio/live/chapters.json", &[]).unwrap(), b"[]");
 }
+
+/// Until the encoder writes, that folder is the same as one with a short clip that has just ended.
+#[test]
+#[should_panic(expected = "known issue: a fresh leftover is taken for the match")]
+fn a_rehearsal_that_has_just_ended_is_not_published_as_the_match() {
+    let overlay = start(&[]);
+    overlay.write("out/0.ts", "a rehearsal");
+    list(&overlay, &["0.ts"], END);
+    follow_as(&overlay, "/studio/live");
+    overlay.write("out/0.ts", "the match");
+    list(&overlay, &["0.ts"], END);
+    follow_as(&overlay, "/studio/live");
+    let served = overlay.get("/studio/live/0.ts", &[]).unwrap();
+    assert_eq!(served, b"the match", "known issue: a fresh leftover is taken for the match");
+}
