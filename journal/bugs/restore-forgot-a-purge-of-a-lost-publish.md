@@ -4,11 +4,13 @@
 
 **Cause:** the redo dropped, in silence, what it knew of names that the backup lacks.
 
-**Fix:** only in part. Delivery waits for the redo, which lists such names, and retires any that have come back. The registry still takes
-the publish: it has no record for a name that was never bound. A compaction drops the deleted ones from the list.
+**Fix:** the redo has the registry bar such names, so that they need `--revive`, and retires any that came back before it ran. Still open: origins
+forget a deleted name at a compaction.
 
-**Tests:** `a_redo_names_what_was_published_and_withdrawn_since_the_backup_and_takes_it_back`, and the expected failure `a_job_that_is_run_again_after_a_restore_brings_back_nothing_deleted`.
+**Not taken:** only retiring them at a second redo. They were served until then.
 
-**Cost:** a name that is published again on purpose is retired by a later redo, once.
+**Tests:** `a_job_that_is_run_again_after_a_restore_brings_back_nothing_withdrawn`, and the expected failure `a_lost_name_whose_purge_was_compacted_away_is_not_published_again`.
+
+**Cost:** a new change, and a section of the ledger with up to 65,536 names. `publish --each` lists such files as failed.
 
 Found by: a tester of restores.

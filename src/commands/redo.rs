@@ -69,20 +69,32 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
 
     let mut refusals = Vec::new();
     let mut deleted = Vec::new();
-    let mut removals = Vec::new();
+    let mut unfinished = Vec::new();
     for account in accounts.iter().filter(|_| !args.dry_run) {
         tracing::info!("signing: {}", describe_account(account).trim_end());
         // The backup may have deltas that were deleted when a folder became paid.
-        let drained = without_new_removals(account, &tables);
-        match paywall::set_deleting_deltas(operator, root, &drained).await {
+        let first = first_stage(account, &tables);
+        match paywall::set_deleting_deltas(operator, root, &first).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
             outcome => deleted.extend(outcome.map_err(failed)?),
         }
-        if drained != *account {
-            removals.push(Publisher { serial: account.serial + 1, ..account.clone() });
+        if first != *account {
+            unfinished.push(Publisher { serial: account.serial + 1, ..account.clone() });
         }
     }
+    // Once delivery has resumed, only `--revive` brings one of these back.
+    if let Some(lost) = lost.as_mut().filter(|_| !is_waiting) {
+        lost.withdrawn.clear();
+    }
     let withdrawn = Vec::from_iter(lost.iter().flat_map(|lost| &lost.withdrawn).cloned());
+    if !args.dry_run {
+        match operator.bar(&withdrawn).await {
+            Err(Error::Refused(why)) => {
+                doubts.push(format!("some withdrawn names can be published again: {why}"));
+            }
+            outcome => outcome.map_err(failed)?,
+        }
+    }
     let mut redo = Redo::default();
     let mut text = if args.discard {
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
@@ -97,13 +109,13 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         }
     };
     // Only now, since no heir can copy what had been deleted.
-    for account in removals {
-        match remove_groups(operator, root, &account).await {
+    for account in unfinished {
+        match finish_account(operator, root, &account).await {
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
             outcome => outcome.map_err(failed)?,
         }
     }
-    text += &excerpt("Do not publish these again, since they had been withdrawn:", &withdrawn);
+    text += &excerpt("These lost names had been withdrawn, and now need --revive:", &withdrawn);
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
@@ -131,19 +143,21 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     Ok(Report::new(text, json))
 }
 
-/// A group that had been removed may have been given new names since the restore, so it is drained first.
-fn without_new_removals(account: &Publisher, tables: &Tables) -> Publisher {
-    let mut drained = account.clone();
+/// Without the removals of groups and the spread folders. Names that came since the restore may be in
+/// the way of those, and must not keep a folder free.
+fn first_stage(account: &Publisher, tables: &Tables) -> Publisher {
+    let mut first = account.clone();
     if let Some(present) = tables.publishers.get(&account.name) {
-        for handover in &mut drained.pool.handovers {
+        first.spread.clone_from(&present.spread);
+        for handover in &mut first.pool.handovers {
             handover.is_done = present.pool.is_removed(&handover.from);
         }
     }
-    drained
+    first
 }
 
 /// Gives the heirs a while to copy.
-async fn remove_groups(
+async fn finish_account(
     operator: &RegistryClient,
     root: &SecretKey,
     account: &Publisher,
@@ -186,7 +200,7 @@ async fn changes_to_redo(
 ) -> Result<(Option<LostChanges>, Vec<String>)> {
     let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
     told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.is_whole)));
-    accord.keep_shared_acts(&mut told);
+    accord.keep_shared(&mut told);
     let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =
         async |lost: &LostChanges| Redo::run(operator, lost, true).await.map_err(retire::failed);

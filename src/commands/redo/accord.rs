@@ -37,11 +37,13 @@ impl Accord {
         }
     }
 
-    /// Leaves the furthest origin, which comes last, only those acts that some other has told too.
-    pub(super) fn keep_shared_acts(&self, told: &mut [(Label, Option<LostChanges>)]) {
+    /// Leaves the furthest origin, which comes last, only those acts and withdrawn names that some other has told too.
+    pub(super) fn keep_shared(&self, told: &mut [(Label, Option<LostChanges>)]) {
         if let (Self::FurthestTwo, [others @ .., (_, Some(furthest))]) = (self, told) {
-            let others = others.iter().flat_map(|(_, lost)| lost).flat_map(|lost| &lost.acts);
-            let shared: HashSet<_> = others.map(codec::encode).collect();
+            let others = Vec::from_iter(others.iter().flat_map(|(_, lost)| lost));
+            furthest.withdrawn.retain(|name| others.iter().any(|it| it.withdrawn.contains(name)));
+            let shared: HashSet<_> =
+                others.iter().flat_map(|it| &it.acts).map(codec::encode).collect();
             furthest.acts.retain(|entry| shared.contains(&codec::encode(entry)));
         }
     }

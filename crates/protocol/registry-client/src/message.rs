@@ -180,6 +180,8 @@ pub enum Change {
     SetChannelState(StateChange),
     /// Voids the orders about this name, and those under it, that were signed before now.
     Fence(Name),
+    /// Has publishes treat these names as purged, though a restore has lost them. Operator only.
+    Bar(#[serde(deserialize_with = "batch")] Vec<Name>),
 }
 
 /// A deletion of channels that is refused if one channel's log has grown.

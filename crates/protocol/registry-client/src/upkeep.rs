@@ -82,6 +82,11 @@ impl RegistryClient {
         self.change(Change::SettleEra(era)).await
     }
 
+    /// See [`Change::Bar`].
+    pub async fn bar(&self, names: &[Name]) -> Result<(), Error> {
+        self.in_batches(name_batches(names), Change::Bar).await
+    }
+
     /// Aborts uploads of one publisher. Origins only.
     pub async fn abort_all(&self, publisher: &Label, uploads: &[UploadId]) -> Result<(), Error> {
         self.in_batches(uploads.chunks(NAMES_MAX), |batch| {

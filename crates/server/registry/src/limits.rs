@@ -310,6 +310,9 @@ pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 /// How often those sums are saved while they change. A crash loses the rest, on this replica.
 pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
 
+/// The lost and withdrawn names that the ledger keeps. It is written whole, so it must stay small.
+pub const BARRED_NAMES_MAX: usize = 1 << 16;
+
 /// How long an origin has to say whether it has copied a group. It first waits 3 s for its repairs.
 pub const HEIR_PATIENCE: Duration = Duration::from_secs(6);
 

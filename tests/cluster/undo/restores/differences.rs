@@ -10,7 +10,7 @@ use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, st
 use crate::common::{Overlay, eventually};
 
 /// Has the origins drop every entry that is overtaken.
-fn compact(overlay: &Overlay) {
+pub(super) fn compact(overlay: &Overlay) {
     fs::create_dir(overlay.path("many")).unwrap();
     (0..700).for_each(|at| fs::write(overlay.path(&format!("many/{at}")), "x").unwrap());
     overlay.line("publish many /studio/many").succeeds();
@@ -147,23 +147,45 @@ fn a_recovery_before_the_redo_forgets_no_change_of_an_account() {
     assert_eq!(overlay.account()["quota_names"], 2);
 }
 
-#[test]
-fn a_redo_names_what_was_published_and_withdrawn_since_the_backup_and_takes_it_back() {
-    let (overlay, redone) = published_again_after_a_lost_purge();
-    assert_eq!(redone["withdrawn"][0], "/studio/leak");
-    overlay.line("registry redo").succeeds();
-    assert_eq!(overlay.names("/studio"), [""; 0]);
-}
-
-pub(super) fn published_again_after_a_lost_purge() -> (Overlay, serde_json::Value) {
-    let mut overlay = start();
+/// The backup is from before `/studio/leak` was published and purged.
+pub(super) fn with_a_purge_after_the_backup() -> Overlay {
+    let overlay = start();
     fs::write(overlay.path("leak"), "leak").unwrap();
     for step in ["registry backup backup", "publish leak /studio/leak", "retire /studio/leak --now"]
     {
         overlay.line(step).succeeds();
     }
+    overlay
+}
+
+#[test]
+fn a_job_that_is_run_again_after_a_restore_brings_back_nothing_withdrawn() {
+    let mut overlay = with_a_purge_after_the_backup();
+    overlay.publish("/studio/early", b"early");
+    overlay.line("retire /studio/early").succeeds();
     restore_with_origins(&mut overlay, "backup");
-    let redone = overlay.line("registry redo").succeeds();
-    overlay.line("publish leak /studio/leak");
-    (overlay, redone)
+    overlay.publish("/studio/early", b"early");
+    overlay.line("registry redo").succeeds();
+    assert!(overlay.line("publish leak /studio/leak").fails_with(1).contains("--revive"));
+    assert_eq!(overlay.names("/studio"), [""; 0]);
+
+    overlay.line("publish leak /studio/leak --revive").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/leak"]);
+}
+
+pub(super) fn restored_past_a_spread() -> Overlay {
+    let mut overlay = start();
+    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay
+}
+
+#[test]
+fn a_redo_spreads_a_folder_again() {
+    let overlay = restored_past_a_spread();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.account()["spread"][0]["folder"], "/studio/europe");
 }

@@ -4,14 +4,18 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use super::differences::published_again_after_a_lost_purge;
+use super::differences::{compact, restored_past_a_spread, with_a_purge_after_the_backup};
 use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
 
 #[test]
 #[should_panic(expected = "known issue: a purged name is published again")]
-fn a_job_that_is_run_again_after_a_restore_brings_back_nothing_deleted() {
-    let (overlay, _) = published_again_after_a_lost_purge();
+fn a_lost_name_whose_purge_was_compacted_away_is_not_published_again() {
+    let mut overlay = with_a_purge_after_the_backup();
+    compact(&overlay);
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.line("publish leak /studio/leak");
     assert!(overlay.names("/studio").is_empty(), "known issue: a purged name is published again");
 }
 
@@ -38,13 +42,11 @@ fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
 
 #[test]
 #[should_panic(expected = "known issue: the folder is no longer spread")]
-fn a_redo_spreads_a_folder_again() {
-    let mut overlay = start();
-    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
-    overlay.line("registry backup backup").succeeds();
-    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
-    restore_with_origins(&mut overlay, "backup");
-    overlay.line("registry redo").succeeds();
+fn a_folder_is_spread_again_though_an_upload_comes_before_the_redo() {
+    let overlay = restored_past_a_spread();
+    fs::write(overlay.path("replay"), "replay").unwrap();
+    overlay.line("publish replay /studio/europe/1");
+    overlay.line("registry redo");
     let is_spread = overlay.account()["spread"][0].is_object();
     assert!(is_spread, "known issue: the folder is no longer spread");
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Act, Entry};
-use crate::{Label, Name, Publisher, Tables};
+use crate::{Label, Name, Publisher, SpreadFolder, Tables};
 
 /// What had become of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,6 +164,8 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         }
         mended.paywall = Some(paywall.into());
     }
+    let is_lost = |known: &&SpreadFolder| present.spread.iter().all(|it| it.folder != known.folder);
+    mended.spread.extend(known.spread.iter().filter(is_lost).cloned());
     // A group that was emptied no longer has the names that the backup gives it.
     if handover_steps(known) > handover_steps(present) && known.pool.continues(&present.pool) {
         mended.pool = known.pool.clone();

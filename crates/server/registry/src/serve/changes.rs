@@ -262,7 +262,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         }
         Change::Begin(..) | Change::Fence(_) | Change::Ordered(_) => 1,
         Change::DeleteChannelsIf(deletion) => deletion.channels.len(),
-        Change::ListFiles { names, .. } => names.len(),
+        Change::ListFiles { names, .. } | Change::Bar(names) => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
         Change::Abort(_)

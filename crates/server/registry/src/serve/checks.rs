@@ -249,6 +249,9 @@ impl Checker<'_> {
                 let inside = folder.join("x").or(Err(Refusal::Malformed))?;
                 self.may_change(&inside).map(|()| Step::SetExpiry(folder, seconds))
             }
+            Change::Bar(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
+            Change::Bar(_) if *self.peer != Peer::Operator => Err(Refusal::OperatorOnly),
+            Change::Bar(names) => self.may_change_all(&names).map(|()| Step::Bar(names)),
             Change::Fence(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
             Change::Fence(name) => {
                 let inside = name.join("x").unwrap_or_else(|_| name.clone());

@@ -88,6 +88,7 @@ pub(crate) enum Step {
     DeleteChannelsIf(Deletion),
     SetChannelState(StateChange),
     Fence(Name),
+    Bar(Vec<Name>),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

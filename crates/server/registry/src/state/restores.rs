@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ridgeline_proof::{Audience, Label, Role};
+use ridgeline_proof::{Audience, Label, Name, Role};
 use ridgeline_registry_client::Refusal;
 
 use super::Ledger;
+use crate::limits::BARRED_NAMES_MAX;
 
 impl Ledger {
     pub(crate) fn audience(&self) -> Audience {
@@ -26,6 +27,17 @@ impl Ledger {
     /// Whether relays must get no lease, since they might serve what had been withdrawn.
     pub(crate) fn holds_back_delivery(&self) -> bool {
         !self.awaited_origins().is_empty()
+    }
+
+    pub(super) fn bar(&mut self, names: &[Name]) -> Result<(), Refusal> {
+        let barred = Arc::make_mut(&mut self.sections.barred);
+        barred.extend(names.iter().map(Name::id));
+        if barred.len() > BARRED_NAMES_MAX { Err(Refusal::TableFull) } else { Ok(()) }
+    }
+
+    /// It counts only until the name is bound.
+    pub(super) fn is_barred(&self, name: &Name) -> bool {
+        !self.sections.barred.is_empty() && self.sections.barred.contains(&name.id())
     }
 
     /// Stops waiting for one origin, or for all.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{KeyId, Label, Name, Seats};
+use ridgeline_proof::{KeyId, Label, Name, NameId, Seats};
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
@@ -32,6 +32,8 @@ pub(crate) struct Sections {
     pub(super) entries_before_seats: u64,
     /// Oldest first.
     pub(super) fences: Arc<Vec<Fence>>,
+    /// Names that a restore has lost, and that had been withdrawn.
+    pub(super) barred: Arc<BTreeSet<NameId>>,
 }
 
 /// New variants go at the end.
@@ -45,6 +47,7 @@ enum Section {
     AwaitedOrigins(Arc<BTreeSet<Label>>),
     EntriesBeforeSeats(u64),
     Fences(Arc<Vec<Fence>>),
+    Barred(Arc<BTreeSet<NameId>>),
 }
 
 impl Default for Sections {
@@ -58,6 +61,7 @@ impl Default for Sections {
             signatures: Arc::default(),
             entries_before_seats: 0,
             fences: Arc::default(),
+            barred: Arc::default(),
         }
     }
 }
@@ -72,6 +76,7 @@ impl From<Vec<Section>> for Sections {
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
                 Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
                 Section::Fences(fences) => sections.fences = fences,
+                Section::Barred(names) => sections.barred = names,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -106,6 +111,9 @@ impl From<Sections> for Vec<Section> {
         }
         if !sections.fences.is_empty() {
             stored.push(Section::Fences(sections.fences));
+        }
+        if !sections.barred.is_empty() {
+            stored.push(Section::Barred(sections.barred));
         }
         stored
     }

@@ -190,6 +190,7 @@ impl<'a> Draft<'a> {
             Step::Hold(names) => self.withdraw(names, Withdrawal::Hold),
             Step::Purge(names) => self.withdraw(names, Withdrawal::Purge),
             Step::Free(names) => self.withdraw(names, Withdrawal::Free),
+            Step::Bar(names) => Ok(self.ledger.bar(&names)?),
             Step::Fence(name) => {
                 self.ledger.put_up_fence(self.by.key, &name);
                 Ok(())

@@ -86,6 +86,12 @@ impl Draft<'_> {
             return Ok(());
         }
         check_unpurged(self.names, known)?;
+        let release = terms.statement.as_ref().map(|statement| &statement.name);
+        for name in bindings.iter().map(|binding| &binding.name).chain(release) {
+            if self.ledger.is_barred(name) && !self.names.mentions(name)? {
+                return Err(Refusal::Purged(name.clone()).into());
+            }
+        }
         let mut retired = Vec::new();
         for name in known.iter().chain(terms.statement.as_ref().map(|statement| &statement.name)) {
             if self.names.find(name)?.is_some_and(|(_, life)| life != Life::Live) {
