@@ -78,6 +78,8 @@ fn a_hold_that_had_ended_leaves_the_origins_whole_and_free_to_change() {
         let has_asked = || std::fs::read_to_string(&log).unwrap().contains("cannot come back");
         eventually("it has asked the others", has_asked);
     }
+    await_answers(&overlay);
+    overlay.line("registry redo --discard").succeeds();
     eventually("all is well", || overlay.line("status --check").code == 0);
     overlay.line("overlay rotate origin-0").succeeds();
 }

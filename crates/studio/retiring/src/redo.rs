@@ -97,7 +97,7 @@ impl Redo {
             let mut inventory = read_names(operator, publisher, &tables, lost).await?;
             let since = SinceRestore::read(operator, publisher, lost).await?;
             let mut redo = Self::plan(lost, publisher, &tables, &inventory, &since);
-            if may_replay && since.replay(operator, publisher, lost).await? {
+            if may_replay && since.replay(operator, publisher, lost, &tables).await? {
                 tables = operator.tables().await?;
                 inventory = read_names(operator, publisher, &tables, lost).await?;
                 let rest = Self::plan(lost, publisher, &tables, &inventory, &since);

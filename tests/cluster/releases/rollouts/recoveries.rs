@@ -125,7 +125,6 @@ fn a_redo_gives_no_lost_release_a_share_that_was_set_since_the_restore() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the redo has made it the root key's")]
 fn an_undo_ends_a_thiefs_rollout_that_a_redo_made_again() {
     let mut overlay = start();
     let stolen = steal_key(&overlay);
@@ -136,7 +135,7 @@ fn an_undo_ends_a_thiefs_rollout_that_a_redo_made_again() {
     assert_eq!(versions(&overlay), "222");
     overlay.line(&format!("key revoke {stolen}")).succeeds();
     overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
-    assert_eq!(versions(&overlay), "111", "known issue: the redo has made it the root key's");
+    assert_eq!(versions(&overlay), "111");
 }
 
 #[test]

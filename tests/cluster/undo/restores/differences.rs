@@ -189,3 +189,25 @@ fn a_redo_spreads_a_folder_again() {
     overlay.line("registry redo").succeeds();
     assert_eq!(overlay.account()["spread"][0]["folder"], "/studio/europe");
 }
+
+#[test]
+fn a_channel_whose_last_target_is_lost_is_not_left_on_a_retired_release() {
+    let mut overlay = start();
+    ["good", "bad", "fixed"].into_iter().for_each(|build| overlay.build(build));
+    for step in [
+        "publish good /studio/1 --channel /studio/stable",
+        "publish bad /studio/2",
+        "registry backup backup",
+        "channel set /studio/stable /studio/2 --no-estimate",
+        "publish fixed /studio/3 --channel /studio/stable",
+        "retire /studio/2",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo --force").succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/2"]);
+    overlay.line("publish fixed /studio/3").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/3");
+}

@@ -65,6 +65,7 @@ fn a_file_that_was_purged_and_published_again_outlasts_a_restore() {
         "publish replays/1 /studio/replays/1 --revive",
     ] {
         overlay.line(step).succeeds();
+        ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     }
     restore_with_origins(&mut overlay, "backup");
     overlay.line("registry redo").succeeds();

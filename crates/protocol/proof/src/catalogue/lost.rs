@@ -87,15 +87,17 @@ impl LostChanges {
     /// The format of the state file that an origin keeps this in, and sends as it is.
     pub const FORMAT: u8 = 2;
 
-    /// Whether a registry with these tables is known to serve nothing that had been withdrawn, and to
-    /// delete nothing that had been brought back.
+    /// Whether a registry with these tables is known to have lost nothing but publishes.
     pub fn is_harmless(&self, tables: &Tables) -> bool {
         let has_moved = tables.channels.rows().any(|row| match self.channels.get(&row.channel) {
             Some(target) => target.as_ref() != Some(&row.release),
             None => self.has_all_channels,
         });
+        let mut existing = self.channels.iter().filter(|(_, target)| target.is_some());
         self.is_whole
             && !has_moved
+            && existing.all(|(channel, _)| tables.channels.get(&channel.id()).is_some())
+            && self.acts.is_empty()
             && self.names.is_empty()
             && self.withdrawn.is_empty()
             && self.forgotten_origins(tables).next().is_none()

@@ -1,18 +1,19 @@
 //! Logs the lost acts under their own authors and dates, so that `key undo` can still tell a thief's.
 //!
-//! Only the log depends on this. Whatever it leaves undone, the redo then does as the root key.
+//! Whatever this leaves undone, the redo then does as the root key.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::{Discriminant, discriminant};
 
 use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 use ridgeline_proof::catalogue::{Act, Entry};
-use ridgeline_proof::{Label, Name};
+use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_registry_client::{Error as RegistryError, Log, RegistryClient, Span};
 use ridgeline_release::rollout::{channel_of, rows_below};
 
 use super::Redo;
 use crate::Error;
+use crate::channel_states::rows_of;
 
 /// The same for a lost entry and for the one that replays it.
 type Mark = (Discriminant<Entry>, Name, Act);
@@ -72,6 +73,7 @@ impl SinceRestore {
         operator: &RegistryClient,
         publisher: &Label,
         lost: &LostChanges,
+        before: &Tables,
     ) -> Result<bool, Error> {
         let mut due = Vec::new();
         for entry in acts_of(publisher, lost) {
@@ -83,6 +85,10 @@ impl SinceRestore {
                 _ => {}
             }
         }
+        let mut moves_left = HashMap::<_, usize>::new();
+        for (_, row, _) in due.iter().filter(|(.., entry)| matches!(entry, Entry::Channel(_))) {
+            *moves_left.entry(channel_of(row)).or_default() += 1;
+        }
         for change in due.chunk_by(|one, next| one.0 == next.0) {
             let ((_, by), _, first) = change[0];
             let author = operator.clone().redoing(by);
@@ -91,13 +97,14 @@ impl SinceRestore {
                 Entry::Hold { .. } => author.retire(&names).await.map_err(Error::from),
                 Entry::Revive { .. } => author.restore(&names).await.map_err(Error::from),
                 _ => {
-                    let mut moves = Redo::default();
-                    for (.., entry) in change {
+                    let mut rows = BTreeMap::new();
+                    for (_, row, entry) in change {
                         if let Entry::Channel(moved) = entry {
-                            moves.channels.insert(moved.channel.clone(), moved.to.clone());
+                            rows.insert(row.clone(), moved.to.clone());
+                            moves_left.entry(channel_of(row)).and_modify(|left| *left -= 1);
                         }
                     }
-                    moves.move_channels(&author).await
+                    replay_moves(&author, rows, before, |channel| moves_left[channel] == 0).await
                 }
             };
             match outcome {
@@ -109,6 +116,25 @@ impl SinceRestore {
         }
         Ok(!due.is_empty())
     }
+}
+
+/// A channel whose last move is refused goes back to where it was `before` the replay, since it must
+/// not stay in a state that was overtaken.
+async fn replay_moves(
+    author: &RegistryClient,
+    rows: BTreeMap<Name, Option<Name>>,
+    before: &Tables,
+    is_last_move: impl Fn(&Name) -> bool,
+) -> Result<(), Error> {
+    let mut made = Redo { channels: rows.clone(), ..Redo::default() };
+    made.move_channels(author).await?;
+    let refused = rows.keys().filter(|row| !made.channels.contains_key(row)).map(channel_of);
+    let mut back = Redo::default();
+    for row in refused.filter(is_last_move).flat_map(|channel| rows_of(&channel)) {
+        let target = before.channels.get(&row.id()).map(|it| it.release.clone());
+        back.channels.insert(row, target);
+    }
+    back.move_channels(author).await
 }
 
 /// Those of the publisher's acts whose outcome the redo goes on to check.
