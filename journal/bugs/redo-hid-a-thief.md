@@ -9,6 +9,6 @@ orders that name the first author and date. It then makes what still differs as 
 
 **Tests:** `key_undo_reverses_what_a_redo_has_made_again_for_a_thief`.
 
-**Cost:** one commit for each lost change, and a new last field in orders. After a compaction only standing retires and each existing channel's last 16 moves have authors.
+**Cost:** one commit for each lost change, and a new last field in orders. After a compaction only standing retires, each channel's last 16 moves and 4,096 moves of deleted channels have authors.
 
 Found by: a tester of restores.

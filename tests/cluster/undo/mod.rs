@@ -14,7 +14,7 @@ mod quotas;
 mod remains;
 mod replacements;
 mod reruns;
-mod restores;
+pub mod restores;
 mod retire;
 mod theft;
 

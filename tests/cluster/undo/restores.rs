@@ -25,7 +25,7 @@ fn await_trees(overlay: &Overlay, count: f64) {
     }
 }
 
-fn await_index(overlay: &Overlay, origin: &str) {
+pub fn await_index(overlay: &Overlay, origin: &str) {
     let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
     // The registry's gauge lags too, so the two may agree before the origin has heard.
     let rounds = || metric(origin, "follower_rounds_total");

@@ -12,6 +12,9 @@ use crate::Scope;
 /// `key undo` who had moved the channel, and from where.
 pub(crate) const MOVES_KEPT: usize = 16;
 
+/// The same for the moves of all channels that have been deleted.
+pub(crate) const DELETED_MOVES_KEPT: usize = 4096;
+
 /// From the start of a core's or an origin's round to the next, when nobody is waiting. Where
 /// rounds usually take longer than [`ROUND_LATE`], every node starts one this often, so that they
 /// overlap and its lease stays long.

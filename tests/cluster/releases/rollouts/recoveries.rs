@@ -79,11 +79,7 @@ fn restored(lost: impl FnOnce(&Overlay)) -> Overlay {
 }
 
 fn restore(overlay: &mut Overlay) {
-    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
-    eventually("the origin has every entry", || {
-        metric("origin-0", "origin_whole_entries")
-            == metric("registry-0", "registry_catalogue_entries")
-    });
+    crate::undo::restores::await_index(overlay, "origin-0");
     overlay.wipe("registry-0");
     overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
     overlay.revive("registry-0");

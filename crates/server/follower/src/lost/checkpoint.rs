@@ -11,7 +11,7 @@ use ridgeline_proof::{Branch, Label, Name, Role, TableHead, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{kept_entries, unless_unreadable};
-use crate::limits::MOVES_KEPT;
+use crate::limits::{DELETED_MOVES_KEPT, MOVES_KEPT};
 
 const FILE: &str = "checkpoint";
 const FORMAT: u8 = 1;
@@ -34,6 +34,8 @@ pub(crate) struct Checkpoint {
     pub(super) size: u64,
     pub(super) channels: BTreeMap<Name, Channel>,
     pub(super) origins: Vec<Label>,
+    /// The last moves of channels that no longer exist, by position.
+    pub(super) deleted_moves: BTreeMap<u64, ChannelMove>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +52,14 @@ impl Checkpoint {
             (row.channel.clone(), Channel { target: row.release.clone(), moves: Vec::new() })
         });
         let origins = tables.serving_as(Role::Origin).map(|origin| origin.id.clone());
-        Self { era, branch, size, channels: channels.collect(), origins: origins.collect() }
+        Self {
+            era,
+            branch,
+            size,
+            channels: channels.collect(),
+            origins: origins.collect(),
+            deleted_moves: BTreeMap::new(),
+        }
     }
 
     pub(super) fn read(folder: &Path) -> io::Result<Option<Self>> {
@@ -62,8 +71,8 @@ impl Checkpoint {
         let last = unless_unreadable(Self::read(folder));
         let last = last.filter(|last| last.era == self.era && last.size <= self.size);
         let unread = last.as_ref().map_or(0, |last| last.size)..self.size;
-        for channel in last.into_iter().flat_map(|last| last.channels.into_values()) {
-            channel.moves.into_iter().for_each(|(position, moved)| self.note(position, moved));
+        for (position, moved) in last.iter().flat_map(Self::moves) {
+            self.note(position, moved);
         }
         for read in kept_entries(catalogue, unread) {
             if let (position, Entry::Channel(moved)) = read? {
@@ -75,11 +84,24 @@ impl Checkpoint {
         state_file::write(&folder.join(FILE), FORMAT, &self)
     }
 
+    /// All that it has kept, with their positions.
+    pub(super) fn moves(&self) -> impl Iterator<Item = (u64, ChannelMove)> {
+        let of_existing = self.channels.values().flat_map(|channel| channel.moves.clone());
+        of_existing.chain(self.deleted_moves.clone())
+    }
+
     fn note(&mut self, position: u64, moved: ChannelMove) {
-        let Some(channel) = self.channels.get_mut(&moved.channel) else { return };
-        if moved.from != moved.to {
-            channel.moves.push((position, moved));
+        if moved.from == moved.to {
+            return;
         }
+        let Some(channel) = self.channels.get_mut(&moved.channel) else {
+            self.deleted_moves.insert(position, moved);
+            if self.deleted_moves.len() > DELETED_MOVES_KEPT {
+                self.deleted_moves.pop_first();
+            }
+            return;
+        };
+        channel.moves.push((position, moved));
         if channel.moves.len() > MOVES_KEPT {
             channel.moves.remove(0);
         }

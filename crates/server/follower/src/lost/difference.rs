@@ -6,7 +6,7 @@ use std::io;
 use ridgeline_catalogue::Catalogue;
 use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Branch, Hash, codec};
+use ridgeline_proof::{Branch, Hash, Name, codec};
 
 use super::kept_entries;
 use super::last_state::{ChannelState, LastState, NameState, content_of};
@@ -76,6 +76,7 @@ pub(super) fn between(
         }
     }
 
+    last.inherited = lost.names.keys().map(Name::id).collect();
     last.names.retain(|id, _| !settled.contains(id));
     for (name, _) in lost.names.iter().filter(|(_, fate)| **fate == Fate::Gone) {
         let era = last.names.get(&name.id()).map_or(branch.era, |state| state.era);

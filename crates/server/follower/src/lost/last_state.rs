@@ -28,6 +28,8 @@ pub(super) struct LastState {
     pub withdrawn: BTreeSet<Name>,
     /// The size that the last era's catalogue is known to have had, which the origin may not have reached.
     pub attested_size: u64,
+    /// Once it has been compared: those of `names` that the next era began with, live or held.
+    pub inherited: BTreeSet<NameId>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -80,9 +82,8 @@ impl LastState {
                 acts.insert(position, entry);
             }
         }
-        let kept_moves = checkpoint.iter().flat_map(|it| it.channels.values());
-        for (position, moved) in kept_moves.flat_map(|channel| &channel.moves) {
-            acts.insert(*position, Entry::Channel(moved.clone()));
+        for (position, moved) in checkpoint.iter().flat_map(Checkpoint::moves) {
+            acts.insert(position, Entry::Channel(moved));
         }
         state.has_all_channels =
             checkpoint.as_ref().is_some_and(|it| it.size >= catalogue.compacted_size());
@@ -151,6 +152,7 @@ impl LastState {
         for (name, mut state) in earlier.names {
             match self.names.get(&name) {
                 Some(own) if own.era == era || is_compacted => continue,
+                None if is_compacted && earlier.inherited.contains(&name) => continue,
                 None if is_compacted && state.fate != Fate::Gone => {
                     state = NameState { fate: Fate::Unknown, content: None, era };
                 }

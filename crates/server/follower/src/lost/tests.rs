@@ -179,3 +179,22 @@ fn acknowledged_entries_that_neither_the_origin_nor_the_backup_has_are_not_passe
         assert_eq!(Origin { attested_size: 2, ..Origin::after("+a") }.restore(1, backup), expected);
     }
 }
+
+#[test]
+fn a_name_that_was_retired_again_and_then_purged_is_gone_at_the_next_restore() {
+    let mut origin = Origin::after("+a -a");
+    origin.restore(1, "+a");
+    origin.follow("-a !a +b");
+    origin.compact(0..3);
+    assert_eq!(origin.restore(1, "+a"), "a:Gone");
+}
+
+#[test]
+fn the_moves_of_a_deleted_channel_keep_their_authors_through_a_compaction() {
+    let mut origin = Origin::after("+a >a +b");
+    origin.tables = Tables::default();
+    origin.compact(1..2);
+    origin.restore(1, "+a");
+    let lost = read_lost_changes(&path(origin.folder.path(), origin.era)).unwrap().unwrap();
+    assert_eq!(lost.acts, [entry(">a")]);
+}
