@@ -20,4 +20,10 @@ All work on tickets and their proofs, by UDP, TCP and HTTP, takes processor time
 
 Two readings of the thread's clock for each check. A buyer who shares an address with a bot can be told that the edge is busy.
 
+## What failed
+
+The first version asked the ration before each step, and also on an idle edge. Twenty buyers behind one balancer then got 503 for 99.9% of
+their requests, since each ticket's first step used up what its second needed. A tester of the fix found that.
+`buyers_behind_one_address_are_still_served_past_its_ration` shows it.
+
 Found by: a tester of limits.

@@ -5,7 +5,7 @@
 //! [`Session::poll_credit`] waits for the payer's turn, [`Session::may_have`] is checked before each
 //! piece of content, and [`Session::note_content`] and [`Session::charge`] account for it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::ops::Range;
 use std::rc::Rc;
@@ -27,6 +27,7 @@ use crate::experience::{Download, Sample, Transport};
 use crate::frontend::Shared;
 use crate::limits::{PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
 use crate::scheduler::Cost;
+use crate::ticket_ration::Admission;
 use crate::worker::Local;
 
 /// What an asker can do if it is refused.
@@ -43,6 +44,7 @@ pub(crate) struct Session {
     pub peer: IpAddr,
     pub asker: Asker,
     pub entitlement: RefCell<Entitlement>,
+    pub ticket_admission: Cell<Admission>,
     pub reader: Rc<Reader>,
     download: Download,
 }
@@ -53,6 +55,7 @@ impl Session {
             peer,
             asker: Asker::new(local.clone(), now, peer),
             entitlement: RefCell::default(),
+            ticket_admission: Cell::default(),
             reader: Reader::new(local.reader.clone()),
             download: Download::default(),
             local,

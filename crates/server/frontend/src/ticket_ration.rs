@@ -12,8 +12,8 @@ use ridgeline_wire::Refusal;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::limits::{
-    ADDRESS_TICKET_PARTS, CONNECTIONS_MAX, NETWORK_TICKET_PARTS, TICKET_BURST,
-    TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
+    ADDRESS_TICKET_PARTS, CHECKS_PER_TICKET, CONNECTIONS_MAX, DEBT_FORGIVEN_IN, LAP_TIME,
+    NETWORK_TICKET_PARTS, TICKET_BURST, TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
 };
 use crate::scheduler::Payer;
 use crate::session::Session;
@@ -21,6 +21,10 @@ use crate::session::Session;
 pub(crate) struct TicketRation {
     /// When all checks so far will have taken no more than their part.
     paid_at: Time,
+    /// The same for half of the worker.
+    half_paid_at: Time,
+    /// The ration holds until then, since tickets alone have lately kept the worker half busy.
+    short_until: Time,
     /// When it is full, the one that has been used least is forgotten.
     shares: Cache<Payer, Share>,
 }
@@ -43,11 +47,23 @@ impl Share {
 
 impl Default for TicketRation {
     fn default() -> Self {
-        Self { paid_at: Time::ZERO, shares: Cache::new(CONNECTIONS_MAX) }
+        Self {
+            paid_at: Time::ZERO,
+            half_paid_at: Time::ZERO,
+            short_until: Time::ZERO,
+            shares: Cache::new(CONNECTIONS_MAX),
+        }
     }
 }
 
 impl TicketRation {
+    fn note_unrationed(&mut self, now: Time, time: Duration) {
+        self.half_paid_at = self.half_paid_at.max(now) + 2 * time;
+        if self.half_paid_at - now > LAP_TIME / 2 {
+            self.short_until = now + DEBT_FORGIVEN_IN;
+        }
+    }
+
     fn allows(&self, now: Time, address: Payer) -> bool {
         [address, address.network()].iter().filter_map(|payer| self.shares.get(payer)).all(
             |share| {
@@ -73,18 +89,38 @@ impl TicketRation {
     }
 }
 
+/// What a session may still do for the ticket that the ration has let in.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Admission {
+    checks: u32,
+    until: Time,
+}
+
 impl Session {
-    /// Does `work` on a ticket, if the asker's address has any of its ration left.
+    /// Does `work` on a ticket, if the asker's address has any of its ration left or the worker has
+    /// time to spare. The next steps for that ticket go with it, or the first ones would be wasted.
     pub fn rationed<T>(&self, now: Time, work: impl FnOnce() -> T) -> Result<T, Refusal> {
         let address = Payer::at(self.peer);
-        if !self.local.ticket_ration.borrow().allows(now, address) {
-            return Err(Refusal::Busy);
+        let ration = &self.local.ticket_ration;
+        let is_short =
+            now < ration.borrow().short_until || self.local.turns.scheduler().is_short(now);
+        let mut admission = self.ticket_admission.get();
+        if admission.checks == 0 || now >= admission.until {
+            if is_short && !ration.borrow().allows(now, address) {
+                return Err(Refusal::Busy);
+            }
+            admission = Admission { checks: CHECKS_PER_TICKET, until: now + LAP_TIME };
         }
+        self.ticket_admission.set(Admission { checks: admission.checks - 1, ..admission });
         // The wall's clock would charge it for the other threads of a busy host.
         let began = clock_gettime(ClockId::ThreadCPUTime);
         let outcome = work();
         let time = (clock_gettime(ClockId::ThreadCPUTime) - began).try_into().unwrap_or_default();
-        self.local.ticket_ration.borrow_mut().charge(now, address, time);
+        if is_short {
+            ration.borrow_mut().charge(now, address, time);
+        } else {
+            ration.borrow_mut().note_unrationed(now, time);
+        }
         Ok(outcome)
     }
 }

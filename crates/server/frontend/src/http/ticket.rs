@@ -15,6 +15,7 @@ use crate::connection::Connection;
 pub(super) fn show<B>(connection: &Connection, request: &Request<B>) -> Result<(), Refusal> {
     let ticket = ticket(request).unwrap_or_default();
     let now = Time::now();
+    connection.ticket_admission.take();
     let mut proof = proof(request);
     if proof.is_some() && !connection.rationed(now, || is_sealed(request, &ticket))? {
         proof = None;

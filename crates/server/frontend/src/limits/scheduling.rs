@@ -91,7 +91,7 @@ pub const JUNK_ASKS_ALLOWED: u64 = 32;
 /// How long it may leave its content unread before that.
 pub const UNREAD_ALLOWED_FOR: Duration = LAP_TIME.saturating_mul(2);
 
-/// The tickets of one address may take one part in this many of a worker: some hundreds a second. Past
+/// The tickets of one address may take one part in this many of a busy worker: about a hundred a second. Past
 /// that they give no priority, and paid names are refused as busy.
 pub const ADDRESS_TICKET_PARTS: u32 = 32;
 
@@ -104,5 +104,8 @@ pub const WORKER_TICKET_PARTS: u32 = 8;
 /// Each may use the part of so much time at once, as in a launch.
 pub const TICKET_BURST: Duration = Duration::from_secs(8);
 
-/// The checks that a payer gets in a row while the worker's part is used up. A launcher needs four.
-pub const TICKET_CHECKS_PER_TURN: u32 = 8;
+/// The checks that a payer gets in a row while the worker's part is used up.
+pub const TICKET_CHECKS_PER_TURN: u32 = 2 * CHECKS_PER_TICKET;
+
+/// A launcher's ticket is read, challenged or unsealed, proved, and held to the account's keys.
+pub const CHECKS_PER_TICKET: u32 = 4;

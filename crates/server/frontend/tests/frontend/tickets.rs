@@ -87,3 +87,16 @@ fn one_address_gets_only_so_many_tickets_checked_and_others_are_still_served() {
     assert!((1..HELLOS / 2).contains(&checked), "{checked} were checked");
     assert_eq!(edge.get(FILE, &[&bearer("login")]).body, bytes);
 }
+
+#[test]
+fn buyers_behind_one_address_are_still_served_past_its_ration() {
+    let edge = Edge::start();
+    edge.publish(FILE, 1000);
+    sell(&edge, &[&["other"; 50][..], &["login"]].concat());
+    let buyers = [bearer("login"), bearer("login")];
+    let is_served = |buyer: &&String| edge.get(FILE, &[buyer]).status == 200;
+    let served = buyers.iter().cycle().take(200).filter(is_served).count();
+    let checked = edge.metric("serve_tickets_total{result=\"good\"}");
+    assert!(served > 0);
+    assert_eq!(served as u64, checked, "tickets were checked and then refused");
+}
