@@ -30,6 +30,13 @@ pub fn ticket(login: &str) -> String {
     mint_for_names(&secret(login), "ann", &[PAID.into()], u32::MAX.into()).unwrap()
 }
 
+fn with_one_worker() -> Edge {
+    Edge::start_with(
+        "127.0.0.1:0",
+        &ridgeline_frontend::ServeSettings { workers: 1, ..Default::default() },
+    )
+}
+
 fn bearer(login: &str) -> String {
     format!("Authorization: Bearer {}", ticket(login))
 }
@@ -71,12 +78,9 @@ fn a_buyers_response_outlasts_an_added_key_and_a_next_request_with_no_ticket() {
 #[test]
 fn one_address_gets_only_so_many_tickets_checked_and_others_are_still_served() {
     const HELLOS: u64 = 500;
-    let edge = Edge::start_with(
-        "127.0.0.1:0",
-        &ridgeline_frontend::ServeSettings { workers: 1, ..Default::default() },
-    );
+    let edge = with_one_worker();
     let bytes = edge.publish(FILE, 1000);
-    sell(&edge, &["login"; 100]);
+    sell(&edge, &["login"; 1000]);
     let forged = ticket("forger");
     let data = edge.frontend.ports().data;
     let greet = |_| Asker::over(dial_from([127, 0, 9, 1], data), forged.as_bytes(), &[]);
@@ -90,13 +94,20 @@ fn one_address_gets_only_so_many_tickets_checked_and_others_are_still_served() {
 
 #[test]
 fn buyers_behind_one_address_are_still_served_past_its_ration() {
-    let edge = Edge::start();
+    let edge = with_one_worker();
     edge.publish(FILE, 1000);
-    sell(&edge, &[&["other"; 50][..], &["login"]].concat());
+    sell(&edge, &[&["other"; 500][..], &["login"]].concat());
     let buyers = [bearer("login"), bearer("login")];
-    let is_served = |buyer: &&String| edge.get(FILE, &[buyer]).status == 200;
+    let is_served = |buyer: &&String| {
+        let status = edge.get(FILE, &[buyer]).status;
+        if status == 503 {
+            // The ration must also come back a few times.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        status == 200
+    };
     let served = buyers.iter().cycle().take(200).filter(is_served).count();
     let checked = edge.metric("serve_tickets_total{result=\"good\"}");
-    assert!(served > 0);
+    assert!((1..200).contains(&served), "the ration must run out, but {served} were served");
     assert_eq!(served as u64, checked, "tickets were checked and then refused");
 }
