@@ -13,4 +13,6 @@ renaming the file. These were considered, and none was built:
 | Publish only what was seen to be renamed | A single run sees no renames, and most servers keep one name open until they are done |
 | Demand a marker file for each | It is sound, but no server that is not changed for it could publish anything |
 
+Refusing to run without the user's word [was built](../../experiments/stated-completeness/README.md), and not taken. A rerun and `--follow` both report a file that has grown.
+
 **Test.** `a_file_that_is_closed_between_two_writes_is_published_whole` is expected to fail.
