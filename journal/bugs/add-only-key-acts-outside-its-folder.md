@@ -11,7 +11,8 @@ Only the names under `RELEASE/.ridgeline/` were guarded. A rollout needed names 
 
 ## Fix
 
-Such a key adds no name under a release, and another key's release is refused above its names. A channel that points to a single file has no paths.
+Such a key adds no name under a release, and another key's release is refused above its names. A full key for one folder is held to the same,
+except under its own releases. A channel that points to a single file has no paths.
 A rollout's rows ignore published names. A freed secret no longer counts.
 
 ## Test
@@ -21,7 +22,7 @@ A rollout's rows ignore published names. A freed secret no longer counts.
 
 ## Cost
 
-The commit of a release in an add-only key's folder lists all of its names, and holds up the publisher's other commits meanwhile.
+The commit of a release in such a key's folder lists all of its names, and holds up the publisher's other commits meanwhile.
 
 ## What failed, and what is left
 

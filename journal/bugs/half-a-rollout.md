@@ -24,6 +24,7 @@ The marker is no longer published. Players only ever read its name.
 ## Cost
 
 Two new requests. The new command takes no step of a rollout until every replica is upgraded.
+`key undo` and `registry redo` of 0.4.0 cannot put back a share whose marker was never published, and exit 1.
 
 ## What failed, and what is left
 

@@ -19,6 +19,7 @@ The channel and its rollout could be read under two bulletins: the old target, a
 ## Cost
 
 Every update asks a second edge, which takes one more round trip, and waits while that edge is busy.
+With one of two edges frozen, an update with nothing to do took 3.1 s on loopback, where 0.4.0 took 1.1 s (four runs each).
 
 ## What failed, and what is left
 

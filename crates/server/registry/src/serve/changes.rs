@@ -136,9 +136,7 @@ impl Desk {
                 let wanted = names_of(stored);
                 let ledger = self.node.state.ledger();
                 let adds_part = may_intrude(&ledger, key, &wanted);
-                let may_adopt = stored.bindings.iter().any(|binding| {
-                    binding.kind == Kind::Release && add_only::is_open(&ledger, &binding.name)
-                });
+                let may_adopt = add_only::is_open(&ledger, &stored.bindings);
                 let place = match binds_secret || adds_part || may_adopt {
                     true => asker.wait(lines.alone(stored.publisher.clone())).await?,
                     false => asker.wait(lines.beside_others(stored.publisher.clone())).await?,

@@ -40,7 +40,7 @@ impl Desk {
     }
 
     async fn vet_added_files(&self, key: KeyId, stored: &Stored) -> Result<(), Unanswered> {
-        if !self.node.state.ledger().sections.add_only_keys.contains(&key) {
+        if !add_only::is_limited(&self.node.state.ledger(), key) {
             return Ok(());
         }
         for batch in name_batches(&names_of(stored)) {
@@ -58,7 +58,8 @@ impl Desk {
         }
         let publish = PublishId::new(stored.upload, key);
         let names = names_of(stored).into_iter().collect();
-        let commit = Arc::new(Arriving { key, publish, names });
+        let is_open = add_only::is_open(&self.node.state.ledger(), &stored.bindings);
+        let commit = Arc::new(Arriving { key, publish, names, is_open });
         for release in releases {
             let mut next = Some(None);
             while let Some(after) = next {

@@ -1,11 +1,11 @@
-//! Keys that can only add names, such as those of game servers.
+//! Keys that can only add names, such as those of game servers, and the files that limited keys may add.
 
 use std::collections::HashSet;
 
-use ridgeline_proof::{KeyId, Kind, Name};
+use ridgeline_proof::{Binding, KeyId, Kind, Name};
 use ridgeline_registry_client::{Life, Refusal};
 
-use super::{Draft, Failure};
+use super::{Draft, Failure, is_folder_key};
 use crate::state::proposal::Step;
 use crate::state::records::is_part;
 use crate::state::{Ledger, Names};
@@ -33,24 +33,37 @@ impl Draft<'_> {
     }
 }
 
-/// Whether `key` can only add, and `release` lies where it may. A key whose own folder lies under a
+/// Whether `key` can only add names, or is for one folder.
+pub(crate) fn is_limited(ledger: &Ledger, key: KeyId) -> bool {
+    ledger.sections.add_only_keys.contains(&key) || is_folder_key(ledger, Some(key))
+}
+
+/// Whether `key` is limited, and `release` lies where it may add. A key whose own folder lies under a
 /// release was put there on purpose.
 pub(super) fn reaches(ledger: &Ledger, key: KeyId, release: &Name) -> bool {
     let row = ledger.tables.keys.get(&key).filter(|row| !row.is_revoked());
-    let row = row.filter(|_| ledger.sections.add_only_keys.contains(&key));
+    let row = row.filter(|_| is_limited(ledger, key));
     row.and_then(|row| row.grant.peek_unverified().ok()).is_some_and(|grant| {
         grant.publisher == release.publisher()
             && grant.folder.is_none_or(|folder| release.is_under(&folder))
     })
 }
 
-/// Whether such a key could put a name under `release`. No commit may be vetted beside that release's.
-pub(crate) fn is_open(ledger: &Ledger, release: &Name) -> bool {
-    ledger.sections.add_only_keys.iter().any(|key| reaches(ledger, *key, release))
+/// Whether such a key could put a name under a release of this commit. No other may be vetted beside it.
+pub(crate) fn is_open(ledger: &Ledger, commit: &[Binding]) -> bool {
+    let releases = Vec::from_iter(commit.iter().filter(|binding| binding.kind == Kind::Release));
+    match releases[..] {
+        [] => false,
+        [release] => ledger.tables.keys.rows().any(|row| reaches(ledger, row.id, &release.name)),
+        // Going through every key for each would take too long.
+        _ => true,
+    }
 }
 
-/// Refuses such a key a new name under a release, even its own. Over HTTP that would be a file of every
-/// channel that points there. The leader applies this, and [`super::parts`] covers a release's parts.
+/// Refuses such a key a new name under another key's release, and one that can only add also under its own.
+/// Over HTTP that would be a file of every channel that points there.
+///
+/// The leader applies this, and [`super::parts`] covers a release's parts.
 pub(crate) fn vet_files(
     ledger: &Ledger,
     names: &Names,
@@ -75,10 +88,12 @@ pub(crate) fn vet_files(
             {
                 continue;
             }
-            if release.key == key {
+            if release.key != key {
+                return Err(Refusal::AnothersRelease { part: name.clone(), release: folder }.into());
+            }
+            if ledger.sections.add_only_keys.contains(&key) {
                 return Err(Refusal::Conflict(folder).into());
             }
-            return Err(Refusal::AnothersRelease { part: name.clone(), release: folder }.into());
         }
     }
     Ok(())

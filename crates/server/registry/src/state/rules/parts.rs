@@ -64,9 +64,11 @@ pub(crate) struct Arriving {
     pub(crate) publish: PublishId,
     /// All the names of the commit.
     pub(crate) names: HashSet<Name>,
+    /// See [`add_only::is_open`].
+    pub(crate) is_open: bool,
 }
 
-/// Refuses a new `release` above a part that a folder key has left, or any name of an add-only key's,
+/// Refuses a new `release` above a part that a folder key has left, or any name of a limited key's,
 /// unless its own publish has that too. It reads the page past `after`, and returns the name to go on from.
 pub(crate) fn vet_adoptions(
     ledger: &Ledger,
@@ -79,7 +81,7 @@ pub(crate) fn vet_adoptions(
         return Ok(None);
     }
     let mut prefix = format!("{release}/");
-    if !add_only::is_open(ledger, release) {
+    if !commit.is_open {
         prefix += &format!("{STATE_FOLDER}/");
     }
     let mut page = names.list(&prefix, after)?;
