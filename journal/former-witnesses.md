@@ -62,11 +62,14 @@ or that seats an expelled replica. Expulsions in the same file still take effect
 | `r r r -o +o` | 3.1 million | Holds. It failed twice first |
 | `r r r 101r` | 6.5 million | The same |
 | `r r r o -o` | 5.5 million | Holds |
-| 5 and 3 | | Stopped after ten minutes on four threads, with no result |
-| `r r r -o -o -o`, `r r -r +r o`, 5 and 4 | | Not run to their end. Smaller panels found holes, so these should be |
+| `r r r o o o o of 7` | 2.4 million | Holds |
+| `r r r o o o o of 9` | 2.5 million | Holds |
+| `r r r r r o o o`, as the shipped layout has | 9.2 million | Holds |
+| `r r -r +r` | 0.4 million | Holds |
+| `r r r -o -o -o`, `r r -r +r o`, 5 and 4, four origins that grow to nine | | Not run to their end. Smaller panels found holes, so these should be |
 
-`so_do_those_that_need_a_longer_story` takes about five minutes. Two of its weaker rules hide a revocation. The third, in which a resumed replica counts as before, no longer does in `r r r 101r`,
-probably since leases now heed earlier panels. So the model does not show that its rule is needed. It stays as slack.
+`of 9` is the number of all origins. Each guard but one hides a revocation when it alone is left out, which the usual tests show. The rule for a resumed replica does not in `r r r 101r`,
+probably since leases heed earlier panels. It stays as slack, and has a test in `memory.rs`.
 
 ## A stolen witness
 

@@ -20,5 +20,5 @@ Found by a review. The false tables, logs and acknowledgements were known issues
 
 **Cost.** Each seat does the leader's reading again, and signs. There is no further round trip, since the leader confirms its lead meanwhile. `key list` and the like exit 5 without most seats.
 
-**Left.** A look-up's "unknown", the rows that a publish gets with its outlook, and the figures of quotas are still one replica's word. Confirming them would cost every small
+**Left.** The "unknown" of a look-up of over 32 KiB, the rows that a publish gets with its outlook, and the figures of quotas are still one replica's word. Confirming them would cost every small
 publish the seats' work. The replica of a recovery is believed about nodes for its whole era.

@@ -40,8 +40,13 @@ pub async fn check_witnesses(client: &RegistryClient, seating: &Seating) -> Resu
     let ready = ready.iter().filter_map(|witness| seating.witness_place(&witness.key)).collect();
     // One of an earlier version is no witness at all, and so only counts as down.
     let has_earlier_rules = |witness: &&Seat| levels.get(&witness.key) == Some(&SEATS_LEVEL);
+    // A replica that is down may be an old one, and could come to lead.
+    let are_seats_ready =
+        !seating.is_upgraded() || seating.seats.iter().all(|seat| is_ready(&seat));
     ensure!(
-        seating.panel().starts_from(ready) && !absent.iter().any(has_earlier_rules),
+        are_seats_ready
+            && seating.panel().starts_from(ready)
+            && !absent.iter().any(has_earlier_rules),
         "the switch would stop delivery, since these witnesses do not answer or are not upgraded: {}. \
          Start, upgrade or expel them first",
         Vec::from_iter(absent.iter().map(|witness| witness.id.as_str())).join(", ")

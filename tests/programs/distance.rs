@@ -30,6 +30,33 @@ fn everything_works_with_400_ms_and_2_percent_loss_between_any_two_hosts() {
     eventually("the edge knows", || overlay.curl("edge-0", "/studio/second", &[]).0 == 410);
 }
 
+/// It makes about twenty requests one after another, and each takes two round trips.
+#[test]
+#[should_panic(expected = "known issue: a far patch outlasts the checker's patience")]
+fn a_patch_is_published_within_25_s_with_350_ms_between_any_two_hosts() {
+    let world = World::enter(0.0, |_, _| Duration::from_millis(350)).unwrap();
+    let overlay = Overlay::start_with(|plan| {
+        plan.cores = 1;
+        plan.edges = 1;
+        world.lay(plan).unwrap();
+    });
+    std::fs::create_dir(overlay.path("build")).unwrap();
+    let ship = |version: u8| {
+        std::fs::write(overlay.path("build/pack"), [noise(1, 300_000), vec![version]].concat())
+            .unwrap();
+        overlay
+            .line(&format!("publish build /studio/game-{version} --channel /studio/stable"))
+            .succeeds();
+    };
+    ship(1);
+    let began = std::time::Instant::now();
+    ship(2);
+    assert!(
+        began.elapsed().as_secs() < 25,
+        "known issue: a far patch outlasts the checker's patience"
+    );
+}
+
 /// The founder is far from everyone, and region 3 has no replica.
 #[test]
 fn the_leader_moves_to_its_majority_and_players_hear_from_the_nearest_replica() {

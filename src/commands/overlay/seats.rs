@@ -72,7 +72,9 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
         if let Some(in_force) = &in_force {
             operator.note_in_force(in_force)?;
         }
-        if let Some(next) = Quorums::planned(&operator.members()?, in_force.as_deref()).seating {
+        let members = operator.members()?;
+        if let Some(next) = Quorums::planned(&members, in_force.as_deref()).seating {
+            let next = next.counting_origins(&members);
             context.block_on(check_witnesses(&as_operator(operator.config())?, &next))?;
         }
     }

@@ -129,3 +129,77 @@ fn the_check_fails_while_every_edge_is_drained() {
     let refusal = overlay.line("status --check").fails_with(5);
     assert!(refusal.contains("not being served"), "{refusal}");
 }
+
+#[test]
+fn status_says_that_witnesses_which_cannot_store_acknowledge_nothing() {
+    let overlay = start(3);
+    for id in ORIGINS {
+        let file = overlay.node(id).unwrap().data_dir.join("witness/revocations");
+        std::fs::create_dir(file).unwrap();
+    }
+    overlay.line(&format!("key revoke {}", overlay.key)).fails_with(5);
+    let status = overlay.line("status").succeeds();
+    assert_eq!(status["witnesses"]["can_acknowledge"], false);
+    assert_eq!(status["replicas_safe_to_reboot"], json!([]));
+}
+
+#[cfg(feature = "program-tests")]
+#[test]
+#[should_panic(expected = "known issue: full origins stop every change")]
+fn channels_move_while_the_disks_of_the_only_group_are_full() {
+    use std::io::Write;
+
+    use ridgeline_overlay::local::Tweak;
+
+    let mut overlay = start(3);
+    let mut disks = ORIGINS.map(|id| {
+        overlay.wipe(id);
+        let folder = overlay.node(id).unwrap().data_dir.clone();
+        let disk = crate::common::Mount::tmpfs(folder.clone(), 32);
+        overlay.tweak(&Tweak::settings(id, "origin.reserve_mib = 1")).unwrap();
+        overlay.revive(id);
+        (std::fs::File::create(folder.join("filler")).unwrap(), disk)
+    });
+    overlay.line("channel set /studio/before /studio/a").succeeds();
+    // A write that was under way may leave a little room.
+    let do_all_move = (0..5).all(|number| {
+        for (filler, _) in &mut disks {
+            while filler.write_all(&[1; 4096]).is_ok() {}
+        }
+        overlay.line(&format!("channel set /studio/after-{number} /studio/a")).code != 5
+    });
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    assert!(do_all_move, "known issue: full origins stop every change");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_upgrade_of_a_seating_waits_for_every_old_node() {
+    use ridgeline_control::Identity;
+    use ridgeline_overlay::local::Tweak;
+    use ridgeline_proof::{Seating, SignedSeating};
+    use ridgeline_registry_client::RegistryClient;
+
+    let level = |id, switch| Tweak::env(id, "RIDGELINE_LAB", switch);
+    // With such a node it is made without seats.
+    let mut overlay = Overlay::start_with(|plan| {
+        plan.tweaks.extend([level("edge-0", "previous-level"), level("registry-2", "level-3")]);
+    });
+    let root = overlay.config().root_key().unwrap();
+    let members = overlay.operator().members().unwrap();
+    let seating =
+        SignedSeating::sign(&root, Seating::of(None, 3, &members).with_witnesses(&members, None));
+    let client = RegistryClient::new(Identity::operator(root), overlay.config().registries.clone());
+    tokio::runtime::Runtime::new().unwrap().block_on(client.offer_seating(seating)).unwrap();
+
+    for old in ["registry-2", "edge-0"] {
+        let refusal = overlay.line("overlay seat").fails_with(1);
+        assert!(refusal.contains(&format!("not upgraded: {old}.")), "{refusal}");
+        overlay.tweak(&level(old, "")).unwrap();
+        overlay.revive(old);
+    }
+    overlay.line("overlay seat").succeeds();
+    assert!(overlay.config().seating().unwrap().unwrap().is_upgraded());
+    overlay.publish("/studio/a", b"a");
+    overlay.line("retire /studio/a").succeeds();
+}

@@ -14,7 +14,7 @@ use ridgeline_proof::{
 };
 use tokio::time::Instant;
 
-use crate::limits::{NAMES_MAX, PATIENCE, name_batches};
+use crate::limits::{NAMES_MAX, PATIENCE, QUESTION_BYTES, name_batches};
 use crate::reading::tables_in;
 use crate::transport::Transport;
 use crate::{
@@ -149,9 +149,16 @@ impl RegistryClient {
     }
 
     async fn look_up_page(&self, names: &[Name]) -> Result<Option<Vec<NameState>>, Error> {
-        match self.query(Query::LookUp(names.to_vec())).await? {
+        let query = Query::LookUp(names.to_vec());
+        let bytes: usize = names.iter().map(|name| name.as_str().len()).sum();
+        let is_reading = self.confirms_readings() && bytes <= QUESTION_BYTES;
+        let answer = match is_reading {
+            true => self.read_with(query, crate::Backing::Quorum).await?.into(),
+            false => self.query(query).await?,
+        };
+        match answer {
             Answer::Names(states) if (1..=names.len()).contains(&states.len()) => {
-                Ok(self.confirms_states(names, &states).await?.then_some(states))
+                Ok((is_reading || self.confirms_states(names, &states).await?).then_some(states))
             }
             _ => Err(Error::Unexpected),
         }

@@ -112,7 +112,8 @@ impl Query {
             Self::Voters | Self::AwaitedOrigins | Self::StartedOrigins => {
                 Some(Backing::QuorumOrErasReplica)
             }
-            // The names in these are confirmed by a `Question`, which a new publish does not need.
+            // A short look-up is asked as one. Otherwise a `Question` confirms the names that are known,
+            // of which a new publish has none.
             Self::LookUp(_) | Self::Outlook(_) => None,
             // These carry their own proof, or are asked of each replica.
             Self::Seats | Self::PurgeOrder(_) | Self::Confirm(_) | Self::EntriesBeforeSeats => None,
@@ -153,7 +154,11 @@ impl RegistryClient {
         }
     }
 
-    async fn read_with(&self, query: Query, backing: Backing) -> Result<Confirmed, Error> {
+    pub(crate) async fn read_with(
+        &self,
+        query: Query,
+        backing: Backing,
+    ) -> Result<Confirmed, Error> {
         if !self.confirms_readings() {
             return self.ask(&Request::Query(query)).await.map(Confirmed);
         }

@@ -111,9 +111,11 @@ impl Witness {
         let counts = memory.counts() && memory.held().is_some();
         let rule = memory.rule(&seating);
         self.metrics.unlogged_revocations.set(memory.unlogged().count() as i64);
+        let cannot_store = memory.cannot_store;
         drop(memory);
         let contacts = self.contacts.lock();
         let mut helpers = Places::default();
+        let mut storing = Places::default();
         for (place, witness) in seating.witnesses_and_departed().enumerate() {
             let is_heard = contacts.get(&witness.key).is_some_and(|contact| {
                 let has_tables = contact.holdings.is_some_and(|theirs| theirs.tables.is_some());
@@ -124,6 +126,11 @@ impl Witness {
             if if witness.key == self.me.key { counts } else { is_heard } {
                 helpers.insert(place);
             }
+            let report = contacts.get(&witness.key).and_then(|contact| contact.report);
+            let has_stored = report.is_some_and(|(report, _)| report.stored_under.is_some());
+            if if witness.key == self.me.key { !cannot_store } else { has_stored } {
+                storing.insert(place);
+            }
         }
         let heard = helpers.intersection((0..rule.panel.size()).collect());
         let is_named = seating.witness_place(&self.me.key).is_some();
@@ -131,9 +138,9 @@ impl Witness {
         self.metrics.heard.set(heard.count() as i64);
         self.metrics.spare.set(rule.panel.spare(heard).map_or(-1, |spare| spare as i64));
         self.metrics.counts.set(counts.into());
-        let can_acknowledge = rule.acknowledges(helpers);
-        self.metrics.can_acknowledge.set(can_acknowledge.into());
-        self.reaches_too_few.store(!can_acknowledge, Ordering::Relaxed);
+        self.metrics.cannot_store.set(cannot_store.into());
+        self.metrics.can_acknowledge.set(rule.acknowledges(helpers.intersection(storing)).into());
+        self.reaches_too_few.store(!rule.acknowledges(helpers), Ordering::Relaxed);
     }
 
     fn is_named_in(&self, kept: &Kept) -> bool {
@@ -159,9 +166,13 @@ impl Witness {
                 Ok(kept) => {
                     stored_tables = tables_head;
                     self.metrics.saves.inc();
-                    self.update(|memory| memory.stored = kept);
+                    self.update(|memory| {
+                        memory.stored = kept;
+                        memory.cannot_store = false;
+                    });
                 }
                 Err(error) => {
+                    self.memory.lock().cannot_store = true;
                     let kind = error.kind();
                     OUTGOING.warn(format_args!("the witness cannot save its state: {kind}"));
                     sleep(DISK_RETRY_PAUSE).await;

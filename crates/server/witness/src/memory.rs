@@ -61,6 +61,8 @@ pub(crate) struct Memory {
     first_seating: Option<SignedSeating>,
     /// Rows that it was sent did not lead to their head's tables.
     pub wants_all_rows: bool,
+    /// The last write has failed.
+    pub cannot_store: bool,
     stamp: Stamp,
     /// The life in which each recovering witness last asked.
     helped: BTreeMap<PublicKey, Life>,
@@ -82,6 +84,7 @@ impl Memory {
             revocations_digest: Hash::ZERO,
             first_seating: None,
             wants_all_rows: false,
+            cannot_store: false,
             stamp: (life, 0),
             helped: BTreeMap::new(),
             reports: BTreeMap::new(),
@@ -315,10 +318,11 @@ impl Memory {
     }
 
     pub fn report(&self) -> Report {
+        let stored = self.stored.head.as_ref().filter(|_| !(self.cannot_store && self.counts()));
         Report {
             stamp: self.stamp,
             counted_under: self.kept.counted_under.as_ref().map(|seating| seating.rank()),
-            stored_under: self.stored.head.as_ref().map(|head| head.seating().rank()),
+            stored_under: stored.map(|head| head.seating().rank()),
         }
     }
 
@@ -411,6 +415,27 @@ mod tests {
     use ridgeline_proof::testing::{bulletin, certificate, replica, seating, secret};
 
     use super::*;
+
+    #[test]
+    fn one_that_is_named_again_starts_as_if_it_had_forgotten() {
+        let head = |number, replicas: &[usize]| {
+            let bulletin = bulletin(Hash::ZERO, number, &Tables::default());
+            let endorsements =
+                certificate(&bulletin, &seating(0, number, replicas), []).endorsements;
+            Arc::new(Head { bulletin, endorsements })
+        };
+        let first = head(1, &[0, 1, 2]);
+        let kept = Kept {
+            counted_under: Some(first.seating().clone()),
+            head: Some(first),
+            ..Kept::default()
+        };
+        let mut memory = Memory::new(replica(2).key, Life::default(), kept, None);
+        memory.take(head(2, &[0, 1]), None);
+        assert!(memory.recovering().is_none());
+        memory.take(head(3, &[0, 1, 2]), None);
+        assert!(memory.recovering().is_some());
+    }
 
     #[test]
     fn only_a_seat_is_believed_that_a_state_is_acknowledged() {

@@ -85,7 +85,7 @@ pub(crate) struct Report {
     pub stamp: Stamp,
     /// The latest seating under which it has counted, if it has forgotten nothing since.
     pub counted_under: Option<Rank>,
-    /// The seating of the state on its disk.
+    /// The seating of the state on its disk. `None` too if it counts, but its disk takes no more.
     pub stored_under: Option<Rank>,
 }
 

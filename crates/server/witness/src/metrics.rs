@@ -13,6 +13,8 @@ metrics! {
         spare: Gauge,
         /// 1 while its own word counts.
         counts: Gauge,
+        /// 1 while its disk refuses its state. It then helps with leases, but not with changes.
+        cannot_store: Gauge,
         /// 1 while it hears enough witnesses for a change to be acknowledged.
         can_acknowledge: Gauge,
         /// Revocations that it holds, of keys that are valid in the registry's latest state.

@@ -124,7 +124,12 @@ pub fn pace(
             let is_replaced = !steps.iter().any(is_added) && elsewhere.any(is_whole);
             return (!is_replaced).then(|| format!("another {role} must be serving first"));
         }
-        staying.find(|peer| !is_whole(peer)).map(|peer| format!("{} must be healthy", peer.id))
+        staying.find(|peer| !is_whole(peer)).map(|peer| match (peer.role, condition(peer)) {
+            (Role::Registry, Condition::Answering) => {
+                format!("{} must have its vote, for which every origin must run", peer.id)
+            }
+            _ => format!("{} must be healthy", peer.id),
+        })
     };
     steps.iter().map(|step| (step.clone(), obstacle(step))).collect()
 }

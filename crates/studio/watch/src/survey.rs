@@ -142,9 +142,11 @@ impl Reading {
         Some((metrics.get("registry_votes")? > 0.0, metrics.get("registry_voters")? as usize))
     }
 
-    /// Whether it says that its word counts towards a lease.
+    /// Whether it says that its word counts towards a lease, and that it can store a change.
     pub fn counts_as_witness(&self) -> bool {
-        self.metrics.as_ref().is_some_and(|metrics| metrics.sum("witness_counts") > 0.0)
+        self.metrics.as_ref().is_some_and(|metrics| {
+            metrics.sum("witness_counts") > 0.0 && metrics.sum("witness_cannot_store") == 0.0
+        })
     }
 
     /// The level of an origin's or a relay's control links, if its metrics were read. Versions before 0.5 give zero.

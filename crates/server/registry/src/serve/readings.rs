@@ -48,7 +48,6 @@ impl Desk {
         query: Query,
     ) -> Result<Bytes, Unanswered> {
         self.checker(asker, ledger).query(&query)?;
-        query.backing().ok_or(Refusal::Malformed)?;
         let mut reading = Reading { nonce, query, end: End::Whole };
         let mut must_wait = false;
         let (reply, finding) = if matches!(reading.query, Query::Tables) {

@@ -27,7 +27,7 @@ enum Variant {
     IgnoreFormerPanels,
     /// All the present witnesses together can always acknowledge.
     AllSuffice,
-    /// As `PresentLease`, and one that has heard all the present witnesses counts, whoever has left.
+    /// One that has heard all the present witnesses counts, whoever has left.
     CountWithoutTheDeparted,
     /// One that is named again counts as if it had never left.
     ReturnUnchanged,
@@ -35,7 +35,7 @@ enum Variant {
     PresentLease,
     /// A seating is settled whichever revocations its witnesses have.
     SettleUnlevel,
-    /// As `PresentLease`, and a witness of a new seating counts without asking anyone.
+    /// A witness of a new seating counts without asking anyone.
     NoHandOver,
 }
 
@@ -199,6 +199,9 @@ enum Step {
 enum Copying {
     CallByCall,
     AtOnce,
+    /// The same, but only if it then counts. Nothing merely reboots, and the revocation is sent under the
+    /// first seating. That leaves out stories, so it can only show that a rule is too weak.
+    Briefly,
 }
 
 struct Witnesses {
@@ -372,7 +375,7 @@ impl Model for Witnesses {
                     (1..1 << world.witnesses.len()).filter(|set| set & twins & !(set << 1) == 0);
                 match self.copying {
                     Copying::CallByCall => steps.push(Step::BeginCopying(at)),
-                    Copying::AtOnce => {
+                    Copying::AtOnce | Copying::Briefly => {
                         steps.extend(
                             sets.filter(|set| set >> at & 1 == 1)
                                 .map(|set| Step::CopyAtOnce(at, set)),
@@ -388,6 +391,9 @@ impl Model for Witnesses {
     fn next_state(&self, world: &World, step: Step) -> Option<World> {
         let mut world = world.clone();
         match step {
+            Step::BeginPoll(1..) | Step::Reboot(_) if self.copying == Copying::Briefly => {
+                return None;
+            }
             Step::BeginPoll(seating) => world.set_poll(Some(seating)),
             Step::Answer(at) => self.answer(&mut world, at)?,
             Step::Reboot(at) => self.reboot(&mut world, at),
@@ -426,6 +432,9 @@ impl Model for Witnesses {
                     self.copy(&mut world, from);
                 }
                 self.review(&mut world);
+                if self.copying == Copying::Briefly && world.witnesses[at].is_copying {
+                    return None;
+                }
                 world.end_copying();
             }
             Step::CopyFrom(from) => {
@@ -442,14 +451,8 @@ impl Model for Witnesses {
             let hides_it = |seating| {
                 let lacking =
                     world.places(seating, |one| one.counts_under(seating) && !one.has_revocation);
-                let settled = if matches!(
-                    model.variant,
-                    Variant::PresentLease | Variant::CountWithoutTheDeparted | Variant::NoHandOver
-                ) {
-                    seating
-                } else {
-                    world.settled
-                };
+                let settled =
+                    if model.variant == Variant::PresentLease { seating } else { world.settled };
                 world.rule(seating, settled).gives_lease(lacking)
             };
             !world.is_acknowledged || !(0..model.seatings).any(hides_it)
@@ -541,34 +544,31 @@ fn each_weaker_rule_lets_one_be_hidden() {
         (Variant::TwoUnheard, "r r r o o o"),
         (Variant::IgnoreFormerPanels, "r r r -o"),
         (Variant::AllSuffice, "r r -r -o"),
+        (Variant::CountWithoutTheDeparted, "r r -r -o"),
+        (Variant::NoHandOver, "r r +r"),
     ] {
-        assert_hidden(variant, panel);
-    }
-    // In panels this small, a lease that heeds the earlier panel makes up for these, and they for it.
-    for (variant, panel) in
-        [(Variant::CountWithoutTheDeparted, "r -r -r"), (Variant::NoHandOver, "r r r +o")]
-    {
-        assert!(!is_hidden(Variant::PresentLease, panel), "{panel}");
-        assert_hidden(variant, panel);
+        assert!(is_hidden(variant, panel, Copying::AtOnce), "{variant:?}");
     }
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn so_do_those_that_need_a_longer_story() {
-    assert_hidden(Variant::PresentLease, "r r r -o +o");
-    assert_hidden(Variant::SettleUnlevel, "r r r -o +o");
-    // A lease that heeds the earlier panels makes up for this one.
-    assert!(!is_hidden(Variant::ReturnUnchanged, "r r r 101r"));
+    for variant in [Variant::PresentLease, Variant::SettleUnlevel] {
+        assert!(is_hidden(variant, "r r r -o +o", Copying::Briefly), "{variant:?}");
+    }
 }
 
-fn assert_hidden(variant: Variant, panel: &str) {
-    assert!(is_hidden(variant, panel), "{variant:?}");
+/// A lease that heeds the earlier panels makes up for this guard, so `memory.rs` has its own test of it.
+#[test]
+#[ignore = "takes minutes"]
+fn a_witness_that_returns_unchanged_hides_nothing() {
+    assert!(!is_hidden(Variant::ReturnUnchanged, "r r r 101r", Copying::AtOnce));
 }
 
-fn is_hidden(variant: Variant, panel: &str) -> bool {
-    let checker = Witnesses::new(panel, variant, Copying::AtOnce).checker().threads(THREADS);
+fn is_hidden(variant: Variant, panel: &str, copying: Copying) -> bool {
+    let checker = Witnesses::new(panel, variant, copying).checker().threads(THREADS);
     let checked = checker.finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{variant:?}: {} states", checked.unique_state_count());
     checked.discovery(SAFE).is_some()
 }
 

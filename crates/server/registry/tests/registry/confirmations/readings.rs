@@ -64,6 +64,7 @@ fn falsify(answer: &mut Answer) {
         Answer::Members(page) => page.names.clear(),
         Answer::Placements(page) => page.names.clear(),
         Answer::Records(records) => records.fill(None),
+        Answer::Names(states) => states.fill(ridgeline_registry_client::NameState::Unknown),
         Answer::Runs(runs) => runs.clear(),
         Answer::Expiries(expiries) => expiries.clear(),
         Answer::Voters(voters) => voters.clear(),
@@ -90,7 +91,7 @@ async fn no_false_answer_of_one_replica_is_believed() {
     let year = Duration::from_secs(365 * 24 * 60 * 60);
     group.operator().move_channel(channel.clone(), file.clone()).await.unwrap();
     group.operator().set_expiry(game.clone(), Some(year)).await.unwrap();
-    let ask_all = async |client: RegistryClient| -> [_; 12] {
+    let ask_all = async |client: RegistryClient| -> [_; 13] {
         let outcomes = tokio::join!(
             async { client.tables().await.map(drop) },
             client.channel_log(folder(), |_, _| {}),
@@ -105,13 +106,15 @@ async fn no_false_answer_of_one_replica_is_believed() {
             async { client.older_than(year).await.map(drop) },
             async { client.see_channel(channel).await.map(drop) },
         );
-        outcomes.into()
+        let mut outcomes = Vec::from(<[_; 12]>::from(outcomes));
+        outcomes.push(client.look_up(std::slice::from_ref(file)).await.map(drop));
+        outcomes.try_into().unwrap()
     };
     for outcome in ask_all(group.operator().with_seating(upgrade(&group).await)).await {
         outcome.unwrap();
     }
     let outcomes = ask_all(client_of_a_thief(&group, falsify).await).await;
-    assert_eq!(outcomes.map(is_unconfirmed), [true; 12]);
+    assert_eq!(outcomes.map(is_unconfirmed), [true; 13]);
 }
 
 #[tokio::test]
@@ -148,18 +151,13 @@ async fn the_seats_agree_on_every_page_of_a_folder_that_keeps_changing() {
     assert_eq!(old, 5000);
 }
 
-/// A new publish has only such names, so confirming them would cost each one a round trip.
+/// A new publish has only such names, and the leader would have to pass them all on.
 #[tokio::test]
 #[should_panic(expected = "known issue: one replica can deny a name")]
-async fn nor_is_the_denial_of_a_name_that_is_looked_up() {
+async fn nor_is_the_denial_of_a_name_in_a_long_look_up() {
     let group = Group::start(3).await;
-    let names = [group.publish("/studio/a").await.name];
-    let deny = |answer: &mut Answer| {
-        if let Answer::Names(states) = answer {
-            states.fill(ridgeline_registry_client::NameState::Unknown);
-        }
-    };
-    let states = client_of_a_thief(&group, deny).await.look_up(&names).await;
+    let names = vec![group.publish("/studio/a").await.name; 4000];
+    let states = client_of_a_thief(&group, falsify).await.look_up(&names).await;
     assert!(is_unconfirmed(states), "known issue: one replica can deny a name");
 }
 
