@@ -9,6 +9,9 @@ Found by a tester of quorums.
 **Fix.** `retire`, its undo, `expire` and `publish --revive` first log a *fence* around their name, and only then read. Every replica refuses an order about those
 names that was signed before the fence. An author that still waits has the seats confirm that refusal, and signs again. A deletion of channels is refused in the same way if their logs have grown.
 
+A tester of this fix found that channels need fences too, since a `channel set` that changes nothing logs nothing. Theirs are kept apart, so a retire holds up no live stream.
+Joining a key's fences from the fifth on also failed unrelated publishes of 0.4, so young ones now stay apart.
+
 Dropping a request when its link closes was not enough. The close may never arrive, and the entry may be in a log already.
 
 **Tests.** `fences.rs` of the registry.

@@ -17,6 +17,9 @@ witnesses count again without the last holder. The loss of one group stopped eve
 The model then found a fourth. After origins are added, a witness that missed that, and those that lose their disks, could count again under the earlier, laxer seating.
 So the first change after such growth waits until too few are unaware for that.
 
+A tester of this fix added an origin while a replica was down, and `overlay` now refuses that if changes would wait. Expelling one of four dead origins also ended the seats' lease,
+since eight were left. So the number now falls from four only at an `overlay sync` that finds every witness running.
+
 A group gets at most two witnesses, and `overlay sync` moves places to a new group.
 
 Shipped launchers decode seatings, so the number travels as a former panel with no seats. Its presence is also the operator's word that every node is upgraded.

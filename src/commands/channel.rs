@@ -89,7 +89,7 @@ async fn set(
 ) -> Result<Report> {
     let config = context.config()?;
     let (client, _) = registry::connect_for(config, &channel).await?;
-    client.check_may_change().map_err(failed)?;
+    client.fence_channel(&channel).await.map_err(failed)?;
     if !allow_kind_change {
         deltas.check_form(config, &client, &channel, &release).await?;
     }

@@ -210,6 +210,9 @@ fn add(node: NewNode, context: &Context) -> Result<Report> {
     let _turn = operator.take_turn()?;
     seats::note_in_force(&operator, context);
     let spec = NodeSpec { id, role, region, host, outgoing, port, ports, group, https, admin_host };
+    if let Some(hazard) = witnesses::hazard_of_adding(&spec, &operator.members()?, context)? {
+        return Err(anyhow!("nothing was changed: with {}, {hazard}", spec.id));
+    }
     let data = data.or(operator.data_root()?).unwrap_or_else(|| DATA_ROOT.into());
     report_issued(&operator, &operator.add(&spec, &data)?, context)
 }

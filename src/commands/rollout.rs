@@ -91,7 +91,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, channel).await?;
         if !matches!(args.action, Action::Show { .. }) {
-            client.check_may_change().map_err(registry::failed)?;
+            client.fence_channel(channel).await.map_err(registry::failed)?;
         }
         let rollout = Rollout::of(&client, channel)
             .map_err(failed)?

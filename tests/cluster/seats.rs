@@ -235,7 +235,6 @@ fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
 
 #[cfg(feature = "planted-bugs")]
 #[test]
-#[should_panic(expected = "known issue: status does not mention the missing seats")]
 fn status_shows_an_upgraded_overlay_that_still_lacks_seats() {
     let level = |switch| ridgeline_overlay::local::Tweak::env("edge-0", "RIDGELINE_LAB", switch);
     let mut overlay = Overlay::start_with(|plan| plan.tweaks.push(level("previous-level")));
@@ -244,7 +243,7 @@ fn status_shows_an_upgraded_overlay_that_still_lacks_seats() {
     assert_eq!(seats_in(&overlay, "cluster/seats.toml"), None);
     let status = overlay.command().arg("status").output().unwrap();
     let is_told = String::from_utf8_lossy(&status.stdout).contains("overlay seat");
-    assert!(is_told, "known issue: status does not mention the missing seats");
+    assert!(is_told, "status does not mention the missing seats");
 }
 
 /// Its expulsion names a key that nobody has, and its successor needs its vote.

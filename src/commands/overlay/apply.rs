@@ -53,6 +53,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     for (step, mut obstacle) in plan {
         if let (Step::Expel(node), None) = (&step, &obstacle) {
             obstacle = witnesses::hazard(Departure::Expel, node, &after, context)?;
+        } else if let (Step::Add(node), None) = (&step, &obstacle) {
+            obstacle = witnesses::hazard_of_adding(node, &after, context)?;
         }
         match obstacle {
             None => {

@@ -1,7 +1,7 @@
 //! Looks at the witnesses before a command takes one away, or moves their places.
 
 use anyhow::Result;
-use ridgeline_overlay::{Departure, Operator};
+use ridgeline_overlay::{Departure, NodeSpec, Operator, Quorums, Service};
 use ridgeline_proof::{Label, Member, Role};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Reading, in_parallel};
@@ -22,6 +22,23 @@ pub fn hazard(
     };
     let running = running(members, context)?;
     Ok(departure.hazard_to_witnesses(node, members, &seating, |id| running.contains(id)))
+}
+
+/// The same for a new node.
+pub fn hazard_of_adding(
+    node: &NodeSpec,
+    members: &[Member],
+    context: &Context,
+) -> Result<Option<String>> {
+    let Some(seating) = context.config()?.seating()? else { return Ok(None) };
+    if Quorums::hazard_of_adding(node, members, &seating, |_| false).is_none() {
+        return Ok(None);
+    }
+    let running = running(members, context)?;
+    let is_up = |id: &Label| running.contains(id);
+    let do_changes_work =
+        Quorums::planned(members, Some(&seating)).service(is_up) == Service::Changes;
+    Ok(Quorums::hazard_of_adding(node, members, &seating, is_up).filter(|_| do_changes_work))
 }
 
 /// Gives some places of a group that has too many witnesses to other groups, if all concerned run.

@@ -30,6 +30,10 @@ fn delivery_outlasts_the_crash_of_the_four_witnessing_origins_of_nine() {
     // Every earlier lease ends meanwhile.
     thread::sleep(REVOCATION_WINDOW + Duration::from_secs(1));
     assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+
+    overlay.line("overlay expel origin-0 --force").succeeds();
+    thread::sleep(REVOCATION_WINDOW + Duration::from_secs(1));
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
 }
 
 #[test]
@@ -183,7 +187,7 @@ fn the_upgrade_of_a_seating_waits_for_every_old_node() {
     let level = |id, switch| Tweak::env(id, "RIDGELINE_LAB", switch);
     // With such a node it is made without seats.
     let mut overlay = Overlay::start_with(|plan| {
-        plan.tweaks.extend([level("edge-0", "previous-level"), level("registry-2", "level-3")]);
+        plan.tweaks.extend([level("edge-0", "previous-level"), level("origin-2", "level-3")]);
     });
     let root = overlay.config().root_key().unwrap();
     let members = overlay.operator().members().unwrap();
@@ -192,7 +196,7 @@ fn the_upgrade_of_a_seating_waits_for_every_old_node() {
     let client = RegistryClient::new(Identity::operator(root), overlay.config().registries.clone());
     tokio::runtime::Runtime::new().unwrap().block_on(client.offer_seating(seating)).unwrap();
 
-    for old in ["registry-2", "edge-0"] {
+    for old in ["origin-2", "edge-0"] {
         let refusal = overlay.line("overlay seat").fails_with(1);
         assert!(refusal.contains(&format!("not upgraded: {old}.")), "{refusal}");
         overlay.tweak(&level(old, "")).unwrap();
@@ -202,4 +206,16 @@ fn the_upgrade_of_a_seating_waits_for_every_old_node() {
     assert!(overlay.config().seating().unwrap().unwrap().is_upgraded());
     overlay.publish("/studio/a", b"a");
     overlay.line("retire /studio/a").succeeds();
+}
+
+#[test]
+fn a_ninth_origin_is_not_added_while_a_replica_is_down() {
+    let mut overlay = start(8);
+    overlay.kill("registry-2").unwrap();
+    let place =
+        format!("--region region-0 --host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+    let refusal =
+        overlay.line(&format!("overlay add origin-8 --role origin {place}")).fails_with(1);
+    assert!(refusal.contains("first: registry-2"), "{refusal}");
+    overlay.line("channel set /studio/stable /studio/a").succeeds();
 }

@@ -218,6 +218,18 @@ impl Seating {
         self
     }
 
+    /// Goes on allowing for the loss of every witnessing origin, if the `last` seating did. Delivery may
+    /// rest on the seats alone by now, and must not stop because a dead origin is expelled.
+    pub fn bearing_as_much_as(mut self, last: Option<&Self>) -> Self {
+        let all = Some(WITNESS_ORIGINS_MAX);
+        if last.is_some_and(|last| last.losable_origins == all)
+            && self.origins.len() == WITNESS_ORIGINS_MAX
+        {
+            self.losable_origins = all;
+        }
+        self
+    }
+
     /// The same witnesses, but that a group which has too many of them gives up places to other groups.
     pub fn spread_over_groups(mut self, members: &[Member]) -> Self {
         let group = |origin: &WitnessOrigin| {

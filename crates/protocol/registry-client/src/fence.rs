@@ -9,7 +9,22 @@ use tokio::time::Instant;
 
 use crate::{Change, ChangeId, Error, Query, Refusal, RegistryClient};
 
+/// A fence around a channel's name with this ending is about the channel, and not about published names.
+pub const CHANNEL_FENCE_ENDING: &str = "/.ridgeline/moves";
+
 impl RegistryClient {
+    /// Like [`RegistryClient::fence`], for the moves and deletions of a channel and the steps of its rollout.
+    pub async fn fence_channel(&self, channel: &Name) -> Result<(), Error> {
+        match format!("{channel}{CHANNEL_FENCE_ENDING}").parse() {
+            Ok(name) => self.fence(&name).await,
+            // Its name is too long for that. Orders about it also fail once its log has grown.
+            Err(_) => match self.keep_channel(channel.clone()).await {
+                Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+                outcome => outcome,
+            },
+        }
+    }
+
     /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
     /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
     pub async fn fence(&self, name: &Name) -> Result<(), Error> {
@@ -17,6 +32,8 @@ impl RegistryClient {
         *self.last_moment.lock() = None;
         match outcome {
             Err(Error::Refused(Refusal::NotUpgraded)) if !self.confirms_readings() => Ok(()),
+            // Such a key takes nothing back.
+            Err(Error::Refused(Refusal::AddOnly(_))) => Ok(()),
             outcome => outcome,
         }
     }

@@ -33,6 +33,7 @@ pub use channels::Sighting;
 pub use client::RegistryClient;
 pub use confirmation::{Confirmation, Finding, Question};
 pub use facts::{Committed, Event, Fact, Topic};
+pub use fence::CHANNEL_FENCE_ENDING;
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,

@@ -1,6 +1,8 @@
 //! The one rule for what an overlay can do while some of its replicas and origins are down.
 
-use ridgeline_proof::{Label, Member, Places, Seating};
+use ridgeline_proof::{Label, Member, Places, Seat, Seating};
+
+use crate::NodeSpec;
 
 /// What the registry and the witnesses can do. Each is more than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,7 +40,7 @@ impl Quorums {
     pub fn planned(members: &[Member], last: Option<&Seating>) -> Self {
         let mut seating = Seating::of(None, 0, members).with_witnesses(members, last);
         if last.is_none_or(Seating::is_upgraded) {
-            seating = seating.counting_origins(members);
+            seating = seating.counting_origins(members).bearing_as_much_as(last);
         }
         let voters = seating.seats.iter().map(|seat| seat.id.clone()).collect();
         Self { seating: Some(seating), voters }
@@ -62,6 +64,27 @@ impl Quorums {
         }
     }
 
+    /// Says so if adding `node` would stop changes until some witnesses of the `present` seating are back.
+    pub fn hazard_of_adding(
+        node: &NodeSpec,
+        members: &[Member],
+        present: &Seating,
+        is_up: impl Fn(&Label) -> bool,
+    ) -> Option<String> {
+        let grown = Self::planned(&[members, &[node.without_key()]].concat(), Some(present));
+        let next = grown.seating?.succeeding(present, present.rank(), &[]);
+        let is_down = |(_, seat): &(usize, &Seat)| seat.id != node.id && !is_up(&seat.id);
+        let down = Vec::from_iter(next.witnesses_and_departed().enumerate().filter(is_down));
+        let unaware = down.iter().map(|(place, _)| *place).collect();
+        if !next.former.iter().any(|former| former.can_be_revived_by(unaware, next.panel())) {
+            return None;
+        }
+        let ids = Vec::from_iter(down.iter().map(|(_, seat)| seat.id.as_str())).join(", ");
+        Some(format!(
+            "all changes would stop until these witnesses hear of it, so start or expel them first: {ids}"
+        ))
+    }
+
     /// Whether most voters are up.
     pub fn has_majority(&self, is_up: impl Fn(&Label) -> bool) -> bool {
         2 * self.voters.iter().filter(|voter| is_up(voter)).count() > self.voters.len()
@@ -76,7 +99,7 @@ impl Quorums {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{NodeSpec, weak_points};
+    use crate::weak_points;
 
     /// Three replicas, and groups of these sizes. Each kind is dealt out over three regions.
     fn layout(groups: &[usize]) -> Vec<Member> {

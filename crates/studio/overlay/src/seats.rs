@@ -231,7 +231,9 @@ impl Operator {
         seating.signed_changes =
             signed_changes || last.as_ref().is_some_and(|last| last.signed_changes);
         if is_upgraded || last.as_ref().is_some_and(|last| last.is_upgraded()) {
-            seating = self.count_origins(seating, &members);
+            seating = self
+                .count_origins(seating, &members)
+                .bearing_as_much_as(origins_of.or(last.as_deref()));
         }
         if let Some(last) = &last {
             seating.departed = last.departed.clone();

@@ -37,11 +37,16 @@ impl Operator {
     }
 
     /// The latest seating with its witnesses [spread over the groups](Seating::spread_over_groups), if
-    /// that differs. Only origins that have run are chosen.
+    /// that differs. Only origins that have run are chosen, and all are counted anew.
     pub fn spread_seating(&self) -> Result<Option<Seating>> {
         let Some(latest) = self.seating()? else { return Ok(None) };
         let spread = Seating::clone(&latest)
             .spread_over_groups(&self.proven(&self.members()?, Some(&latest)));
+        let spread = if latest.is_upgraded() {
+            self.count_origins(spread, &self.members()?)
+        } else {
+            spread
+        };
         let may_sign = self.missed_replica()?.is_none();
         Ok(Some(spread).filter(|spread| may_sign && *spread != *latest))
     }

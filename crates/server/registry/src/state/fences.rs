@@ -4,12 +4,18 @@
 use std::sync::Arc;
 
 use ridgeline_proof::{KeyId, Name};
-use ridgeline_registry_client::{Change, Moment, Order, Refusal};
+use ridgeline_registry_client::{CHANNEL_FENCE_ENDING, Change, Moment, Order, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::rules::Failure;
 use super::{Ledger, Names};
 use crate::limits::{FENCES_PER_KEY_MAX, RECENT_CHANGES_MAX};
+
+/// A fence is young for so many entries, in which a slow author may still wait for an order from before it.
+const YOUNG_ENTRIES: u64 = 1024;
+
+/// A key's young fences are joined only past this many, since a wider one holds up changes of other names.
+const YOUNG_FENCES_PER_KEY_MAX: usize = 256;
 
 /// Voids the orders about names within `path` that were signed from `moment` or earlier.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +23,8 @@ pub(super) struct Fence {
     /// Who put it up. `None` for the root key.
     key: Option<KeyId>,
     path: String,
+    /// Whether it is about channels, and not published names.
+    is_for_channels: bool,
     moment: Moment,
 }
 
@@ -29,11 +37,21 @@ impl Ledger {
             fence.moment.era == moment.era
                 && moment.sequence < fence.moment.sequence + RECENT_CHANGES_MAX as u64
         });
-        fences.push(Fence { key, path: name.to_string(), moment });
-        let own = Vec::from_iter((0..fences.len()).filter(|at| fences[*at].key == key));
-        if own.len() > FENCES_PER_KEY_MAX {
-            fences[own[1]].path = common_path(&fences[own[0]].path, &fences[own[1]].path);
-            fences.remove(own[0]);
+        let channel = name.as_str().strip_suffix(CHANNEL_FENCE_ENDING);
+        let is_for_channels = channel.is_some();
+        let path = channel.unwrap_or(name.as_str()).to_owned();
+        let is_own = |fence: &Fence| fence.key == key && fence.is_for_channels == is_for_channels;
+        fences.retain(|fence| !is_own(fence) || fence.path != path);
+        fences.push(Fence { key, path, is_for_channels, moment });
+        loop {
+            let own = Vec::from_iter((0..fences.len()).filter(|at| is_own(&fences[*at])));
+            let [oldest, next, ..] = own[..] else { return };
+            let is_young = moment.sequence < fences[next].moment.sequence + YOUNG_ENTRIES;
+            if own.len() <= if is_young { YOUNG_FENCES_PER_KEY_MAX } else { FENCES_PER_KEY_MAX } {
+                return;
+            }
+            fences[next].path = common_path(&fences[oldest].path, &fences[next].path);
+            fences.remove(oldest);
         }
     }
 
@@ -41,8 +59,12 @@ impl Ledger {
         let Order { from, change, .. } = order;
         let is_later =
             |fence: &&Fence| fence.moment.era == from.era && fence.moment.sequence >= from.sequence;
-        let later = Vec::from_iter(self.sections.fences.iter().filter(is_later));
-        let is_fenced = |name: &Name| later.iter().any(|fence| name.is_within(&fence.path));
+        let later = self.sections.fences.iter().filter(is_later);
+        let (of_channels, of_names): (Vec<_>, Vec<_>) =
+            later.partition(|fence| fence.is_for_channels);
+        let is_fenced = |name: &Name| of_names.iter().any(|fence| name.is_within(&fence.path));
+        let is_fenced_channel =
+            |name: &Name| of_channels.iter().any(|fence| name.is_within(&fence.path));
         let is_overtaken = match change {
             Change::Retire(wanted)
             | Change::Restore(wanted)
@@ -52,9 +74,15 @@ impl Ledger {
                 commit.bindings.iter().any(|binding| is_fenced(&binding.name))
             }
             Change::SetExpiry(folder, _) => is_fenced(folder),
-            // A channel needs no fence, since even a command that leaves it in place adds to its log.
+            Change::MoveChannel { channel, .. } | Change::RepurposeChannel { channel, .. } => {
+                is_fenced_channel(channel)
+            }
+            Change::MoveChannelFrom(wanted) => is_fenced_channel(&wanted.channel),
+            Change::SetChannelState(wanted) => is_fenced_channel(&wanted.channel),
+            Change::DeleteChannelsIf(deletion) => deletion.channels.iter().any(is_fenced_channel),
+            // Unlike a move, it does not say what it saw. So any later entry in the log overtakes it.
             Change::DeleteChannels(channels) if self.level() >= 3 => {
-                let mut is_touched = false;
+                let mut is_touched = channels.iter().any(is_fenced_channel);
                 for channel in channels {
                     let last = names.last_moves(channel, 1)?.pop();
                     is_touched |= last.is_some_and(|(position, _)| position >= from.catalogue_size);

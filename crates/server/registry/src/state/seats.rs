@@ -32,7 +32,9 @@ impl Ledger {
             return Ok(());
         }
         let outranks = |latest: &&SignedSeating| {
-            !seating.is_later_than(Some(latest)) || latest.signed_changes && !seating.signed_changes
+            !seating.is_later_than(Some(latest))
+                || latest.signed_changes && !seating.signed_changes
+                || self.level() >= 3 && latest.is_upgraded() && !seating.is_upgraded()
         };
         if let Some(latest) = latest.filter(outranks) {
             return Err(Refusal::OldSeating(latest.number));

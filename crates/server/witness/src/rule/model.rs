@@ -535,8 +535,6 @@ fn nor_in_a_larger_panel() {
 #[test]
 fn each_weaker_rule_lets_one_be_hidden() {
     for (variant, panel) in [
-        (Variant::OwnMinority, "r r r o o o o of 7"),
-        (Variant::OwnMinority, "r r r o o o o of 9"),
         (Variant::IgnoreGrowth, "r r r o of 1 then 3"),
         (Variant::FewerHolders, "r r r o o o"),
         (Variant::TrustTheDisk, "r r r o o o"),
@@ -544,7 +542,6 @@ fn each_weaker_rule_lets_one_be_hidden() {
         (Variant::TwoUnheard, "r r r o o o"),
         (Variant::IgnoreFormerPanels, "r r r -o"),
         (Variant::AllSuffice, "r r -r -o"),
-        (Variant::CountWithoutTheDeparted, "r r -r -o"),
         (Variant::NoHandOver, "r r +r"),
     ] {
         assert!(is_hidden(variant, panel, Copying::AtOnce), "{variant:?}");
@@ -553,8 +550,14 @@ fn each_weaker_rule_lets_one_be_hidden() {
 
 #[test]
 fn so_do_those_that_need_a_longer_story() {
-    for variant in [Variant::PresentLease, Variant::SettleUnlevel] {
-        assert!(is_hidden(variant, "r r r -o +o", Copying::Briefly), "{variant:?}");
+    for (variant, panel) in [
+        (Variant::OwnMinority, "r r r o o o o of 7"),
+        (Variant::OwnMinority, "r r r o o o o of 9"),
+        (Variant::CountWithoutTheDeparted, "r r r -r -r"),
+        (Variant::PresentLease, "r r r -o +o"),
+        (Variant::SettleUnlevel, "r r r -o +o"),
+    ] {
+        assert!(is_hidden(variant, panel, Copying::Briefly), "{variant:?}");
     }
 }
 

@@ -24,7 +24,7 @@ async fn is_void(group: &Group, late: &Request) -> bool {
 
 #[tokio::test]
 async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
-    let group = &Group::start(3).await;
+    let group = &Group::start(1).await;
     let client = group.publisher(&group.key);
     let kept = group.publish("/studio/replays/kept").await.name;
     let ended = group.publish("/studio/replays/ended").await.name;
@@ -45,10 +45,13 @@ async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
     let unrelated = sign(group, Change::Retire(vec![beside])).await;
 
     group.operator().fence(&name("/studio/replays")).await.unwrap();
-    assert!(!is_void(group, &unrelated).await);
-    // Later fences may widen it, but never push it out.
-    for number in 0..10 {
-        group.operator().fence(&name(&format!("/studio/other-{number}"))).await.unwrap();
+    // Many later fences widen it, but never push it out.
+    let operator = group.operator();
+    for number in 0..300 {
+        if number == 100 {
+            assert!(!is_void(group, &unrelated).await);
+        }
+        operator.fence(&name(&format!("/studio/other-{number}"))).await.unwrap();
     }
     for (at, late) in cancelled.iter().enumerate() {
         assert!(is_void(group, late).await, "order {at} has landed");
@@ -76,4 +79,17 @@ async fn an_author_that_still_waits_signs_its_order_again() {
     client.retire(&names[1..]).await.unwrap();
     assert!(matches!(client.look_up(&names).await.unwrap()[1], NameState::Retired(_)));
     assert_eq!(refusal(client.fence(&name("/rival/a")).await), Refusal::Forbidden);
+}
+
+#[tokio::test]
+async fn a_channels_fence_voids_its_moves_and_a_folders_does_not() {
+    let group = &Group::start(1).await;
+    let release = group.publish("/studio/a").await.name;
+    let moved = |channel| Change::MoveChannel { channel: name(channel), release: release.clone() };
+    let cancelled = sign(group, moved("/studio/live/one")).await;
+    let unrelated = sign(group, moved("/studio/live/other")).await;
+    group.operator().fence(&name("/studio/live")).await.unwrap();
+    group.operator().fence_channel(&name("/studio/live/one")).await.unwrap();
+    assert!(is_void(group, &cancelled).await);
+    assert!(!is_void(group, &unrelated).await);
 }
