@@ -17,7 +17,7 @@
 //! | [`Retire`] | [`Withdrawal::plan`] |
 //! | [`Revive`] | [`Revival::plan`] |
 //! | [`Recovery`] | [`Theft::assess`] |
-//! | [`Redo::run`] | [`Redo::plan`] |
+//! | [`Redo::run`] | `Redo::plan` |
 //!
 //! It trusts the registry's record of what each publish bound. It does not trust a manifest or a
 //! listing under a revoked key, since a thief's may have the owner's names.
