@@ -258,6 +258,10 @@ impl Announcement {
 
     /// Moves the channel, once the release is published.
     pub async fn make(&self, allow_kind_change: bool) -> Result<(), MoveError> {
+        // A move that changes nothing logs nothing, and so would not stop a cancelled one.
+        if self.at_start.release.as_ref() == Some(&self.release) {
+            self.client.fence_channel(&self.at_start.channel).await?;
+        }
         let check = |now: &Sighting| self.check(now);
         move_channel_seen(&self.client, &self.at_start, &self.release, allow_kind_change, check)
             .await
