@@ -8,6 +8,8 @@ use std::thread;
 use std::time::Duration;
 
 use crate::common::{Mount, Overlay, eventually, run, text};
+use ridgeline_proof::testing::{label, name};
+use ridgeline_publisher::Publisher;
 use ridgeline_watch::probe::{self, Health};
 
 const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
@@ -160,11 +162,17 @@ fn an_undo_is_not_checked_ahead_of_a_move_that_is_stuck_in_the_log() {
     overlay.line("retire /studio/live/a").succeeds();
     eventually("they count the retire", || gauge("registry_catalogue_entries") > entries);
     let logged = || gauge("registry_log_entries");
+    // The commands would each log a fence first, and the move would not be what is stuck.
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let studio = runtime.block_on(Publisher::connect(overlay.config(), &label("studio"))).unwrap();
+    let registry = studio.registry();
     let (before, frozen) = (logged(), Frozen::new(&disk));
     thread::scope(|scope| {
-        scope.spawn(|| overlay.line("channel set /studio/live /studio/game"));
+        scope.spawn(|| {
+            runtime.block_on(registry.move_channel(name("/studio/live"), name("/studio/game")))
+        });
         eventually("the move is in the log", || logged() > before);
-        scope.spawn(|| overlay.line("retire /studio/live/a --undo"));
+        scope.spawn(|| runtime.block_on(registry.restore(&[name("/studio/live/a")])));
         // Longer than a leader's log may stand still.
         thread::sleep(Duration::from_secs(13));
         drop(frozen);
