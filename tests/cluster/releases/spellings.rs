@@ -28,7 +28,8 @@ impl Zfs {
             for try in $(seq 600); do zpool list >/dev/null 2>&1 && break; sleep 0.1; done
             zpool create -o cachefile=none -O normalization=formD -m "$0" player "$0.img" >&2
             echo ready; read end
-            kill -9 $!"#;
+            # If it has ended, its id may be another process's by now.
+            ! grep -qs "^PPid:.$$\$" /proc/$!/status || kill -9 $!"#;
         let (mut keeper, top) = (Command::new("unshare"), overlay.path("disk"));
         keeper.args(["--mount", "sh", "-c", script, text(&top)]);
         let mut keeper = keeper.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
