@@ -80,6 +80,21 @@ fn an_expiry_that_stopped_with_the_stolen_key_runs_again_on_the_owners_word() {
 }
 
 #[test]
+fn a_thiefs_expiry_that_a_late_undo_restarted_is_not_taken_for_the_owners_choice() {
+    let overlay = start();
+    overlay.publish("/studio/clip", b"x");
+    overlay.export("thief");
+    let right = format!("key undo {} --since {} --trust-older", overlay.key, next_second());
+    overlay.on("thief", "expire /studio/replays --after 1h").succeeds();
+    let late = steal(&overlay, &["retire /studio/clip"]);
+    overlay.line(&format!("{late} --trust-older")).succeeds();
+    assert!(overlay.line(&right).fails_with(1).contains("/studio/replays"));
+    overlay.line(&format!("{right} --keep /studio/replays")).succeeds();
+    overlay.line("expire /studio/replays --never").succeeds();
+    overlay.line(&right).succeeds();
+}
+
+#[test]
 fn what_the_thief_brought_back_is_deleted_again_only_if_it_had_been_deleted() {
     let overlay = start();
     ["leak", "old"].into_iter().for_each(|build| overlay.build(build));

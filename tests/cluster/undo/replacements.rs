@@ -81,3 +81,36 @@ fn a_key_that_only_adds_publishes_new_files_beside_those_of_a_revoked_key() {
     assert!(left.contains("published 1 files") && left.contains("/a0 is offline"), "{left}");
     assert_eq!(overlay.get("/studio/replays/b", &[]).unwrap(), b"new");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the old key signs for its successor")]
+fn a_resign_beside_the_old_key_fails_if_the_new_one_is_narrower() {
+    let overlay = start();
+    overlay.publish("/studio/game", b"game");
+    overlay.add_key(REPLAYS);
+    let code = overlay.line("key resign --all").code;
+    assert_ne!(code, 0, "known issue: the old key signs for its successor");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wider key's names are left")]
+fn a_narrower_keys_resign_fails_also_if_its_folder_once_had_another() {
+    let overlay = start();
+    overlay.publish("/studio/replays/1", b"x");
+    overlay.line(&format!("key revoke {}", overlay.add_key(REPLAYS))).succeeds();
+    equip(&overlay, "server", REPLAYS);
+    let code = overlay.on("server", "key resign --all").code;
+    assert_ne!(code, 0, "known issue: a wider key's names are left");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a handover lets it be shortened")]
+fn a_folders_key_cannot_shorten_an_expiry_that_it_took_from_a_valid_key() {
+    let overlay = start();
+    for machine in ["first", "second"] {
+        equip(&overlay, machine, REPLAYS);
+        overlay.on(machine, "expire /studio/replays --after 30d").succeeds();
+    }
+    let code = overlay.on("second", "expire /studio/replays --after 1h").code;
+    assert_ne!(code, 0, "known issue: a handover lets it be shortened");
+}

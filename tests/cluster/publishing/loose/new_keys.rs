@@ -90,3 +90,16 @@ fn an_add_only_publish_that_commits_after_the_resign_stays_online() {
     let revoked = overlay.line(&format!("key revoke {old}")).succeeds();
     assert_eq!(revoked["offline"]["names"], 0, "known issue: a late name stays under the old key");
 }
+
+#[test]
+#[should_panic(expected = "known issue: it does not go back to its own key")]
+fn a_gateway_outlasts_the_revocation_of_a_key_that_was_meant_for_another_machine() {
+    let overlay = start(&[]);
+    let gateway = overlay.gateway(&[]);
+    let token = overlay.token("/studio/replays");
+    let send = |file| put(&format!("{}/studio/replays/{file}", gateway.url), &token, b"x", &[]);
+    let added = overlay.line("key add studio").succeeds();
+    assert_eq!(send(0), 201);
+    overlay.line(&format!("key revoke {}", added["key_id"].as_str().unwrap())).succeeds();
+    assert_eq!(send(1), 201, "known issue: it does not go back to its own key");
+}

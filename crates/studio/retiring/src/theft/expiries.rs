@@ -6,7 +6,7 @@ use std::ops::Range;
 use ridgeline_proof::Name;
 use ridgeline_registry_client::{Expiry, Life};
 
-use super::trail::Trails;
+use super::trail::{Trail, Trails};
 use super::{Damage, Evidence, ExpiryChange, Original, Since, Theft};
 use crate::inventory::Recorded;
 
@@ -57,8 +57,20 @@ impl Theft {
 
     pub(super) fn assess_expiries(&self, evidence: &Evidence, damage: &mut Damage) {
         let mut trails = Trails::new(&evidence.tables, &self.keys);
+        let mut last_changes = BTreeMap::new();
         for change in evidence.expiry_log.iter().filter(|change| self.covers(change)) {
             trails.follow(change.folder.clone(), Setting(change.was), change.by);
+            last_changes.insert(&change.folder, change);
+        }
+        // An undo that began too late restarts the thief's last expiry under the root key.
+        for (folder, change) in last_changes {
+            if let Some(Trail::Overruled { was, between, .. }) = trails.by_name.get_mut(folder)
+                && change.by.key.is_none()
+                && change.was.is_some_and(|stopped| self.has(stopped.key))
+                && *was != Setting(change.was)
+            {
+                between.push(Setting(change.was));
+            }
         }
         // Those of the stolen keys have stopped, even if the thief left them alone.
         let mut wanted = BTreeMap::new();
