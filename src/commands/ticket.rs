@@ -122,6 +122,11 @@ pub fn run(args: Args) -> Result<Report> {
             let keys = ticket::Keys::load(&public_key, &key_file)?;
             let shown = ticket::Shown::parse(ticket.as_bytes())?;
             let player = shown.check(&keys, ticket::unix_time())?;
+            ensure!(
+                shown.signer().is_none(),
+                "edges check a ticket that has the claim ridgeline_key against that key of the publisher, \
+                 and never against a login service's; leave the claim out"
+            );
             let mut text = format!("a valid ticket for {player:?}");
             if !shown.folders().is_empty() {
                 text += &format!(", which opens {:?}", shown.folders());

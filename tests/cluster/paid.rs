@@ -310,6 +310,10 @@ fn only_the_publishers_own_login_service_and_keys_open_its_folders() {
     let others = [by_new_key("rival"), by_new_key("studio --folder /studio/replays")];
     let (id, own) = by_new_key("studio");
     eventually("its own key reads it", || by_http(&overlay, PAID, &own) == 200);
+    // No edge would check it against a key that is listed for tickets.
+    let public = overlay.config().find_key(id).unwrap().unwrap().secret.public();
+    let refused = overlay.line(&format!("ticket check {own} --public-key {public}")).fails_with(1);
+    assert!(refused.contains("ridgeline_key"), "{refused}");
     for (_, ticket) in others {
         assert_eq!(by_http(&overlay, PAID, &ticket), 403);
     }
