@@ -84,7 +84,6 @@ fn a_proxy_may_close_an_idle_connection_just_as_it_is_used_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a proof holds for one address")]
 fn a_paid_download_passes_a_proxy_that_has_several_addresses() {
     let overlay = small_overlay();
     let bytes = sell(&overlay, 100_000);
@@ -99,10 +98,7 @@ fn a_paid_download_passes_a_proxy_that_has_several_addresses() {
         tokio::runtime::Runtime::new().unwrap().block_on(download)
     };
     assert!(through(1).unwrap() == bytes);
-    let outcome = through(250);
-    let is_refused = matches!(outcome, Err(Error::NotEntitled { .. }));
-    assert!(!is_refused, "known issue: a proof holds for one address");
-    assert!(outcome.unwrap() == bytes);
+    assert!(through(250).unwrap() == bytes);
 }
 
 /// Passes one request as a virus scanner does: it sends nothing until the whole response has crossed a slow line.

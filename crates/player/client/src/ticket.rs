@@ -4,8 +4,8 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgeline_proof::{Invalid, Name, PublicKey};
-use ridgeline_ticket::{Held, TICKET_BYTES_MAX, TicketError, unix_time};
+use ridgeline_proof::{Invalid, Name};
+use ridgeline_ticket::{Challenge, Held, TICKET_BYTES_MAX, TicketError, unix_time};
 use ridgeline_wire::{Ask, Loan, Refusal};
 use tokio::time::timeout;
 
@@ -123,9 +123,9 @@ pub(crate) async fn prove(link: &Arc<EdgeLink>, loan: Option<Loan>) -> Result<()
     let sessions = link.sessions();
     let exchange = async {
         loop {
-            let challenge = link.ask(Ask::Challenge).part().await?;
+            let challenge = link.ask(Ask::StrictChallenge).part().await?;
             let session = *sessions.borrow();
-            let challenge = PublicKey(challenge[..].try_into().or(Err(Invalid::Malformed))?);
+            let challenge = Challenge::decode(&challenge).ok_or(Invalid::Malformed)?.key;
             let proof =
                 link.ticket.prove(challenge, loan).ok_or(Fault::Refused(Refusal::NotEntitled))?;
             let outcome = link.ask(Ask::Prove(proof)).part().await.map(drop);

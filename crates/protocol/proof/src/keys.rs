@@ -13,6 +13,7 @@ use crate::hash::Domain;
 use crate::{Hash, Invalid, random_bytes};
 
 const KEY_ID: Domain = Domain::new("ridgeline/1 key id");
+const AGREED_KEY: Domain = Domain::new("ridgeline/1 agreed key");
 
 hex_array! {
     /// An Ed25519 public key.
@@ -94,6 +95,16 @@ impl SecretKey {
         PublicKey(self.0.verifying_key().to_bytes())
     }
 
+    /// The secret that only this key and the private half of `other` can work out, by X25519. `None` if
+    /// `other` is no key. One pair may serve for both uses: <https://eprint.iacr.org/2021/509>.
+    pub fn agree(&self, other: &PublicKey) -> Option<AgreedKey> {
+        let point = VerifyingKey::from_bytes(&other.0).ok().filter(|key| !key.is_weak())?;
+        let shared = point.to_montgomery().mul_clamped(self.0.to_scalar_bytes());
+        let mut pair = [self.public().0, other.0];
+        pair.sort_unstable();
+        Some(AgreedKey(AGREED_KEY.hash(&[shared.0, pair[0], pair[1]].concat()).0))
+    }
+
     /// Signs a record.
     pub fn sign<T: Record>(&self, record: &T) -> Signed<T> {
         let body = codec::encode(record);
@@ -114,6 +125,23 @@ impl SecretKey {
 impl fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "SecretKey(for {})", self.public().id())
+    }
+}
+
+/// What [`SecretKey::agree`] gives both sides.
+#[derive(Clone)]
+pub struct AgreedKey([u8; 32]);
+
+impl AgreedKey {
+    /// A code for `message` that nobody else can make.
+    pub fn authenticate(&self, message: &[u8]) -> [u8; 16] {
+        Hash::from(blake3::keyed_hash(&self.0, message)).short()
+    }
+}
+
+impl fmt::Debug for AgreedKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("AgreedKey")
     }
 }
 

@@ -51,7 +51,7 @@ pub use digest::{Digester, PayloadHash};
 pub use former::FormerPanel;
 pub use groups::{Handover, Pool, SpreadFolder};
 pub use hash::{Hash, random_bytes};
-pub use keys::{KeyId, PublicKey, Record, SecretKey, Signature, Signed};
+pub use keys::{AgreedKey, KeyId, PublicKey, Record, SecretKey, Signature, Signed};
 pub use name::{Label, Name, NameError, NameId};
 pub use receipt::{Challenge, Receipt, UploadId, Weight};
 pub use records::{ChannelRow, Grant, GrantedKey, KeyRow, Member, Revocation, Role, Standing};

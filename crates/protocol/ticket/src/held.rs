@@ -3,12 +3,12 @@
 use std::fmt;
 
 use base64::Engine;
-use ridgeline_proof::{Label, Name, PublicKey, SecretKey};
+use ridgeline_proof::{AgreedKey, Label, Name, PublicKey, SecretKey};
 use ridgeline_wire::{Loan, TicketProof};
 use serde_json::{Value, json};
 
 use crate::shown::{Answer, KEY_MARK};
-use crate::{AUDIENCE, BASE64, Shown, TICKET_BYTES_MAX, TicketError, sign};
+use crate::{AUDIENCE, BASE64, Challenge, Shown, TICKET_BYTES_MAX, TicketError, sign};
 
 /// The room that a cache needs behind a token, for its loan.
 const LOAN_BYTES_MAX: usize = 160;
@@ -75,9 +75,15 @@ impl Held {
         Some(TicketProof { loan, signature })
     }
 
-    /// Signs the path of one ordinary HTTP request. `None` if the ticket has no key.
-    pub fn seal(&self, path: &str) -> Option<String> {
-        self.paid.as_ref().map(|(_, key)| crate::shown::seal(key, path))
+    /// The key for the vouchers of the session that gave `challenge`, if it takes any.
+    pub fn voucher_key(&self, challenge: Challenge) -> Option<AgreedKey> {
+        self.paid.as_ref().filter(|_| challenge.is_strict)?.1.agree(&challenge.key)
+    }
+
+    /// Signs the path of one ordinary HTTP request. `None` if the ticket has no key. With the path of the
+    /// `proof`, which is empty for an edge of 0.4.0, the seal is of no use at any other edge.
+    pub fn seal(&self, proof: &str, path: &str) -> Option<String> {
+        self.paid.as_ref().map(|(_, key)| crate::shown::seal(key, &format!("{proof}{path}")))
     }
 }
 

@@ -7,6 +7,7 @@
 //! A launcher's ticket for paid folders comes with a key, which stays with the launcher. [`Held`] is the
 //! launcher's side of that, and [`Shown`] the relay's.
 
+mod challenge;
 mod held;
 mod keys;
 mod shown;
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+pub use crate::challenge::Challenge;
 pub use crate::held::{Held, mint_for_names, mint_for_publisher};
 pub use crate::keys::{KeyError, Keys};
 pub use crate::shown::Shown;

@@ -8,7 +8,9 @@
 //! | `TOKEN+LOAN` | A cache | A proof by the key that the loan is to |
 
 use base64::Engine;
-use ridgeline_proof::{KeyId, Label, Name, PublicKey, Record, SecretKey, Signature, codec};
+use ridgeline_proof::{
+    AgreedKey, KeyId, Label, Name, PublicKey, Record, SecretKey, Signature, codec,
+};
 use ridgeline_wire::{Loan, TicketProof};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -48,7 +50,7 @@ pub(crate) fn key_bytes(text: &str) -> Option<[u8; 32]> {
     BASE64.decode(text.trim_end_matches('=')).ok()?.try_into().ok()
 }
 
-/// All who use one proxy get the same challenge, so a proof alone would serve any of them.
+/// All ordinary requests get the same challenge, so a proof alone would serve any of them.
 #[derive(Serialize, Deserialize)]
 struct Sealed(String);
 
@@ -167,11 +169,18 @@ impl Shown {
         !(self.is_lent && proof.loan.is_some()) && self.holder.is_some_and(has_signed)
     }
 
-    /// Whether its holder made `seal` for a request with this path.
-    pub fn has_sealed(&self, path: &str, seal: &[u8]) -> bool {
-        let signature = BASE64.decode(seal).ok().and_then(|bytes| codec::decode(&bytes).ok());
-        let Some((key, signature)) = self.holder.zip(signature) else { return false };
-        key.verify_detached(&Sealed(path.to_owned()), &signature).is_ok()
+    /// The signature in `seal`, if its holder made that for a request with this proof and path.
+    pub fn unseal(&self, proof: &str, path: &str, seal: &[u8]) -> Option<Signature> {
+        let signature = codec::decode(&BASE64.decode(seal).ok()?).ok()?;
+        let key = self.holder?;
+        let signs =
+            |proof| key.verify_detached(&Sealed(format!("{proof}{path}")), &signature).is_ok();
+        (signs(proof) || signs("")).then_some(signature)
+    }
+
+    /// The key for its holder's vouchers, in the session that drew `challenge`.
+    pub fn voucher_key(&self, challenge: &SecretKey) -> Option<AgreedKey> {
+        challenge.agree(&self.holder?)
     }
 
     /// The ticket that a proof with a loan gives the cache that drew `challenge`.

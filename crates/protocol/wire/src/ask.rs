@@ -6,6 +6,8 @@ use bytes::{Buf, BufMut, Bytes};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Hash, Invalid, KeyId, NameId, Signature};
 
+use crate::Voucher;
+
 /// The longest record.
 pub const RECORD_BYTES_MAX: usize = SEGMENT_BYTES;
 
@@ -199,6 +201,18 @@ pub enum Ask {
         /// The root of the table of publishers in the asker's bulletin.
         table: Hash,
     },
+    /// The marked form of [`Ask::Challenge`]. A relay that knows it adds the byte 1 to its answer, and from
+    /// then on gives the session paid content only for asks that have a [`Voucher`].
+    StrictChallenge,
+    /// [`Ask::Run`], for a relay that has given that answer.
+    VouchedRun {
+        /// The file.
+        name: NameId,
+        /// As for a run.
+        span: Span,
+        /// Made with the key that the challenge and the ticket's key agree.
+        voucher: Voucher,
+    },
 }
 
 /// A ticket holder's answer to a challenge.
@@ -229,9 +243,10 @@ impl Ask {
     const CHALLENGE: u8 = 11;
     const PROVE: u8 = 12;
     const ACCOUNT: u8 = 13;
+    const VOUCHED_RUN: u8 = 14;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 14;
+    pub(crate) const KINDS: u8 = 15;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 80;
@@ -239,16 +254,23 @@ impl Ask {
     /// The file, the segments and the binding that the asker expects, if it is an ask for a run.
     pub fn as_run(&self) -> Option<(NameId, Span, Option<BindingTag>)> {
         match *self {
-            Self::Run { name, span } => Some((name, span, None)),
+            Self::Run { name, span } | Self::VouchedRun { name, span, .. } => {
+                Some((name, span, None))
+            }
             Self::RunOf { name, span, binding } => Some((name, span, Some(binding))),
             _ => None,
         }
     }
 
+    /// Its voucher, if it has one.
+    pub fn voucher(&self) -> Option<Voucher> {
+        if let Self::VouchedRun { voucher, .. } = self { Some(*voucher) } else { None }
+    }
+
     /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
     /// relays of level 0 skip, so it can be sent before the relay's level is known.
     pub(crate) fn is_marked(&self) -> bool {
-        matches!(self, Self::Entry { .. } | Self::LocalBulletin { .. })
+        matches!(self, Self::Entry { .. } | Self::LocalBulletin { .. } | Self::StrictChallenge)
     }
 
     /// What the ask means after a mark.
@@ -258,6 +280,7 @@ impl Ask {
                 Self::Entry { name, catalogue_size, page }
             }
             Self::Bulletin { nonce } => Self::LocalBulletin { nonce },
+            Self::Challenge => Self::StrictChallenge,
             other => other,
         }
     }
@@ -288,7 +311,11 @@ impl Ask {
                 let first = span.first.to_be_bytes();
                 put(Self::RUN_OF, &[&[53], &name.0, &first, &[span.count], &binding.0]);
             }
-            Self::Challenge => put(Self::CHALLENGE, &[&[0]]),
+            Self::VouchedRun { name, span, voucher } => {
+                let first = span.first.to_be_bytes();
+                put(Self::VOUCHED_RUN, &[&[53], &name.0, &first, &[span.count], &voucher.0]);
+            }
+            Self::Challenge | Self::StrictChallenge => put(Self::CHALLENGE, &[&[0]]),
             Self::Prove(TicketProof { loan, signature }) => {
                 let Loan { folder, until } = loan.unwrap_or(Loan { folder: 0, until: 0 });
                 put(
@@ -329,6 +356,11 @@ impl Ask {
                 name: NameId(take(from)?),
                 span: Span::decode(from)?,
                 binding: BindingTag(take(from)?),
+            },
+            [Self::VOUCHED_RUN] if take(from)? == [53] => Self::VouchedRun {
+                name: NameId(take(from)?),
+                span: Span::decode(from)?,
+                voucher: Voucher(take(from)?),
             },
             [Self::CHALLENGE] if take(from)? == [0] => Self::Challenge,
             [Self::PROVE] if take(from)? == [74] => {

@@ -11,6 +11,7 @@ pub mod follow;
 pub mod frame;
 mod path;
 pub mod served;
+mod voucher;
 
 pub use ask::{
     Ask, BINDING_PAGE_BYTES, BindingTag, Loan, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
@@ -20,3 +21,4 @@ pub use asker::{Answer, Priority, Waiter};
 pub use path::{
     ASK_PATH, PROOF_HEADER, SEAL_HEADER, Splitter, TICKET_HEADER, level_in_query, level_query,
 };
+pub use voucher::Voucher;

@@ -18,7 +18,8 @@ pub const TICKET_HEADER: &str = "ridgeline-ticket";
 /// The header in which it repeats the path of the request that proved that ticket.
 pub const PROOF_HEADER: &str = "ridgeline-proof";
 
-/// The header in which the ticket's key signs the request's own path. Without it the proof does not count.
+/// The header in which the ticket's key signs the request's own path. Without it the proof does not count,
+/// and it counts only once.
 pub const SEAL_HEADER: &str = "ridgeline-seal";
 
 /// The query by which such a request states its asker's level, since it has no connection of its own

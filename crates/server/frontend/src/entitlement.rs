@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ridgeline_proof::{BoundFile, Hash, Name, NameId, Paywall, SecretKey, Time, codec, lab};
-use ridgeline_ticket::{Held, Keys, Shown, TicketError, unix_time};
-use ridgeline_wire::{Refusal, TicketProof};
+use ridgeline_proof::{
+    AgreedKey, BoundFile, Hash, Name, NameId, Paywall, PublicKey, SecretKey, Time, codec, lab,
+};
+use ridgeline_ticket::{Challenge, Held, Keys, Shown, TicketError, unix_time};
+use ridgeline_wire::{Refusal, TicketProof, Voucher};
 
 use crate::session::Session;
 
@@ -46,6 +48,8 @@ impl Showing {
 struct Ticket {
     shown: Shown,
     challenge: Option<SecretKey>,
+    /// Set once the session is strict. Each ask for a paid name must then have its voucher.
+    voucher_key: Option<AgreedKey>,
     is_proved: bool,
     loans: Vec<Held>,
     /// The rules that its signature was last checked under, and whether it held.
@@ -76,8 +80,14 @@ impl Session {
         entitlement.unread = None;
         entitlement.ticket = shown.filter(|shown| !shown.folders().is_empty()).map(|shown| {
             let is_proved = !shown.needs_proof();
-            let ticket =
-                Ticket { shown, challenge: None, is_proved, loans: Vec::new(), verdict: None };
+            let ticket = Ticket {
+                shown,
+                challenge: None,
+                voucher_key: None,
+                is_proved,
+                loans: Vec::new(),
+                verdict: None,
+            };
             Rc::new(ticket.into())
         });
         Ok(())
@@ -99,7 +109,9 @@ impl Session {
         if credential.is_empty() && self.entitlement.borrow().request.is_none() {
             return Ok(());
         }
-        let mut shown = Hash::of(&codec::encode(&(credential, proof.map(|proof| proof.signature))));
+        let answer =
+            proof.map(|proof| (proof.signature, self.shared().seals.lock().challenges()[0]));
+        let mut shown = Hash::of(&codec::encode(&(credential, answer)));
         let mut outcome = Ok(());
         if self.entitlement.borrow().request.is_none_or(|(last, _)| last != shown) {
             self.asker.count_as_stranger(now, self.peer);
@@ -120,16 +132,34 @@ impl Session {
     /// Answers `Ask::Challenge`.
     pub fn challenge(&self, now: Time) -> Result<Bytes, Refusal> {
         let ticket = self.ticket(now)?;
-        let challenge = self.rationed(now, || match self.entitlement.borrow().request {
-            Some(_) => self.challenge_for_requests().public(),
-            None => ticket.borrow_mut().challenge.get_or_insert_with(SecretKey::generate).public(),
-        })?;
-        Ok(Bytes::copy_from_slice(&challenge.0))
+        let key = self.rationed(now, || self.challenge_key(&mut ticket.borrow_mut()))?;
+        Ok(Challenge { key, is_strict: false }.encode().into())
     }
 
-    /// Requests have no session, so theirs is the same for all that come from one address.
-    fn challenge_for_requests(&self) -> SecretKey {
-        SecretKey::from_seed(Hash::of(&codec::encode(&(self.shared().challenge_seed, self.peer))).0)
+    /// Answers `Ask::StrictChallenge`. An ordinary request has a seal in place of a voucher.
+    pub fn strict_challenge(&self, now: Time) -> Result<Bytes, Refusal> {
+        let ticket = self.ticket(now)?;
+        let key = self.rationed(now, || {
+            let ticket = &mut *ticket.borrow_mut();
+            if self.entitlement.borrow().request.is_none() && ticket.voucher_key.is_none() {
+                let secret = ticket.challenge.get_or_insert_with(SecretKey::generate);
+                ticket.voucher_key = ticket.shown.voucher_key(secret);
+            }
+            self.challenge_key(ticket)
+        })?;
+        Ok(Challenge { key, is_strict: true }.encode().into())
+    }
+
+    fn challenge_key(&self, ticket: &mut Ticket) -> PublicKey {
+        if self.entitlement.borrow().request.is_some() {
+            return self.shared().seals.lock().challenges()[0];
+        }
+        let key = ticket.challenge.get_or_insert_with(SecretKey::generate).public();
+        // A loan is made to the challenge, so a cache's must be a true key.
+        if ticket.voucher_key.is_some() || self.directory().borrows_tickets() {
+            return key;
+        }
+        Challenge::lax(key).key
     }
 
     /// Answers `Ask::Prove`.
@@ -154,16 +184,14 @@ impl Session {
         proof: &TicketProof,
     ) -> Result<(), Refusal> {
         self.shared().metrics.serve.ticket_proofs.inc();
-        let challenge = match self.entitlement.borrow().request {
-            Some(_) => self.challenge_for_requests(),
-            None => ticket.challenge.clone().ok_or(Refusal::NotEntitled)?,
-        };
         // A cache could pass an edge's challenge on to a launcher. It then gets a loan, which is no proof here.
         if self.directory().borrows_tickets() {
-            let loan = ticket.shown.borrow(&challenge, proof).ok_or(Refusal::NotEntitled)?;
+            let loan =
+                ticket.challenge.as_ref().and_then(|secret| ticket.shown.borrow(secret, proof));
+            let loan = loan.ok_or(Refusal::NotEntitled)?;
             ticket.loans.truncate(LOANS_MAX - 1);
             ticket.loans.insert(0, loan);
-        } else if proof.loan.is_none() && ticket.shown.is_proved_by(&challenge.public(), proof) {
+        } else if proof.loan.is_none() && self.answers_challenge(ticket, proof) {
             if !std::mem::replace(&mut ticket.is_proved, true) {
                 self.give_priority(now, &ticket.shown);
             }
@@ -171,6 +199,15 @@ impl Session {
             return Err(Refusal::NotEntitled);
         }
         Ok(())
+    }
+
+    fn answers_challenge(&self, ticket: &mut Ticket, proof: &TicketProof) -> bool {
+        if self.entitlement.borrow().request.is_some() {
+            let challenges = self.shared().seals.lock().challenges();
+            return challenges.iter().any(|key| ticket.shown.is_proved_by(key, proof));
+        }
+        let key = self.challenge_key(ticket);
+        ticket.shown.is_proved_by(&key, proof)
     }
 
     /// A ticket buys priority by the keys in its publisher's account, or by those of this edge.
@@ -203,6 +240,23 @@ impl Session {
             self.check_opens(now, &self.showing(), (&paywall, &file.name), lend)?;
         }
         self.entitlement.borrow_mut().leave = Some((file.name_id(), now + LEAVE_HOLDS_FOR));
+        Ok(())
+    }
+
+    /// Refuses a strict session's ask for a paid name, unless it has the voucher that `make` gives.
+    pub fn check_voucher(
+        &self,
+        file: &BoundFile,
+        voucher: Option<Voucher>,
+        make: impl FnOnce(&AgreedKey) -> Voucher,
+    ) -> Result<(), Refusal> {
+        if let Some(ticket) = &self.entitlement.borrow().ticket
+            && let Some(key) = &ticket.borrow().voucher_key
+            && !voucher.is_some_and(|voucher| voucher.matches(make(key)))
+            && self.paywall_of(file).is_some()
+        {
+            return Err(Refusal::NotEntitled);
+        }
         Ok(())
     }
 

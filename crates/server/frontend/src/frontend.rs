@@ -27,6 +27,7 @@ use crate::limits::{CONNECTIONS_MAX, SMALL_PART};
 use crate::metrics::Metrics;
 use crate::placement::Placement;
 use crate::scheduler::Ledger;
+use crate::seals::Seals;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
 use crate::worker::{Inbox, Worker};
@@ -109,8 +110,7 @@ pub(crate) struct Shared {
     pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
     pub filter: Filter,
     pub ticket_keys: ArcSwap<Keys>,
-    /// Makes the challenges for tickets that come by ordinary HTTP requests.
-    pub challenge_seed: [u8; 32],
+    pub seals: Mutex<Seals>,
     pub ledger: Mutex<Ledger>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
@@ -200,7 +200,7 @@ impl Frontend {
             admits,
             filter,
             ticket_keys: ArcSwap::from_pointee(serve.read_ticket_keys()?),
-            challenge_seed: ridgeline_proof::random_bytes(),
+            seals: Mutex::default(),
             ledger: Mutex::default(),
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,

@@ -30,6 +30,7 @@ mod placement;
 mod protocols;
 mod readings;
 pub mod scheduler;
+mod seals;
 mod sender;
 mod served;
 mod session;

@@ -88,6 +88,7 @@ impl Session {
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
         let record = match ask {
             Ask::Challenge => self.challenge(now).into(),
+            Ask::StrictChallenge => self.strict_challenge(now).into(),
             Ask::Prove(proof) => self.prove(now, &proof).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),
         };

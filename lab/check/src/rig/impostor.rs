@@ -181,7 +181,9 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::Gap { .. }
         | Ask::CertifiedGap { .. }
         | Ask::Downloaded { .. }
+        | Ask::VouchedRun { .. }
         | Ask::Challenge
+        | Ask::StrictChallenge
         | Ask::Prove(_)
         | Ask::Account { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },

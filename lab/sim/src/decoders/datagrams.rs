@@ -33,6 +33,7 @@ fn request_samples() -> Vec<Vec<u8>> {
         run: 4,
         pacing: Pacing { burst: 12, micros_per_frame: 500 },
         is_repair: false,
+        voucher: None,
     };
     let ask = Some(Ask::LocalBulletin { nonce: Hash([5; 32]) });
     let record = RecordAsk { number: 2, label: Label::new(9), frames: 0..12, ask };

@@ -69,7 +69,12 @@ fn requests() -> Vec<Vec<u8>> {
     {
         Request::Ask(1, ask).encode(&mut paid);
     }
-    vec![bytes, later, level_2, certified, gap, paid]
+    let mut vouched = Vec::new();
+    let voucher = ridgeline_wire::Voucher([9; 16]);
+    Request::Ask(1, Ask::StrictChallenge).encode(&mut vouched);
+    Request::Ask(2, Ask::VouchedRun { name: NAME, span: Span::starting(3..9), voucher })
+        .encode(&mut vouched);
+    vec![bytes, later, level_2, certified, gap, paid, vouched]
 }
 
 /// A file of one short segment, which the first ask of a connection is for.

@@ -117,6 +117,7 @@ impl<'a> Forge<'a> {
             run,
             pacing: Pacing::default(),
             is_repair: false,
+            voucher: None,
         };
         datagram::Request::Frames(ask).encode(packet);
     }

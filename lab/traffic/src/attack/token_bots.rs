@@ -140,7 +140,16 @@ impl Bot {
             let number = self.last_number;
             let label = Label::common(name, run);
             let frames = 0..frames;
-            let ask = FramesAsk { number, label, frames, name, run, pacing, is_repair: false };
+            let ask = FramesAsk {
+                number,
+                label,
+                frames,
+                name,
+                run,
+                pacing,
+                is_repair: false,
+                voucher: None,
+            };
             Request::Frames(ask).encode(packet);
         };
         match kind {

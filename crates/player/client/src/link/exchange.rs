@@ -10,11 +10,12 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{Invalid, Time};
-use ridgeline_wire::Ask;
+use ridgeline_proof::{AgreedKey, Invalid, Time};
+use ridgeline_ticket::Challenge;
 use ridgeline_wire::frame::{
     CONNECTION, HEADER_BYTES, Header, IN_LINE_FOR, Kind, LEVEL, NOTES, Request, encode_hello,
 };
+use ridgeline_wire::{Ask, Voucher};
 use tokio::sync::watch;
 
 use super::{Tally, Transport};
@@ -34,6 +35,8 @@ pub(super) struct Exchange {
     pub ticket: Bytes,
     /// The same with its key, which seals ordinary requests.
     pub held: Arc<ridgeline_ticket::Held>,
+    /// With this, the present session vouches for its asks.
+    pub voucher_key: Option<AgreedKey>,
     /// The way that got through last, and how many have.
     pub transport: Option<Transport>,
     pub sessions: watch::Sender<u32>,
@@ -125,6 +128,7 @@ impl Exchange {
             output: opening_words(ticket),
             ticket: Bytes::copy_from_slice(ticket),
             held: Arc::default(),
+            voucher_key: None,
             transport: None,
             sessions: watch::Sender::new(0),
             has_new_lengths: false,
@@ -185,8 +189,13 @@ impl Exchange {
             self.traffic.asks += 1;
             self.traffic.queued += allowance as u64;
         }
-        self.send(Request::Ask(id, ask));
+        self.send(Request::Ask(id, self.vouched(ask)));
         id
+    }
+
+    fn vouched(&self, ask: Ask) -> Ask {
+        let (Ask::Run { name, span }, Some(key)) = (ask, &self.voucher_key) else { return ask };
+        Ask::VouchedRun { name, span, voucher: Voucher::for_span(key, name, span) }
     }
 
     /// Cancels what is left of an ask. What has come can still be taken.
@@ -345,6 +354,11 @@ impl Exchange {
             kind => {
                 if kind == Kind::Proof {
                     answer.expected = Kind::Data;
+                }
+                // Ordinary requests have seals instead.
+                if answer.ask == Ask::StrictChallenge && self.transport != Some(Transport::Plain) {
+                    self.voucher_key =
+                        Challenge::decode(&body).and_then(|it| self.held.voucher_key(it));
                 }
                 answer.push(body);
             }

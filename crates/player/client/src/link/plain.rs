@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -18,7 +19,7 @@ use hyper::header::{HOST, HeaderMap, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_ticket::Held;
+use ridgeline_ticket::{Challenge, Held};
 use ridgeline_wire::frame::{
     ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
 };
@@ -46,6 +47,8 @@ struct Plain {
     piece_size: Mutex<PieceSize>,
     ticket_headers: Mutex<HeaderMap>,
     held: Arc<Held>,
+    /// Whether the edge takes seals that name the proof.
+    is_strict: AtomicBool,
 }
 
 /// Where one request stands among those that answer an ask for a run.
@@ -73,6 +76,7 @@ pub(super) async fn open(
         piece_size: Mutex::default(),
         ticket_headers: Mutex::default(),
         held,
+        is_strict: AtomicBool::new(false),
     };
     let mut sender = plain.connect().await?;
     let began = Instant::now();
@@ -180,7 +184,7 @@ impl Plain {
     /// Requests have no session, so each repeats a ticket that is being proved, and its proof.
     fn note_proof(&self, ticket: Option<&HeaderValue>, request: Request) {
         let (name, value) = match request {
-            Request::Ask(_, Ask::Challenge) => (TICKET_HEADER, ticket.cloned()),
+            Request::Ask(_, Ask::StrictChallenge) => (TICKET_HEADER, ticket.cloned()),
             Request::Ask(_, Ask::Prove(_)) => (PROOF_HEADER, request.to_path().parse().ok()),
             _ => return,
         };
@@ -241,6 +245,11 @@ impl Plain {
                     let Some(joined) = piece.join(header, frame, goes_on) else { continue };
                     frame = joined;
                 }
+                if let Request::Ask(_, Ask::StrictChallenge) = request
+                    && let Some(challenge) = Challenge::decode(&frame[HEADER_BYTES..])
+                {
+                    self.is_strict.store(challenge.is_strict, Ordering::Relaxed);
+                }
                 frames.send(frame).await.map_err(io::Error::other)?;
             }
         }
@@ -290,8 +299,9 @@ impl Plain {
         let mut get = get.header(HOST, &self.target);
         for (name, value) in self.ticket_headers.lock().iter() {
             get = get.header(name, value);
+            let proof = value.to_str().ok().filter(|_| self.is_strict.load(Ordering::Relaxed));
             if name == PROOF_HEADER
-                && let Some(seal) = self.held.seal(&request.to_path())
+                && let Some(seal) = self.held.seal(proof.unwrap_or_default(), &request.to_path())
             {
                 get = get.header(SEAL_HEADER, seal);
             }

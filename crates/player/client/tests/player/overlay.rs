@@ -158,10 +158,15 @@ impl Overlay {
             Ask::Members { table, page } if *table == members.head().root => {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
-            Ask::Downloaded { .. } | Ask::Challenge | Ask::Prove(_) | Ask::Account { .. } => {
-                Vec::new()
-            }
-            Ask::Gap { .. } | Ask::CertifiedGap { .. } | Ask::RunOf { .. } => {
+            Ask::Downloaded { .. }
+            | Ask::Challenge
+            | Ask::StrictChallenge
+            | Ask::Prove(_)
+            | Ask::Account { .. } => Vec::new(),
+            Ask::Gap { .. }
+            | Ask::CertifiedGap { .. }
+            | Ask::RunOf { .. }
+            | Ask::VouchedRun { .. } => {
                 return Err(Refusal::NotFound);
             }
             Ask::Key { .. } | Ask::Channel { .. } | Ask::Members { .. } => {

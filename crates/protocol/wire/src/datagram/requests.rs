@@ -15,7 +15,7 @@ use super::{
     decode_items, put_item_header,
 };
 use crate::ask::take;
-use crate::{Ask, Span};
+use crate::{Ask, Span, Voucher};
 
 /// How fast an edge is to send an ask's frames. The default is all at once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -52,6 +52,8 @@ pub struct FramesAsk {
     pub pacing: Pacing,
     /// The player has asked for them before. Those that were sent then do not count again in `usage`.
     pub is_repair: bool,
+    /// A paid name needs it after an [`Ask::StrictChallenge`].
+    pub voucher: Option<Voucher>,
 }
 
 /// An ask for a record, which comes [counted](super::encode_counted), in frames from 0 on.
@@ -84,7 +86,7 @@ pub struct Intent {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request<'a> {
     /// `number (4) | label (5) | first frame (2) | end (2) | name (32) | run (4) | burst (1) |
-    /// microseconds (2) | 1 for a repair or else 0`
+    /// microseconds (2) | 1 for a repair or else 0 | any voucher (16)`
     Frames(FramesAsk),
     /// `number (4) | label (5) | first frame (2) | end (2) | 1 if the ask is marked or else 0 | ask`
     Record(RecordAsk),
@@ -107,13 +109,15 @@ impl<'a> Request<'a> {
     pub fn encode(&self, to: &mut impl BufMut) {
         match self {
             Self::Frames(ask) => {
-                put_item_header(0, ASK_START_BYTES + 40, to);
+                let voucher = ask.voucher.as_ref().map_or(&[][..], |voucher| &voucher.0);
+                put_item_header(0, ASK_START_BYTES + 40 + voucher.len(), to);
                 put_ask_start(ask.number, ask.label, &ask.frames, to);
                 to.put_slice(&ask.name.0);
                 to.put_u32(ask.run);
                 to.put_u8(ask.pacing.burst);
                 to.put_u16(ask.pacing.micros_per_frame);
                 to.put_u8(ask.is_repair.into());
+                to.put_slice(voucher);
             }
             Self::Record(RecordAsk { number, label, frames, ask }) => {
                 let mut fields = vec![u8::from(ask.is_some_and(|ask| ask.is_marked()))];
@@ -197,6 +201,7 @@ fn take_frames_ask(from: &mut &[u8]) -> Result<FramesAsk, Invalid> {
             micros_per_frame: u16::from_be_bytes(take(from)?),
         },
         is_repair: take_flag(from)?,
+        voucher: take(from).ok().map(Voucher),
     };
     let is_in_a_file = u64::from(ask.run) < FILE_BYTES_MAX / RUN_BYTES as u64;
     if is_in_a_file { Ok(ask) } else { Err(Invalid::Malformed) }

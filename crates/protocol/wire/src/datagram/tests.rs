@@ -22,6 +22,7 @@ fn requests_come_back_as_they_were_sent_and_unknown_ones_are_skipped() {
             run: 3,
             pacing: Pacing { burst: 12, micros_per_frame: 900 },
             is_repair: true,
+            voucher: None,
         }),
         record(Some(Ask::LocalBulletin { nonce: Hash([1; 32]) })),
         record(Some(Ask::Channel { channel: NAME, table: Hash([1; 32]) })),

@@ -20,7 +20,7 @@ use ridgeline_wire::frame::{
     ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, HEARTBEAT_EVERY, Header, IN_LINE_FOR, Kind, LEVEL_2,
     Request, decode_hello,
 };
-use ridgeline_wire::{Ask, BindingTag, Refusal, Span};
+use ridgeline_wire::{Ask, BindingTag, Refusal, Span, Voucher};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep, timeout};
 
@@ -91,6 +91,7 @@ pub(crate) struct Wanted {
     pub span: Span,
     /// The binding that the asker has, if it says.
     pub binding: Option<BindingTag>,
+    pub voucher: Option<Voucher>,
 }
 
 impl Wanted {
@@ -229,7 +230,7 @@ impl<'a> Exchange<'a> {
             }
             return;
         };
-        let wanted = Wanted { span, binding };
+        let wanted = Wanted { span, binding, voucher: ask.voucher() };
         match directory.file_for(now, name, connection.peer) {
             _ if dishonest::stalls() => self.is_stalling = true,
             _ if dishonest::denies() => self.queue(now, id, wanted, Err(Refusal::NotFound)),
@@ -277,6 +278,9 @@ impl<'a> Exchange<'a> {
                 if *why == Refusal::Stale && connection.asker.is_member() {
                     connection.directory().note_disputed(listed.file.name_id());
                 }
+            })?;
+            connection.check_voucher(&listed.file, wanted.voucher, |key| {
+                Voucher::for_span(key, listed.file.name_id(), wanted.span)
             })?;
             connection.may_have(now, &listed.file)?;
             if !self.has_begun {

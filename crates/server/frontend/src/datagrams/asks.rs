@@ -14,11 +14,11 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use ridgeline_proof::{NameId, Time};
 use ridgeline_relay::{Cursor, FramedRun, Listed, Lookup};
-use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
     FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk,
     encode_counted, encode_frames,
 };
+use ridgeline_wire::{Refusal, Voucher};
 
 use super::challenges::Challenges;
 use super::job::Job;
@@ -289,7 +289,12 @@ impl OpenAsks {
         };
         match request {
             Numbered::Frames(ask) => {
-                let job = found.and_then(|listed| Job::new(&ask, listed));
+                let job = found.and_then(|listed| {
+                    to.session.check_voucher(&listed.file, ask.voucher, |key| {
+                        Voucher::for_frames(key, ask.name, ask.run, &ask.frames)
+                    })?;
+                    Job::new(&ask, listed)
+                });
                 match job.and_then(|job| may_begin(&job.listed, job.span()).map(|()| job)) {
                     Ok(job) => {
                         self.has_begun = true;

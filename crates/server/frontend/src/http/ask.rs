@@ -49,7 +49,7 @@ pub(super) async fn respond(
 async fn answer(connection: &Rc<Connection>, id: u32, ask: Ask) -> Result<Body, Refusal> {
     connection.shared().metrics.serve.asks.inc();
     if let Some((name, span, binding)) = ask.as_run() {
-        return run(connection, id, name, Wanted { span, binding }).await;
+        return run(connection, id, name, Wanted { span, binding, voucher: None }).await;
     }
     let record = connection.record(Time::now(), ask).await?;
     connection.asker.spend(record.len());

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use hyper::Request;
 use hyper::header::AUTHORIZATION;
 use percent_encoding::percent_decode_str;
-use ridgeline_proof::Time;
+use ridgeline_proof::{Signature, Time};
 use ridgeline_ticket::Shown;
 use ridgeline_wire::{Ask, PROOF_HEADER, Refusal, SEAL_HEADER, TICKET_HEADER, TicketProof, frame};
 
@@ -17,15 +17,19 @@ pub(super) fn show<B>(connection: &Connection, request: &Request<B>) -> Result<(
     let now = Time::now();
     connection.ticket_admission.take();
     let mut proof = proof(request);
-    if proof.is_some() && !connection.rationed(now, || is_sealed(request, &ticket))? {
-        proof = None;
+    if proof.is_some() {
+        let seal = connection.rationed(now, || seal(request, &ticket))?;
+        if !seal.is_some_and(|seal| connection.shared().seals.lock().spend(&seal)) {
+            proof = None;
+        }
     }
     connection.show_request(now, &ticket, proof)
 }
 
-fn is_sealed<B>(request: &Request<B>, ticket: &[u8]) -> bool {
-    let Some(seal) = request.headers().get(SEAL_HEADER) else { return false };
-    Shown::parse(ticket).is_ok_and(|shown| shown.has_sealed(request.uri().path(), seal.as_bytes()))
+fn seal<B>(request: &Request<B>, ticket: &[u8]) -> Option<Signature> {
+    let proof = request.headers().get(PROOF_HEADER)?.to_str().ok()?;
+    let seal = request.headers().get(SEAL_HEADER)?;
+    Shown::parse(ticket).ok()?.unseal(proof, request.uri().path(), seal.as_bytes())
 }
 
 fn ticket<B>(request: &Request<B>) -> Option<Cow<'_, [u8]>> {

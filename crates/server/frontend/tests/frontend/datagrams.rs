@@ -9,13 +9,13 @@ use ridgeline_frontend::ServeSettings;
 use ridgeline_proof::PublicKey;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::testing::name;
-use ridgeline_ticket::Held;
+use ridgeline_ticket::{Challenge, Held};
 use ridgeline_wire::datagram::{
     Datagram, FRAME_BYTES, FramesAsk, HEADER_BYTES, Header, Intent, Kind, Label, NO_CHALLENGE,
     Notice, PROOF_FRAMES, Pacing, RUN_FRAMES_MAX, RecordAsk, Request, RunLayout,
     UNCONFIRMED_BYTES_MIN, decode_counted,
 };
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, Refusal, Span, Voucher};
 
 use crate::harness::{Edge, PATIENCE, eventually};
 use crate::tickets::{FILE as PAID_FILE, sell, ticket};
@@ -126,18 +126,14 @@ impl Player {
         answer
     }
 
-    /// Opens the session with a ticket, and proves that.
-    fn prove(&mut self, ticket: &Held) {
-        let mut record = |ask| {
-            self.number += 1;
-            let label = Label::new(1 + u64::from(self.number));
-            let ask = RecordAsk { number: self.number, label, frames: 0..12, ask: Some(ask) };
-            self.send(&[Request::Credential(ticket.credential()), Request::Record(ask)]);
-            let answer = self.until(|answer| !answer.frames.is_empty());
-            decode_counted(&answer.frames[0].1).unwrap().to_vec()
-        };
-        let challenge = PublicKey(record(Ask::Challenge).try_into().unwrap());
-        record(Ask::Prove(ticket.prove(challenge, None).unwrap()));
+    /// Asks for a record, in a session that shows `ticket`.
+    fn record(&mut self, ticket: &Held, ask: Ask) -> Vec<u8> {
+        self.number += 1;
+        let label = Label::new(1 + u64::from(self.number));
+        let ask = RecordAsk { number: self.number, label, frames: 0..12, ask: Some(ask) };
+        self.send(&[Request::Credential(ticket.credential()), Request::Record(ask)]);
+        let answer = self.until(|answer| !answer.frames.is_empty());
+        decode_counted(&answer.frames[0].1).unwrap().to_vec()
     }
 
     fn ask(&mut self, path: &str, run: u32, frames: Range<u16>) -> FramesAsk {
@@ -145,7 +141,16 @@ impl Player {
         let name = name(path).id();
         let label = Label::common(name, run);
         let pacing = Pacing::default();
-        FramesAsk { number: self.number, label, frames, name, run, pacing, is_repair: false }
+        FramesAsk {
+            number: self.number,
+            label,
+            frames,
+            name,
+            run,
+            pacing,
+            is_repair: false,
+            voucher: None,
+        }
     }
 
     fn get(&mut self, ask: FramesAsk) -> Result<Answer, Refusal> {
@@ -559,24 +564,49 @@ fn any_ask_gets_just_those_of_its_frames_that_exist() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an onlooker can use a buyer's session")]
 fn someone_who_sees_a_buyers_datagrams_gets_no_other_paid_name() {
     const OTHER: &str = "/studio/dlc/music";
     let edge = Edge::start();
-    edge.publish(PAID_FILE, RUN_BYTES);
-    edge.publish(OTHER, RUN_BYTES);
+    for path in [PAID_FILE, OTHER, PATCH] {
+        edge.publish(path, 2 * RUN_BYTES);
+    }
     sell(&edge, &["login"]);
-    let fetch = |player: &mut Player, path| {
-        let ask = player.ask(path, 0, 2..12);
+    let fetch = |player: &mut Player, (path, run, frames), voucher| {
+        let ask = FramesAsk { voucher, ..player.ask(path, run, frames) };
         player.get(ask).map(drop)
     };
-    assert_eq!(fetch(&mut Player::of(&edge), OTHER), Err(Refusal::NotEntitled));
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
     let mut buyer = Player::of(&edge);
-    buyer.prove(&Held::parse(ticket("login").as_bytes()).unwrap());
-    fetch(&mut buyer, PAID_FILE).unwrap();
+    let challenge = Challenge::decode(&buyer.record(&ticket, Ask::StrictChallenge)).unwrap();
+    buyer.record(&ticket, Ask::Prove(ticket.prove(challenge.key, None).unwrap()));
+    let key = ticket.voucher_key(challenge).unwrap();
+    let seen = Some(Voucher::for_frames(&key, name(PAID_FILE).id(), 0, &(2..12)));
+    fetch(&mut buyer, (PAID_FILE, 0, 2..12), seen).unwrap();
 
     // It sends from the buyer's address, and knows only what has travelled in the clear.
     let mut onlooker = Player { socket: buyer.socket.try_clone().unwrap(), ..buyer };
-    let outcome = fetch(&mut onlooker, OTHER);
-    assert!(outcome.is_err(), "known issue: an onlooker can use a buyer's session");
+    onlooker.record(&ticket, Ask::Challenge);
+    for wanted in [(PAID_FILE, 0, 2..13), (PAID_FILE, 1, 2..12), (OTHER, 0, 2..12)] {
+        for voucher in [None, seen] {
+            assert_eq!(fetch(&mut onlooker, wanted.clone(), voucher), Err(Refusal::NotEntitled));
+        }
+    }
+    onlooker.start_of_patch().unwrap();
+}
+
+#[test]
+fn a_session_without_vouchers_is_served_but_no_launcher_that_can_vouch_would_prove_it() {
+    let edge = Edge::start();
+    edge.publish(PAID_FILE, RUN_BYTES);
+    sell(&edge, &["login"]);
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
+    let mut player = Player::of(&edge);
+    let challenge = player.record(&ticket, Ask::Challenge);
+    for passed_on in [challenge.clone(), [&challenge[..], &[1]].concat()] {
+        assert_eq!(Challenge::decode(&passed_on), None);
+    }
+    let proof = ticket.prove(PublicKey(challenge.try_into().unwrap()), None).unwrap();
+    player.record(&ticket, Ask::Prove(proof));
+    let ask = player.ask(PAID_FILE, 0, 2..12);
+    player.get(ask).unwrap();
 }

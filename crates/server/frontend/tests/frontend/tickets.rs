@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use ridgeline_proof::Paywall;
-use ridgeline_proof::testing::secret;
-use ridgeline_ticket::mint_for_names;
-use ridgeline_wire::frame::Header;
+use ridgeline_proof::testing::{name, secret};
+use ridgeline_ticket::{Challenge, Held, mint_for_names};
+use ridgeline_wire::frame::{HEADER_BYTES, Header, Request};
+use ridgeline_wire::{Ask, PROOF_HEADER, Refusal, SEAL_HEADER, Span, TICKET_HEADER, Voucher};
 
-use crate::asks::Asker;
+use crate::asks::{Asker, run};
 use crate::harness::{Client, Edge, dial_from, dial_with_buffer, eventually};
 use crate::revocation::slow_reader;
 
@@ -110,4 +111,51 @@ fn buyers_behind_one_address_are_still_served_past_its_ration() {
     let checked = edge.metric("serve_tickets_total{result=\"good\"}");
     assert!((1..200).contains(&served), "the ration must run out, but {served} were served");
     assert_eq!(served as u64, checked, "tickets were checked and then refused");
+}
+
+#[test]
+fn someone_who_writes_into_a_buyers_connection_gets_no_other_paid_bytes() {
+    let edge = Edge::start();
+    let bytes = edge.publish(FILE, 100_000);
+    sell(&edge, &["login"]);
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
+    let stream = dial_from([127, 0, 0, 1], edge.frontend.ports().data);
+    let mut link = Asker::over(stream, ticket.credential(), &[]);
+    let mut ask = |ask| {
+        let mut request = Vec::new();
+        Request::Ask(1, ask).encode(&mut request);
+        link.client.write(&request);
+        link.answers(1).remove(0)
+    };
+    let challenge = Challenge::decode(&ask(Ask::StrictChallenge).unwrap().0).unwrap();
+    ask(Ask::Prove(ticket.prove(challenge.key, None).unwrap())).unwrap();
+    let name = name(FILE).id();
+    let span = Span::starting(0..1);
+    let voucher = Voucher::for_span(&ticket.voucher_key(challenge).unwrap(), name, span);
+    assert_eq!(ask(Ask::VouchedRun { name, span, voucher }).unwrap().1[..1000], bytes[..1000]);
+    for other in [run(FILE, 1..2), Ask::VouchedRun { name, span: Span::starting(0..2), voucher }] {
+        assert_eq!(ask(other), Err(Refusal::NotEntitled));
+    }
+}
+
+#[test]
+fn a_sealed_request_counts_once_and_at_one_edge() {
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
+    let shown = format!("{TICKET_HEADER}: {}", str::from_utf8(ticket.credential()).unwrap());
+    let [one, other] = [Edge::start(), Edge::start()].map(|edge| {
+        edge.publish(FILE, 1000);
+        sell(&edge, &["login"]);
+        let answer = edge.get(&Request::Ask(1, Ask::StrictChallenge).to_path(), &[&shown]).body;
+        let challenge = Challenge::decode(&answer[HEADER_BYTES..]).unwrap();
+        let proof = Ask::Prove(ticket.prove(challenge.key, None).unwrap());
+        (edge, Request::Ask(2, proof).to_path())
+    });
+    let path = Request::Ask(3, run(FILE, 0..1)).to_path();
+    let is_served = |(edge, proof): &(Edge, String), sealed_for| {
+        let seal = format!("{SEAL_HEADER}: {}", ticket.seal(sealed_for, &path).unwrap());
+        edge.get(&path, &[&shown, &format!("{PROOF_HEADER}: {proof}"), &seal]).body.len() > 1000
+    };
+    assert_eq!([&one, &one, &other].map(|edge| is_served(edge, &one.1)), [true, false, false]);
+    // As 0.4.0 seals it.
+    assert_eq!([&other, &other].map(|edge| is_served(edge, "")), [true, false]);
 }

@@ -347,8 +347,12 @@ impl Directory for Followed {
                 }
                 Ok(Bytes::new())
             }),
-            Ask::Challenge | Ask::Prove(_) => Err(Refusal::NotEntitled).into(),
-            Ask::Run { .. } | Ask::RunOf { .. } => unreachable!("a run is not a record"),
+            Ask::Challenge | Ask::StrictChallenge | Ask::Prove(_) => {
+                Err(Refusal::NotEntitled).into()
+            }
+            Ask::Run { .. } | Ask::RunOf { .. } | Ask::VouchedRun { .. } => {
+                unreachable!("a run is not a record")
+            }
         }
     }
 

@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use ridgeline_proof::Time;
+use ridgeline_proof::{AgreedKey, Time};
 use ridgeline_wire::datagram::{
     Datagram, Frame, FramesAsk, Header, Intent, Kind, Label, Notice, PROOF_FRAMES, Pacing,
     RecordAsk, Request, RunLayout, SEGMENT_FRAMES,
 };
 use ridgeline_wire::frame::{self, IN_LINE_FOR};
-use ridgeline_wire::{Ask, Refusal};
+use ridgeline_wire::{Ask, Refusal, Voucher};
 
 use super::flight::{Flight, Sent, State};
 use super::limits::{
@@ -64,6 +64,7 @@ pub(super) struct Session {
     flight: Flight,
     share: Share,
     last_number: u32,
+    voucher_key: Option<AgreedKey>,
     /// Whether it only finishes the segments that it has begun.
     is_leaving: bool,
     /// From when on the edge's silence counts.
@@ -82,6 +83,7 @@ impl Session {
             flight: Flight::new(round_trip),
             share: at.pace.join(round_trip),
             last_number: 0,
+            voucher_key: None,
             is_leaving: false,
             silent_from: at.now,
         }
@@ -255,6 +257,7 @@ impl Session {
         {
             self.silent_from = at.now;
         }
+        self.voucher_key.clone_from(&at.exchange.voucher_key);
         self.take_asks(at)?;
         self.review(at);
         if self.is_in_line() {
@@ -413,7 +416,7 @@ impl Session {
         let sent = &mut self.flight.requests[place];
         if must_repeat || (should_repeat && sent.is_record) {
             sent.repeat(at.now, self.last_number);
-            return self.outbox.push_again(&request(sent, wanted.ask));
+            return self.outbox.push_again(&request(sent, wanted.ask, self.voucher_key.as_ref()));
         }
         if should_repeat {
             if std::mem::replace(&mut sent.state, State::Unanswered) == State::OnTheWay {
@@ -474,7 +477,7 @@ impl Session {
         sent.pacing = Pacing { burst, ..pacing };
         sent.is_record = wanted.ask.as_run().is_none();
         sent.expected = expected.into();
-        self.outbox.push(&request(&sent, wanted.ask));
+        self.outbox.push(&request(&sent, wanted.ask, self.voucher_key.as_ref()));
         self.flight.requests.push_back(sent);
         self.flight.requests.back_mut()
     }
@@ -533,7 +536,8 @@ impl Session {
                     break;
                 }
                 sent.repeat(at.now, self.last_number);
-                self.outbox.push_again(&request(sent, self.wanted[&sent.ask].ask));
+                let ask = self.wanted[&sent.ask].ask;
+                self.outbox.push_again(&request(sent, ask, self.voucher_key.as_ref()));
                 Some(sent)
             } else {
                 self.next_wanted().and_then(|id| self.request(at.now, id, left, pacing))
@@ -546,14 +550,24 @@ impl Session {
     }
 }
 
-fn request(sent: &Sent, ask: Ask) -> Request<'static> {
+fn request(sent: &Sent, ask: Ask, voucher_key: Option<&AgreedKey>) -> Request<'static> {
     let Sent { number, label, pacing, .. } = *sent;
     let frames = sent.stretch.frames.clone();
     let is_repair = sent.stretch.is_repair;
     match ask.as_run() {
         Some((name, span, _)) => {
             let run = span.run();
-            Request::Frames(FramesAsk { number, label, frames, name, run, pacing, is_repair })
+            let voucher = voucher_key.map(|key| Voucher::for_frames(key, name, run, &frames));
+            Request::Frames(FramesAsk {
+                number,
+                label,
+                frames,
+                name,
+                run,
+                pacing,
+                is_repair,
+                voucher,
+            })
         }
         None => Request::Record(RecordAsk { number, label, frames, ask: Some(ask) }),
     }

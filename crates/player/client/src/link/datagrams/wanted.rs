@@ -159,7 +159,9 @@ impl Wanted {
     pub fn is_constant(&self) -> bool {
         let is_paged =
             matches!(self.ask, Ask::Binding { .. } | Ask::Entry { .. } | Ask::Members { .. });
-        is_paged || matches!(self.ask, Ask::Key { .. } | Ask::Channel { .. } | Ask::Run { .. })
+        is_paged
+            || self.ask.as_run().is_some()
+            || matches!(self.ask, Ask::Key { .. } | Ask::Channel { .. })
     }
 
     pub fn frames_unrequested(&self) -> usize {

@@ -23,6 +23,7 @@ impl Exchange {
     pub fn restart(&mut self) {
         self.output = opening_words(&self.ticket);
         self.frame = None;
+        self.voucher_key = None;
         self.held_for = Duration::ZERO;
         let may_have_sent = self.traffic.handshake.is_some();
         let mut unrepeatable = Vec::new();
