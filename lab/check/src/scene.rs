@@ -1,6 +1,6 @@
 //! What every client of one run shares: the record, the overlay's settings, and the names so far.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,7 @@ struct Ledger {
     /// What players ask for while faults go on.
     listed: Vec<Title>,
     acked: Vec<Title>,
+    retiring: BTreeSet<Name>,
     bindings: HashMap<(NameId, KeyId), (Binding, PublicKey)>,
 }
 
@@ -100,6 +101,17 @@ impl Scene {
     /// The owners' acknowledged titles, oldest first.
     pub fn acked(&self) -> Vec<Title> {
         self.ledger.lock().acked.clone()
+    }
+
+    /// Notes that a retire has begun, or that it has been acknowledged or refused.
+    pub fn set_retiring(&self, name: &Name, is_undecided: bool) {
+        let retiring = &mut self.ledger.lock().retiring;
+        _ = if is_undecided { retiring.insert(name.clone()) } else { retiring.remove(name) };
+    }
+
+    /// The names whose retire may or may not take effect.
+    pub fn retiring(&self) -> Vec<Name> {
+        self.ledger.lock().retiring.iter().cloned().collect()
     }
 
     pub fn name_of(&self, id: &NameId) -> Option<Name> {

@@ -68,18 +68,20 @@ pub async fn split_the_witnesses(rig: &Rig, load: &Load, random: Rng) -> Result<
     tokio::join!(game.move_on(), victim.revoke(), game.studio.retire(&game.doomed.name));
     game.play(load).await;
     join_all(at_the_target(load).map(|reader| reader.read(&loot.name, None, Pace::Full))).await;
+    // The split may also have caught the retires of other stories.
+    let retiring = rig.scene.retiring();
     rig.perform(&cuts.after).await?;
 
     let goal = (Promise::Progress, "a revocation is acknowledged after the split".to_owned());
     rig.scene.demand(goal, WRITE_PATIENCE, || victim.revoke()).await;
-    // Relays on the replicas' side may deny the name only if that first retire was logged.
-    let doomed = std::slice::from_ref(&game.doomed.name);
+    // Relays on the replicas' side may deny those names only if their retires were logged.
     let goal = (Promise::Progress, "the registry answers after the split".to_owned());
     let look_up = async || {
-        let Ok(states) = rig.scene.registry.look_up(doomed).await else { return false };
-        if let [NameState::Retired(_)] = states[..] {
-            let name = game.doomed.name.clone();
-            rig.scene.recorder.record(split_began, What::SplitRetire { name });
+        let Ok(states) = rig.scene.registry.look_up(&retiring).await else { return false };
+        for (name, state) in retiring.iter().cloned().zip(states) {
+            if let NameState::Retired(_) = state {
+                rig.scene.recorder.record(split_began, What::SplitRetire { name });
+            }
         }
         true
     };

@@ -212,12 +212,14 @@ impl Publisher {
     /// Whether the retire was acknowledged, or `None` if it was refused and so changed nothing.
     pub async fn retire(&self, release: &Name) -> Option<bool> {
         let start = self.scene.recorder.now();
+        self.scene.set_retiring(release, true);
         let acked = match self.command(&["retire", release.as_str()], sleep(self.patience)).await {
-            Exit::Failed(Some(1), _) => return None,
-            exit => matches!(exit, Exit::Done(_)),
+            Exit::Failed(Some(1), _) => None,
+            exit => Some(matches!(exit, Exit::Done(_))),
         };
-        self.scene.recorder.record(start, What::Retire { release: release.clone(), acked });
-        Some(acked)
+        self.scene.set_retiring(release, acked == Some(false));
+        self.scene.recorder.record(start, What::Retire { release: release.clone(), acked: acked? });
+        acked
     }
 
     pub async fn move_channel(&self, channel: &Name, release: &Name) -> bool {
