@@ -26,4 +26,8 @@ The first version asked the ration before each step, and also on an idle edge. T
 their requests, since each ticket's first step used up what its second needed. A tester of the fix found that.
 `buyers_behind_one_address_are_still_served_past_its_ration` shows it.
 
+The second began the ration once tickets took half of a processor. A worker on a crowded host never gets that much, so tickets could take
+all of its time. That test then failed in the full test run. The ration now begins by the wall's clock, and still charges processor time
+(`the_ration_begins_also_on_a_worker_that_gets_little_of_its_processor`).
+
 Found by: a tester of limits.

@@ -45,6 +45,25 @@ impl Share {
     }
 }
 
+/// The time of some work on a ticket.
+#[derive(Clone, Copy)]
+struct Took {
+    /// The worker served nobody else meanwhile.
+    wall: Duration,
+    /// What its asker pays, who is not to blame for the other threads of a busy host.
+    processor: Duration,
+}
+
+impl Took {
+    fn by<T>(work: impl FnOnce() -> T) -> (T, Self) {
+        let (began, used) = (Time::now(), clock_gettime(ClockId::ThreadCPUTime));
+        let outcome = work();
+        let used = clock_gettime(ClockId::ThreadCPUTime) - used;
+        let (wall, processor) = (Time::now() - began, used.try_into().unwrap_or_default());
+        (outcome, Self { wall, processor })
+    }
+}
+
 impl Default for TicketRation {
     fn default() -> Self {
         Self {
@@ -57,8 +76,8 @@ impl Default for TicketRation {
 }
 
 impl TicketRation {
-    fn note_unrationed(&mut self, now: Time, time: Duration) {
-        self.half_paid_at = self.half_paid_at.max(now) + 2 * time;
+    fn note_unrationed(&mut self, now: Time, took: Took) {
+        self.half_paid_at = self.half_paid_at.max(now) + 2 * took.wall;
         if self.half_paid_at - now > LAP_TIME / 2 {
             self.short_until = now + DEBT_FORGIVEN_IN;
         }
@@ -112,14 +131,11 @@ impl Session {
             admission = Admission { checks: CHECKS_PER_TICKET, until: now + LAP_TIME };
         }
         self.ticket_admission.set(Admission { checks: admission.checks - 1, ..admission });
-        // The wall's clock would charge it for the other threads of a busy host.
-        let began = clock_gettime(ClockId::ThreadCPUTime);
-        let outcome = work();
-        let time = (clock_gettime(ClockId::ThreadCPUTime) - began).try_into().unwrap_or_default();
+        let (outcome, took) = Took::by(work);
         if is_short {
-            ration.borrow_mut().charge(now, address, time);
+            ration.borrow_mut().charge(now, address, took.processor);
         } else {
-            ration.borrow_mut().note_unrationed(now, time);
+            ration.borrow_mut().note_unrationed(now, took);
         }
         Ok(outcome)
     }
@@ -151,6 +167,14 @@ mod tests {
             }
         }
         f64::from(taken) / f64::from(STEPS)
+    }
+
+    #[test]
+    fn the_ration_begins_also_on_a_worker_that_gets_little_of_its_processor() {
+        let (mut ration, now) = (TicketRation::default(), Time::now());
+        let ((), took) = Took::by(|| std::thread::sleep(LAP_TIME / 2));
+        ration.note_unrationed(now, took);
+        assert!(now < ration.short_until);
     }
 
     #[test]
