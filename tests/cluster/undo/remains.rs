@@ -32,7 +32,7 @@ fn start_with_a_held_release() -> Overlay {
 }
 
 /// Every file of an origin's that has these bytes.
-fn origin_files_with(overlay: &Overlay, bytes: &[u8]) -> Vec<PathBuf> {
+pub fn origin_files_with(overlay: &Overlay, bytes: &[u8]) -> Vec<PathBuf> {
     let folders = ORIGINS.map(|id| overlay.node(id).unwrap().data_dir.clone());
     let files = folders.into_iter().flat_map(walkdir::WalkDir::new).flatten();
     let has_them = |path: &PathBuf| {

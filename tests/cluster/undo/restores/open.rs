@@ -7,6 +7,7 @@ use std::time::Duration;
 use super::differences::{compact, restored_past_a_spread, with_a_purge_after_the_backup};
 use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
+use crate::undo::remains::origin_files_with;
 
 #[test]
 #[should_panic(expected = "known issue: a purged name is published again")]
@@ -62,11 +63,14 @@ fn a_file_that_was_purged_and_published_again_outlasts_a_restore() {
         "publish --each replays /studio/replays --unchanged-for 0",
         "registry backup backup",
         "retire /studio/replays/1 --now",
-        "publish replays/1 /studio/replays/1 --revive",
     ] {
         overlay.line(step).succeeds();
         ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     }
+    let purged = &noise(1, 9000)[4000..4064];
+    eventually("origins erase it", || origin_files_with(&overlay, purged).is_empty());
+    overlay.line("publish replays/1 /studio/replays/1 --revive").succeeds();
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     restore_with_origins(&mut overlay, "backup");
     overlay.line("registry redo").succeeds();
     overlay.publish("/studio/new", b"new");
