@@ -124,12 +124,15 @@ impl Parent {
     }
 
     /// Least is best. Even a forger is a last resort: what it sends is checked like all else.
-    fn disfavour(&self, now: Time) -> impl Ord + use<> {
+    ///
+    /// Faults count before the `rank` of its group. A wrong group refuses at once, while a frozen one
+    /// keeps a reader waiting.
+    fn disfavour(&self, now: Time, rank: usize) -> impl Ord + use<> {
         let (stalls, draining) =
             (self.suspect || self.stalling.holds(now), self.member.standing == Standing::Draining);
         // Of two that have just stalled, one that has answered since is better.
         let faults = (!self.reachable, self.forging.holds(now), stalls, self.suspect);
-        (faults, self.foreign, draining, self.far)
+        (faults, rank, self.foreign, draining, self.far)
     }
 }
 
@@ -197,9 +200,7 @@ impl Parents {
         numbered
             .filter(|(id, parent)| parent.current && allowed(*id, parent))
             .filter_map(|(id, parent)| Some((id, parent, rank_of(&parent.member)?)))
-            .min_by_key(|(_, parent, rank)| {
-                (!parent.reachable, *rank, parent.disfavour(now), mix(key ^ parent.seed))
-            })
+            .min_by_key(|(_, parent, rank)| (parent.disfavour(now, *rank), mix(key ^ parent.seed)))
             .map(|(id, ..)| id)
     }
 

@@ -297,6 +297,7 @@ impl Fetcher {
 
     /// A parent's refusal is never passed on: it only means that the next should be tried.
     fn handle_refusal(&mut self, now: Time, id: ParentId, ask: u32, why: Refusal) {
+        self.note_refused_probe(id, ask);
         let Some(mut fetch) = self.cancel(id, ask) else { return };
         if self.parents.is_a_guess(id, fetch.claim.run().file()) {
             fetch.attempts = fetch.attempts.saturating_sub(1);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ridgeline_proof::Time;
+use ridgeline_proof::{Role, Time};
 
 use super::parents::Parent;
 use super::{Asked, Fetch, Fetcher, ParentId, Probe};
@@ -78,16 +78,12 @@ impl Fetcher {
             self.parents.all.iter().filter(|it| it.current && it.reachable && !it.foreign);
         let far = own.all(is_silent) || stalled >= LEAVE_REGION_AFTER;
         let (file, number) = (oldest.claim.run().file(), oldest.claim.run().number());
-        let is_racing = |other: &Parent| {
-            let races = |asked: &Asked| matches!(asked, Asked::Probe(Probe { rival: Some((rival, _)), .. }) if *rival == id);
-            other.asked.values().any(races)
-        };
         let other = self.parents.choose(now, (file, number), &oldest.tried, |other_id, other| {
             other_id != id
                 && other.reachable
                 && (far || !other.foreign)
                 && !oldest.tried.contains(&other_id)
-                && !is_racing(other)
+                && !other.races(id)
         });
         if let Some(other) = other {
             let probe = Probe { rival: Some((id, ask)), ..oldest.probe(now) };
@@ -119,6 +115,17 @@ impl Fetcher {
         }
     }
 
+    /// If this refused ask is a probe in a group that may lack the file, the next probe goes elsewhere.
+    pub(super) fn note_refused_probe(&mut self, id: ParentId, ask: u32) {
+        if let Some(Asked::Probe(probe)) = self.parents.all[id.0].asked.get(&ask)
+            && self.parents.is_a_guess(id, &probe.file)
+            && let Some((rival, raced)) = probe.rival
+            && let Some(Asked::Fetch(stuck)) = self.parent(rival).asked.get_mut(&raced)
+        {
+            stuck.tried.push(id);
+        }
+    }
+
     /// A probe has come back while the ask that it raced is still open.
     pub(super) fn handle_outrun(&mut self, now: Time, (id, ask): (ParentId, u32), since: Time) {
         let parent = &self.parents.all[id.0];
@@ -129,9 +136,22 @@ impl Fetcher {
         if since - parent.heard_at >= parent.patience.with_silence(self.me.role) || is_idle {
             self.metrics.count_drop("parent_stalled");
             self.avoid(now, id, "has stalled");
+            self.avoid_silent_racers(now, id, since);
             self.move_all(now, id, false);
         } else if waited >= parent.patience.with_one_ask().max(margin) {
             self.move_late(now, id, parent.patience.with_one_ask().max(margin));
+        }
+    }
+
+    /// Passes over the origins that were raced against `stalled` before the winner was, at `since`, and
+    /// have not answered either. Otherwise its asks would wait at each of a frozen group in turn.
+    fn avoid_silent_racers(&mut self, now: Time, stalled: ParentId, since: Time) {
+        for id in (0..self.parents.all.len()).map(ParentId) {
+            let parent = &self.parents.all[id.0];
+            let is_silent = since - parent.heard_at >= parent.patience.with_silence(self.me.role);
+            if parent.member.role == Role::Origin && parent.races(stalled) && is_silent {
+                self.avoid(now, id, "has stalled");
+            }
         }
     }
 
@@ -170,7 +190,18 @@ impl Fetcher {
     }
 }
 
+impl Parent {
+    /// Whether it has a probe that races an ask of that parent.
+    fn races(&self, id: ParentId) -> bool {
+        self.asked.values().filter_map(Asked::rival).any(|(rival, _)| rival == id)
+    }
+}
+
 impl Asked {
+    fn rival(&self) -> Option<(ParentId, u32)> {
+        if let Self::Probe(probe) = self { probe.rival } else { None }
+    }
+
     fn fetch(&self) -> Option<&Fetch> {
         if let Self::Fetch(fetch) = self { Some(fetch) } else { None }
     }

@@ -67,7 +67,7 @@ impl Edge {
     /// The asks written since the last call, with probes first.
     fn asks(&mut self) -> Vec<(ParentId, u32, Span)> {
         let mut asks = Vec::new();
-        for parent in (0..3).map(ParentId) {
+        for parent in (0..self.fetcher.parents.all.len()).map(ParentId) {
             let mut bytes = BytesMut::from(&std::mem::take(self.fetcher.output(parent))[..]);
             while let Some(request) = Request::decode(&mut bytes).unwrap() {
                 if let Request::Ask(id, ask) = request
@@ -137,18 +137,19 @@ fn runs_spread_over_the_regions_cores_alike_at_every_edge() {
     );
 }
 
-#[test]
-fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
-    let (address, group) = (([127, 0, 0, 1], 1).into(), label("main"));
+/// A core with origins of these regions and groups. The publisher has the group `main`, and those `added`.
+fn core_below(origins: &[(&str, &str)], added: &[&str]) -> Edge {
+    let address = ([127, 0, 0, 1], 1).into();
     let mut tables = Tables::default();
-    for (id, region) in [("origin-0", "far"), ("origin-1", "main"), ("origin-2", "far")] {
-        let mut row = Member { region: label(region), ..member(id, Role::Origin, address) };
-        (row.addresses.udp, row.group) = (Some(address), Some(group.clone()));
+    for (number, (region, group)) in origins.iter().enumerate() {
+        let id = format!("origin-{number}");
+        let mut row = Member { region: label(region), ..member(&id, Role::Origin, address) };
+        (row.addresses.udp, row.group) = (Some(address), Some(label(group)));
         tables.members = tables.members.with(row).unwrap();
     }
-    let game = Publisher {
+    let mut game = Publisher {
         name: label("game"),
-        group,
+        group: label("main"),
         quota_bytes: 0,
         quota_names: 0,
         serial: 0,
@@ -156,11 +157,41 @@ fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
         spread: Vec::new(),
         pool: Default::default(),
     };
+    game.pool.added = added.iter().map(|group| label(group)).collect();
     tables.publishers = tables.publishers.with(game).unwrap();
     let fetcher = Fetcher::new(member("core", Role::Core, address), Metrics::default());
     let mut core = Edge { fetcher, ..Edge::new() };
     core.fetcher.set_tables(core.now, &tables);
+    core
+}
 
+#[test]
+fn a_core_finds_a_files_group_before_its_edge_gives_up_whichever_other_is_frozen() {
+    let groups = ["main", "east", "west"];
+    let origins = groups.map(|group| [("main", group); 3]);
+    for (holder, frozen) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        let mut core = core_below(origins.as_flattened(), &groups[1..]);
+        let alive = Vec::from_iter((0..9).filter(|at| at / 3 != frozen).map(ParentId));
+        let (run, parent, id, span) = core.want(0);
+        let mut asks = vec![(parent, id, span)];
+        while !core.is_whole(&run) {
+            assert!(core.now - Time::ZERO < IDLE_AFTER, "{} is frozen", groups[frozen]);
+            match asks.pop() {
+                Some(ask) if ask.0.0 / 3 == holder => core.answer(ask),
+                Some((parent, id, _)) if alive.contains(&parent) => {
+                    core.hear(parent, &Header::refused(id, Refusal::Unavailable).encode());
+                }
+                Some(_) => {}
+                None => core.wait(Duration::ZERO, &alive),
+            }
+            asks.extend(core.asks());
+        }
+    }
+}
+
+#[test]
+fn a_core_asks_its_regions_origin_and_a_far_one_when_that_is_lost() {
+    let mut core = core_below(&[("far", "main"), ("main", "main"), ("far", "main")], &[]);
     let wanted: Vec<_> = (0..15).map(|number| core.want(number)).collect();
     let near = wanted[0].1;
     assert_eq!(core.fetcher.member(near).unwrap().id, label("origin-1"));
