@@ -209,9 +209,7 @@ impl Rewrite {
     fn step(self, shared: &Shared) -> io::Result<Option<Self>> {
         let (Self { successor, pages }, catalogue) = (self, shared.names.catalogue.current());
         let head = catalogue.head();
-        let (positions, gaps) = successor.next_page(head.size);
-        let SparsePage { page, subtrees } = catalogue.sparse_page(positions, &gaps, head.size)?;
-        successor.append_sparse(&page, &subtrees, &head)?.map_err(io::Error::other)?;
+        copy_page(&catalogue, &successor)?;
         if successor.size() < head.size {
             // Otherwise one long sync at the end would hold up new entries.
             if (pages + 1).is_multiple_of(COMPACTION_SYNC_PAGES) {
@@ -225,4 +223,12 @@ impl Rewrite {
         tracing::info!("compacted the catalogue from {before} entries to {after}");
         Ok(None)
     }
+}
+
+/// Gives a successor that is shorter than `catalogue` its next page.
+pub(crate) fn copy_page(catalogue: &Catalogue, successor: &Catalogue) -> io::Result<()> {
+    let head = catalogue.head();
+    let (positions, gaps) = successor.next_page(head.size);
+    let SparsePage { page, subtrees } = catalogue.sparse_page(positions, &gaps, head.size)?;
+    successor.append_sparse(&page, &subtrees, &head)?.map(drop).map_err(io::Error::other)
 }

@@ -25,6 +25,7 @@ use crate::lost::{self, Checkpoint, Occasion};
 use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
+use crate::refill::Refill;
 use crate::saved::Saved;
 use crate::shortlist::{Outcome, Shortlist, may_be_starting};
 use crate::{Mark, Observer, View};
@@ -47,6 +48,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         inquiries: 0,
         was_lone,
         compactor: Compactor::default(),
+        refill: None,
         checkpointed: None,
     };
     loop {
@@ -102,6 +104,7 @@ struct Pages {
     /// an old disk, the others' catalogue does not continue ours.
     was_lone: bool,
     compactor: Compactor,
+    refill: Option<Refill>,
     checkpointed: Option<Occasion>,
 }
 
@@ -135,7 +138,8 @@ impl Pages {
         };
         let restored = era != self.shared.names.era.load(Ordering::Acquire);
         let lacks_needed = catalogue.compacted_size() > self.needed_from();
-        if diverged || restored || lacks_needed || catalogue.is_damaged() {
+        let is_useless = lacks_needed && ours.size < catalogue.compacted_size();
+        if diverged || restored || is_useless || catalogue.is_damaged() {
             if ours.size > 0 {
                 tracing::warn!(
                     "the catalogue is damaged, lacks entries or predates a restore; fetching it again"
@@ -147,6 +151,13 @@ impl Pages {
             }
             (self.progress, self.was_lone) = (Progress::Unasked, is_lone);
             return self.start_over(era, None).await;
+        }
+        if let Some(refill) = self.refill.take_if(|refill| refill.has_ended()) {
+            return refill.finish(&self.shared).await.map(|()| false);
+        }
+        if lacks_needed && self.refill.is_none() {
+            self.compactor = Compactor::default();
+            self.refill = Some(Refill::begin(&self.shared));
         }
         // A bulletin of a new era may have come meanwhile, and has then set this to zero.
         if self.shared.published.view().is_some_and(|view| view.bulletin.era == era)
@@ -163,7 +174,7 @@ impl Pages {
             self.failing_since = None;
             self.was_lone = is_lone;
             self.prepare_for_restores(view).await?;
-            return Ok(!self.compactor.step(&self.shared, view).await);
+            return Ok(self.refill.is_some() || !self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
             self.progress = Progress::CatchingUp;
@@ -257,6 +268,9 @@ impl Pages {
 
     async fn start_over(&mut self, era: u64, from: Option<Arc<Compaction>>) -> io::Result<bool> {
         (self.shortlists, self.compactor, self.failing_since) = Default::default();
+        if let Some(refill) = self.refill.take() {
+            refill.abandon().await;
+        }
         if from.is_some() {
             self.progress = Progress::CatchingUp;
         }
@@ -371,7 +385,7 @@ impl Pages {
 }
 
 /// Does work that writes to the data folder, on a thread that may block.
-async fn in_folder<T: Send + 'static>(
+pub(crate) async fn in_folder<T: Send + 'static>(
     shared: &Arc<Shared>,
     work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
@@ -442,7 +456,7 @@ async fn append(
 
 /// Whether the next page is as long as an honest one, so that a parent cannot hold us back with an
 /// entry at a time.
-fn is_full(catalogue: &Catalogue, sparse: &SparsePage, head: &Head) -> bool {
+pub(crate) fn is_full(catalogue: &Catalogue, sparse: &SparsePage, head: &Head) -> bool {
     let (wanted, _) = catalogue.next_page(head.size);
     let entries = catalogue.kept(wanted.end) - catalogue.kept(wanted.start);
     sparse.page.entries.len() as u64 >= entries || entry_bytes(sparse) >= PAGE_BYTES

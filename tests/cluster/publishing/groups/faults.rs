@@ -70,7 +70,6 @@ fn an_undo_during_a_drain_does_not_call_content_lost_whose_group_is_down() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a frozen group stops downloads")]
 fn downloads_from_one_group_go_on_while_another_is_frozen() {
     let mut overlay = two_groups();
     let east = [EAST, "origin-4", "origin-5"];
@@ -86,12 +85,11 @@ fn downloads_from_one_group_go_on_while_another_is_frozen() {
     east.iter().for_each(|id| overlay.pause(id).unwrap());
     for name in &names[6..] {
         let status = overlay.curl("edge-0", name, &[]).0;
-        assert_eq!(status, 200, "known issue: a frozen group stops downloads");
+        assert_eq!(status, 200, "a frozen group stops downloads");
     }
 }
 
 #[test]
-#[should_panic(expected = "known issue: an heir stops serving")]
 fn an_heir_with_a_compacted_catalogue_serves_while_it_reads_that_again() {
     let mut overlay = Overlay::start();
     add_origin(&mut overlay, EAST, "east");
@@ -114,7 +112,10 @@ fn an_heir_with_a_compacted_catalogue_serves_while_it_reads_that_again() {
     std::thread::sleep(std::time::Duration::from_secs(2));
     assert_eq!(overlay.get("/studio/game", &[]).unwrap(), b"game");
     let got = overlay.get("/other/patch", &["--timeout", "8"]);
-    assert_eq!(got, Ok(b"patch".to_vec()), "known issue: an heir stops serving");
+    assert_eq!(got, Ok(b"patch".to_vec()), "an heir stops serving");
+
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    overlay.settle(&[EAST], 2);
 }
 
 #[test]
