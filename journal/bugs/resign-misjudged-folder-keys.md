@@ -8,8 +8,17 @@ A folder's next key was refused the expiry of the one before.
 **Fix:** one rule says which keys a run replaces. Names and expiries go by it, wherever they are. From level 3, a folder's key can take over the unchanged
 expiry of an earlier key that reaches no further.
 
-**Tests:** the first three in `tests/cluster/undo/replacements.rs`.
+**What the first fix broke:**
 
-**Cost:** a narrower key lists all of its publisher's names. A later key for a folder can take an earlier one's expiry and then shorten it. It could already retire those names.
+| Showed | Cause | Fix |
+|---|---|---|
+| A later key took over an expiry, and then shortened it | The handover made it the only owner | The registry remembers the earlier keys, and counts them as owners until they are revoked |
+| `--all` exited 0 with a wider key's names left | Any other key for the folder, even a revoked one, was taken for the one to replace | Only a valid earlier one is. With no key named, any name that is left in the folder fails the run |
+| `--all` beside the old, wider key signed with that key | A key for one folder is tried last | The run is refused, and names the later key |
+| A paused expiry was passed over in silence | Taking it over would start it | It is listed. It retires nothing before or after the revocation, until it is set again |
 
-Found by: a tester of keys and rights.
+**Tests:** `tests/cluster/undo/replacements.rs`.
+
+**Cost:** a narrower key lists all of its publisher's names twice.
+
+Found by: a tester of keys and rights, and a tester of the first fix.

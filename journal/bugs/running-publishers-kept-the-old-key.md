@@ -4,13 +4,19 @@
 
 **Cause:** a publisher read its key once.
 
-**Fix:** it looks at the key folder before and after each publish. One that committed under a former key signs those names again, since `key resign` may have missed them.
+**Fix:** `key resign` first tells the registry which keys it replaces. A publisher whose folder has a later key asks about that after each commit.
+If its key is being replaced, it moves on and signs those names again, or else fails. So either `key resign` lists a name, or its publish hears of the replacement.
+A key for one folder makes way for a later one at once, also just before a commit, since an add-only key cannot sign a name again.
+A revoked key makes way for any that reaches as far, also for the move of `publish --channel`.
 
-**Tests:** `tests/cluster/publishing/loose/new_keys.rs`.
+**What failed:** at first any newer key in the folder was taken up. On the operator's folder that was often another machine's, whose revocation
+then took the gateway's names offline and stopped it. A narrower key was never seen, since the folder lists it last.
+Having the registry refuse a replaced key's commits was not built: any later key could then stop another's publishing.
 
-**Cost:** two reads of the key folder for each publish, which overlapping calls share.
+**Tests:** `tests/cluster/publishing/loose/new_keys.rs`, and `a_publisher_leaves_its_key_only_for_one_that_is_meant_for_it`.
 
-**Still open:** an add-only key cannot sign a late name again, so its publish only warns. Nor does the registry stop a machine that lacks the new key.
-A cure is for `key resign` to have the registry refuse the old key's commits before it lists the names.
+**Cost:** one more change for `key resign`, and a read of the key folder for each publish. While that has a later key, each look is a round trip too, which overlapping calls share.
 
-Found by: a tester of a studio's routine.
+**Limit:** a machine that was not given the new key signs with the old one until that is revoked.
+
+Found by: a tester of a studio's routine, and a tester of the first fix.

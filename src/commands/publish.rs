@@ -168,15 +168,24 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let (published, summary) = beside(sending, warn_of_quotas(&publisher, &outlook)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
-        Some(announcement) => announce(args, &announcement).await?,
+        Some(announcement) => announce(args, announcement, &publisher).await?,
         None => {}
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
     Ok(report(args, (&published, summary), left_out, began.elapsed()))
 }
 
-async fn announce(args: &Args, announcement: &Announcement) -> Result<()> {
-    announcement.make(args.checks.allow_kind_change).await.map_err(|error| match error {
+async fn announce(
+    args: &Args,
+    mut announcement: Announcement,
+    publisher: &Publisher,
+) -> Result<()> {
+    let mut made = announcement.make(args.checks.allow_kind_change).await;
+    if let Err(MoveError::Registry(RegistryError::Refused(Refusal::KeyRevoked(_)))) = made {
+        announcement = announcement.by(publisher.renewed().await.registry());
+        made = announcement.make(args.checks.allow_kind_change).await;
+    }
+    made.map_err(|error| match error {
         MoveError::Registry(error) => {
             let channel = announcement.start().channel;
             let outcome = match error {

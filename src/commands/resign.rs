@@ -36,14 +36,23 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let (mut text, mut total) = (String::new(), Resigned::default());
         for publisher in connect(context.config()?, args.publisher).await? {
-            check_replaces(&publisher, scope, &args.trust).await?;
-            let Resigned { names, unvouched, out_of_reach, still_needed, staying, unstored, expiries } =
-                publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
+            check_replaces(context.config()?, &publisher, scope, &args.trust).await?;
+            let Resigned {
+                names,
+                unvouched,
+                out_of_reach,
+                still_needed,
+                staying,
+                unstored,
+                expiries,
+                paused_expiries,
+            } = publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
             text += &excerpt("That key has also taken over the expiries of:", &expiries);
             total.names += names;
             total.expiries.extend(expiries);
+            total.paused_expiries.extend(paused_expiries);
             total.unvouched.extend(unvouched);
             total.out_of_reach.extend(out_of_reach);
             total.staying.extend(staying);
@@ -57,8 +66,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             &total.unstored,
         );
         text += &excerpt(
-            "These keys are for other folders, and still have names. Do not revoke them:",
+            "These keys are for other folders, and may still have names. Do not revoke them:",
             &Vec::from_iter(&total.staying),
+        );
+        text += &excerpt(
+            "A restore has paused the expiries of these folders, and they stay paused. Set again those \
+             that are still right:",
+            &total.paused_expiries,
         );
         if let Some(first) = total.still_needed.first() {
             let keys: Vec<_> = total.still_needed.iter().map(KeyId::to_string).collect();
@@ -86,13 +100,19 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         ensure!(total.unstored.is_empty(), "{}", text.trim_end());
         let json = json!({
             "resigned": total.names, "skipped": total.unvouched, "expiries": total.expiries,
+            "paused_expiries": total.paused_expiries, "staying": total.staying,
         });
         Ok(Report::new(text, json))
     })
 }
 
 /// A rotation that signs with the very key that is about to be revoked would find nothing to do.
-async fn check_replaces(publisher: &Publisher, scope: Scope, trusted: &[KeyId]) -> Result<()> {
+async fn check_replaces(
+    config: &Config,
+    publisher: &Publisher,
+    scope: Scope,
+    trusted: &[KeyId],
+) -> Result<()> {
     let (tables, ours) =
         (publisher.registry().tables().await.map_err(registry::failed)?, publisher.key());
     let mut named = trusted.to_vec();
@@ -110,6 +130,22 @@ async fn check_replaces(publisher: &Publisher, scope: Scope, trusted: &[KeyId]) 
                     .filter(|&id| id != ours && reach(id) == reach(ours)),
             );
         }
+    }
+    let is_earlier = |id: &KeyId| !tables.is_revoked(*id) && tables.outranks(ours, *id);
+    let may_be_the_one_to_go = named.contains(&ours)
+        || (scope == Scope::OtherKeys && trusted.is_empty() && !named.iter().any(is_earlier));
+    let is_later = |id| !tables.is_revoked(id) && tables.outranks(id, ours);
+    let here = config.publisher_keys(publisher.label())?;
+    if may_be_the_one_to_go
+        && let Some(later) = here.iter().find(|key| key.is_limited() && is_later(key.id()))
+    {
+        bail!(
+            "this would sign with key {ours}, and so cannot replace it, since the later key {} is \
+             only for one folder. To sign with that, put it in RIDGELINE_KEY. Otherwise run `key add \
+             {}` first, or name the key to replace with --from",
+            later.id(),
+            publisher.label(),
+        );
     }
     for id in named {
         let owner = grant(id).ok_or_else(|| registry::failed(Refusal::UnknownKey(id)))?.publisher;

@@ -52,7 +52,10 @@ fn the_owners_content_comes_back_with_no_upload_and_a_thiefs_does_not() {
     let report = overlay.ridgeline(&["key", "resign"]).succeeds();
     assert_eq!(
         report,
-        json!({"resigned": 1, "skipped": ["/studio/ours-too", "/studio/trojan"], "expiries": []})
+        json!({
+            "resigned": 1, "skipped": ["/studio/ours-too", "/studio/trojan"], "expiries": [],
+            "paused_expiries": [], "staying": [],
+        })
     );
     assert!(overlay.get("/studio/ours", &[]).unwrap() == bytes);
 

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use super::start;
 use crate::common::Overlay;
 
@@ -83,34 +85,46 @@ fn a_key_that_only_adds_publishes_new_files_beside_those_of_a_revoked_key() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the old key signs for its successor")]
 fn a_resign_beside_the_old_key_fails_if_the_new_one_is_narrower() {
     let overlay = start();
     overlay.publish("/studio/game", b"game");
-    overlay.add_key(REPLAYS);
-    let code = overlay.line("key resign --all").code;
-    assert_ne!(code, 0, "known issue: the old key signs for its successor");
+    let new = overlay.add_key(REPLAYS);
+    assert!(overlay.line("key resign --all").fails_with(1).contains(&new));
+    let named = overlay.line(&format!("key resign --from {}", overlay.key));
+    assert!(named.fails_with(1).contains(&new));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a wider key's names are left")]
 fn a_narrower_keys_resign_fails_also_if_its_folder_once_had_another() {
     let overlay = start();
-    overlay.publish("/studio/replays/1", b"x");
+    let wide = overlay.key.to_string();
+    overlay.publish("/studio/game", b"x");
     overlay.line(&format!("key revoke {}", overlay.add_key(REPLAYS))).succeeds();
     equip(&overlay, "server", REPLAYS);
-    let code = overlay.on("server", "key resign --all").code;
-    assert_ne!(code, 0, "known issue: a wider key's names are left");
+    assert!(overlay.on("server", "key resign --all").fails_with(1).contains(&wide));
+
+    // This one replaces the server's. The wider key stays in use, but may have no name in the folder.
+    equip(&overlay, "next", REPLAYS);
+    assert_eq!(overlay.on("next", "key resign --all").succeeds()["staying"], json!([wide]));
+    overlay.publish("/studio/replays/1", b"x");
+    assert!(overlay.on("next", "key resign --all").fails_with(1).contains("/studio/replays/1"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a handover lets it be shortened")]
 fn a_folders_key_cannot_shorten_an_expiry_that_it_took_from_a_valid_key() {
     let overlay = start();
-    for machine in ["first", "second"] {
-        equip(&overlay, machine, REPLAYS);
+    let [first, second, _] = ["first", "second", "third"].map(|machine| {
+        let key = equip(&overlay, machine, REPLAYS);
         overlay.on(machine, "expire /studio/replays --after 30d").succeeds();
+        key
+    });
+    for earlier in [second, first] {
+        for change in [" --after 1h", " --never", "/finals --after 1h"] {
+            let refused = overlay.on("third", &format!("expire /studio/replays{change}"));
+            assert!(refused.fails_with(1).contains("another key"));
+        }
+        overlay.on("third", "expire /studio/replays --after 30d").succeeds();
+        overlay.line(&format!("key revoke {earlier}")).succeeds();
     }
-    let code = overlay.on("second", "expire /studio/replays --after 1h").code;
-    assert_ne!(code, 0, "known issue: a handover lets it be shortened");
+    overlay.on("third", "expire /studio/replays --after 1h").succeeds();
 }

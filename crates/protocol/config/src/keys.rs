@@ -88,7 +88,8 @@ impl PublisherKey {
         Some(Self { secret: SecretKey::from_seed(seed), grant })
     }
 
-    fn is_limited(&self) -> bool {
+    /// Whether it is for one folder.
+    pub fn is_limited(&self) -> bool {
         self.grant.peek_unverified().is_ok_and(|grant| grant.folder.is_some())
     }
 }

@@ -23,6 +23,7 @@ mod records;
 mod refusal;
 mod retention;
 mod secrecy;
+mod succession;
 mod transport;
 mod upkeep;
 mod witnesses;
@@ -50,4 +51,5 @@ pub use records::{
 pub use refusal::{Error, Refusal};
 pub use retention::{AddOnlyGrant, Ages, FullGrant, Restrictions};
 pub use secrecy::Declaration;
+pub use succession::KeyStanding;
 pub use witnesses::{Witnessed, tell_witness};

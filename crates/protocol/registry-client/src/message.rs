@@ -182,6 +182,9 @@ pub enum Change {
     Fence(Name),
     /// Has publishes treat these names as purged, though a restore has lost them. Operator only.
     Bar(#[serde(deserialize_with = "batch")] Vec<Name>),
+    /// Says that the author is about to sign the names of these earlier keys again. They lose no right,
+    /// but a running publisher that holds a later key moves on to that.
+    Replace(#[serde(deserialize_with = "batch")] Vec<KeyId>),
 }
 
 /// A deletion of channels that is refused if one channel's log has grown.
@@ -417,6 +420,8 @@ pub enum Query {
         /// Its [mark](ChangeId::mark).
         mark: ChangeId,
     },
+    /// Asks for the [`Answer::KeyStandings`] of some of a publisher's keys.
+    KeyStandings(Label, #[serde(deserialize_with = "batch")] Vec<KeyId>),
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -579,6 +584,8 @@ pub enum Answer {
     ChannelState(StateSighting),
     /// An encoded [`Reply::Answered`], and what the seats say of it. They may be fewer than a quorum.
     Read(bytes::Bytes, Confirmation),
+    /// Those of the keys that the publisher has.
+    KeyStandings(Vec<crate::KeyStanding>),
 }
 
 /// One page of the names that stand for some content, in byte order.

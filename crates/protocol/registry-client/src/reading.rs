@@ -103,6 +103,7 @@ impl Query {
             | Self::Facts { .. }
             | Self::OlderThan(_)
             | Self::Restrictions(_)
+            | Self::KeyStandings(..)
             | Self::EarlierRuns(_)
             | Self::Placements { .. }
             | Self::Channel(_)

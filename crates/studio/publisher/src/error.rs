@@ -21,6 +21,13 @@ pub enum Error {
     Identity(#[from] IdentityError),
     #[error("key {0} is revoked; add another with `ridgeline key add`")]
     Revoked(KeyId),
+    #[error("key {0} was replaced during the publish; run this again")]
+    Replaced(KeyId),
+    #[error(
+        "{name} is published, but under key {key}, which is being replaced; run `key resign` again \
+         before that is revoked. The new key could not sign it: {cause}"
+    )]
+    LeftBehind { name: Name, key: KeyId, cause: Box<Self> },
     #[error(
         "key {0} is revoked, so it cannot be trusted; publish its names again from their sources"
     )]
@@ -115,6 +122,7 @@ impl Error {
         };
         Some(match self {
             Self::Revoked(key) => Self::Revoked(*key),
+            Self::Replaced(key) => Self::Replaced(*key),
             Self::NoOrigins(group) => Self::NoOrigins(group.clone()),
             Self::NoMajority { needed, origins, faults }
                 if !faults.iter().any(|it| might_fit(&it.1)) =>

@@ -102,6 +102,3 @@ pub const PLAYLIST_BYTES_MAX: u64 = 8 << 20;
 
 /// How long an origin group that was full or down is tried only after the others.
 pub const GROUP_PASSED_OVER: Duration = Duration::from_secs(60);
-
-/// How soon a running publisher tries a new key again that the registry did not accept.
-pub const NEW_KEY_RETRY_PAUSE: Duration = Duration::from_secs(1);

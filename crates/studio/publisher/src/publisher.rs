@@ -10,7 +10,8 @@ use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, Kind, Label, Name, Publisher as Account, Tables, UploadId};
 use ridgeline_registry_client::{
-    NameState, Outlook, Quota, Refusal, RegistryClient, Statement, Terms, Usage,
+    Error as RegistryError, NameState, Outlook, Quota, Refusal, RegistryClient, Statement, Terms,
+    Usage,
 };
 use tokio::sync::Semaphore;
 
@@ -213,7 +214,7 @@ impl Publisher {
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, mut attempts) = (self.open(items).await?, 1);
         loop {
-            let signer = self.renewed().await;
+            let signer = self.as_last_renewed();
             let checked = async {
                 // Boxed, or a caller's future could be nested past the compiler's limit.
                 let published = Box::pin(signer.publish_once(sources.clone())).await?;
@@ -229,18 +230,21 @@ impl Publisher {
                     attempts += 1;
                 }
                 Err(error) if attempts == ATTEMPTS_MAX => return Err(error),
+                Err(error @ Error::Registry(RegistryError::Unavailable { .. })) => {
+                    return Err(error);
+                }
                 Err(error) => {
                     // A batch is signed by the call that carries it, whose key may be older than ours.
-                    let failed = if let Error::Revoked(key) = error { key } else { signer.key() };
+                    let failed = match error {
+                        Error::Revoked(key) | Error::Replaced(key) => key,
+                        _ => signer.key(),
+                    };
                     if self.renewed().await.key() == failed {
                         return Err(error);
                     }
                     attempts += 1;
                 }
-                Ok(published) => {
-                    self.hand_over(&published).await;
-                    return Ok(published);
-                }
+                Ok(published) => return self.hand_over(&published).await.map(|()| published),
             }
         }
     }
@@ -449,6 +453,7 @@ impl Publisher {
         if !sources.is_empty() && !plan.bindings.is_empty() {
             let (ledger, plan, sources) = (self.ledger.clone(), plan.clone(), sources.clone());
             blocking(move || vouch(&ledger, &plan, &sources)).await?;
+            self.check_not_succeeded().await?;
         }
         upload.commit().await?;
         upload.linger().await;
@@ -463,6 +468,7 @@ impl Publisher {
         let id = upload.id();
         drop(upload);
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_) | Error::BecamePaid(_))
+            || matches!(error, Error::Replaced(_))
             // It has lost a race for the last room, and would keep the quota overfull.
             || error.refusal().is_some_and(Refusal::is_over_bytes)
             || matches!(

@@ -16,24 +16,48 @@ pub(crate) struct Replacement<'a> {
 impl Replacement<'_> {
     /// The valid keys that it replaces: those that are named, and for [`Scope::OtherKeys`] those for
     /// the same folder. If none is named, then so may be any whose folder overlaps, but a wider one only
-    /// if the new key is its folder's first.
+    /// if the new key's folder has no valid key to replace.
     pub(crate) fn keys(&self) -> Vec<KeyId> {
         let Some(new) = self.grant(self.new) else { return Vec::new() };
-        let mut others = Vec::new();
-        for row in self.tables.keys.rows().filter(|row| row.id != self.new) {
-            let grant = self.grant(row.id).filter(|grant| grant.publisher == new.publisher);
-            others.extend(grant.map(|grant| (row.id, grant.folder)));
-        }
-        let is_first = others.iter().all(|(_, folder)| *folder != new.folder);
+        let mut others = self.other_valid_keys();
+        let has_forerunner = others
+            .iter()
+            .any(|(key, folder)| *folder == new.folder && self.tables.outranks(self.new, *key));
         others.retain(|(key, folder)| {
             let is_named = self.trusted.contains(key) || self.scope == Scope::Key(*key);
             let may_be_meant =
-                reaches(&new.folder, folder) || (is_first && reaches(folder, &new.folder));
-            let is_meant = *folder == new.folder || (self.trusted.is_empty() && may_be_meant);
-            !self.tables.is_revoked(*key)
-                && (is_named || (self.scope == Scope::OtherKeys && is_meant))
+                reaches(&new.folder, folder) || (!has_forerunner && reaches(folder, &new.folder));
+            is_named
+                || (self.scope == Scope::OtherKeys && *folder == new.folder)
+                || (self.names_no_key() && may_be_meant)
         });
         others.into_iter().map(|(key, _)| key).collect()
+    }
+
+    /// Whether any key may be the one to go, so that no other may keep a name in the new key's reach.
+    pub(crate) fn names_no_key(&self) -> bool {
+        self.scope == Scope::OtherKeys && self.trusted.is_empty()
+    }
+
+    /// The valid keys that reach all that the new one does, and that [`Scope::OtherKeys`] leaves in use.
+    pub(crate) fn wider_keys_that_stay(&self) -> Vec<KeyId> {
+        let new = self.grant(self.new).filter(|_| self.scope == Scope::OtherKeys);
+        let Some(new) = new else { return Vec::new() };
+        let replaced = self.keys();
+        let mut others = self.other_valid_keys();
+        others.retain(|(key, folder)| reaches(folder, &new.folder) && !replaced.contains(key));
+        others.into_iter().map(|(key, _)| key).collect()
+    }
+
+    /// Those of the same publisher, with their folders.
+    fn other_valid_keys(&self) -> Vec<(KeyId, Option<Name>)> {
+        let Some(new) = self.grant(self.new) else { return Vec::new() };
+        let mut others = Vec::new();
+        for row in self.tables.keys.rows().filter(|row| row.id != self.new && !row.is_revoked()) {
+            let grant = self.grant(row.id).filter(|grant| grant.publisher == new.publisher);
+            others.extend(grant.map(|grant| (row.id, grant.folder)));
+        }
+        others
     }
 
     /// Whether the new key may sign all that `old` may.

@@ -50,12 +50,15 @@ pub struct Resigned {
     pub out_of_reach: Vec<Name>,
     /// The replaced keys that some of those two are under. Revoking one takes them offline.
     pub still_needed: BTreeSet<KeyId>,
-    /// The keys for other folders, which were not to be replaced, that names stay under.
+    /// The keys for other folders, which were not to be replaced, that names may stay under.
     pub staying: BTreeSet<KeyId>,
     /// Names left as they were, since too few origins have their bytes.
     pub unstored: Vec<Name>,
     /// The folders whose expiry is now under our key, so that it outlasts the key that had set it.
     pub expiries: Vec<Name>,
+    /// Those whose expiry stays with a replaced key, since a restore has paused it. Taking it over would
+    /// start it.
+    pub paused_expiries: Vec<Name>,
 }
 
 impl Publisher {
@@ -79,6 +82,9 @@ impl Publisher {
             let tables = self.tables().await?;
             trusted.iter().try_for_each(|&id| check_valid(&tables, id))?;
             let prefix = self.prefix(&tables)?;
+            if after.is_none() {
+                self.begin_replacing(&tables, scope, trusted).await?;
+            }
             let is_due = |binding: &Binding| {
                 binding.key != key
                     && (trusted.contains(&binding.key) || scope.covers(&tables, binding.key))
@@ -90,13 +96,14 @@ impl Publisher {
             let page = self.registry().list(&prefix, after).await?;
             let (mut ours, mut others): (Vec<_>, Vec<_>) =
                 page.bindings.into_iter().filter(is_due).partition(is_ours);
-            let replaced = Replacement { tables: &tables, new: key, scope, trusted }.keys();
-            let stays =
-                |it: &mut Binding| !tables.is_revoked(it.key) && !replaced.contains(&it.key);
+            let replacement = Replacement { tables: &tables, new: key, scope, trusted };
+            let replaced = replacement.keys();
+            let is_valid = |key: &KeyId| !tables.is_revoked(*key);
+            let stays = |it: &mut Binding| {
+                is_valid(&it.key) && !replaced.contains(&it.key) && !replacement.names_no_key()
+            };
             resigned.staying.extend(others.extract_if(.., stays).map(|it| it.key));
-            resigned
-                .still_needed
-                .extend(others.iter().map(|it| it.key).filter(|it| replaced.contains(it)));
+            resigned.still_needed.extend(others.iter().map(|it| it.key).filter(is_valid));
             resigned.unvouched.extend(others.into_iter().map(|binding| binding.name));
             let unrecorded = ours.iter().filter(|binding| !vouched.contains(binding));
             if let Err(error) = self.vouch_for(Grounds::Trust, unrecorded.cloned().collect()).await
@@ -116,20 +123,38 @@ impl Publisher {
         }
         self.take_over_counting(releases, &mut resigned).await?;
         self.record_held(trusted, &vouched).await?;
-        resigned.expiries = self.take_over_expiries(scope, trusted).await?;
-        self.note_out_of_reach(scope, trusted, &mut resigned).await?;
+        self.take_over_expiries(scope, trusted, &mut resigned).await?;
+        self.note_out_of_reach(&self.tables().await?, scope, trusted, &mut resigned).await?;
         Ok(resigned)
+    }
+
+    /// From now on, a publish that commits under a replaced key hears of that.
+    async fn begin_replacing(
+        &self,
+        tables: &Tables,
+        scope: Scope,
+        trusted: &[KeyId],
+    ) -> Result<(), Error> {
+        let mut replaced = Replacement { tables, new: self.key(), scope, trusted }.keys();
+        // A key that ours is too narrow for stays in use.
+        let mut foreseen = Resigned::default();
+        self.note_out_of_reach(tables, scope, trusted, &mut foreseen).await?;
+        replaced.retain(|old| {
+            tables.outranks(self.key(), *old) && !foreseen.still_needed.contains(old)
+        });
+        Ok(self.registry().begin_replacing(&replaced).await?)
     }
 
     /// Looks for what is left under the replaced keys that reach further than ours.
     async fn note_out_of_reach(
         &self,
+        tables: &Tables,
         scope: Scope,
         trusted: &[KeyId],
         resigned: &mut Resigned,
     ) -> Result<(), Error> {
-        let tables = self.tables().await?;
-        let replacement = Replacement { tables: &tables, new: self.key(), scope, trusted };
+        let replacement = Replacement { tables, new: self.key(), scope, trusted };
+        resigned.staying.extend(replacement.wider_keys_that_stay());
         let mut wider = replacement.keys();
         wider.retain(|old| !replacement.reaches_all_of(*old));
         if wider.is_empty() {
@@ -141,7 +166,7 @@ impl Publisher {
                 resigned.still_needed.insert(key);
             }
         };
-        let own = self.prefix(&tables)?;
+        let own = self.prefix(tables)?;
         let path = format!("/{}", self.label());
         let note_name = |Known { binding, life, .. }| {
             if life == Life::Live && !binding.name.as_str().starts_with(&own) {
@@ -191,26 +216,29 @@ impl Publisher {
         &self,
         scope: Scope,
         trusted: &[KeyId],
-    ) -> Result<Vec<Name>, Error> {
+        resigned: &mut Resigned,
+    ) -> Result<(), Error> {
         let tables = self.tables().await?;
         let prefix = self.prefix(&tables)?;
         let paused = self.registry().restrictions(self.label()).await?.paused_expiries;
         let replacement = Replacement { tables: &tables, new: self.key(), scope, trusted };
         let replaced = replacement.keys();
-        let mut folders = Vec::new();
+        let is_due = |old| replaced.contains(&old) && tables.outranks(self.key(), old);
         for (folder, expiry) in self.registry().expiries(prefix.trim_end_matches('/')).await? {
-            let Some(old) = expiry.key.filter(|_| !paused.contains(&folder)) else { continue };
-            if replaced.contains(&old) && tables.outranks(self.key(), old) {
-                let after = Duration::from_secs(expiry.seconds);
-                match self.registry().set_expiry(folder.clone(), Some(after)).await {
-                    Ok(()) => folders.push(folder),
-                    Err(RegistryError::Refused(Refusal::Forbidden))
-                        if !replacement.reaches_all_of(old) => {}
-                    Err(error) => return Err(error.into()),
-                }
+            let Some(old) = expiry.key.filter(|old| is_due(*old)) else { continue };
+            if paused.contains(&folder) {
+                resigned.paused_expiries.push(folder);
+                continue;
+            }
+            let after = Duration::from_secs(expiry.seconds);
+            match self.registry().set_expiry(folder.clone(), Some(after)).await {
+                Ok(()) => resigned.expiries.push(folder),
+                Err(RegistryError::Refused(Refusal::Forbidden))
+                    if !replacement.reaches_all_of(old) => {}
+                Err(error) => return Err(error.into()),
             }
         }
-        Ok(folders)
+        Ok(())
     }
 
     async fn take_over_counting(

@@ -1,18 +1,18 @@
-//! Lets a publisher that runs for long move on to a new key, once that is in its key folder.
+//! Lets a publisher that runs for long move on to another key of its key folder.
 //!
-//! `key resign` runs after the new key has reached every machine, and takes over what was committed
-//! until then. A publish that was under way may commit later, so it signs its own names again.
+//! `key resign` first tells the registry which keys it replaces, and then takes over what was committed
+//! until then. A publish asks after its commit, and signs its own names again if they may have been missed.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{KeyId, Name};
-use tokio::sync::Mutex;
+use ridgeline_registry_client::{KeyStanding, Refusal};
 
-use crate::limits::NEW_KEY_RETRY_PAUSE;
 use crate::publisher::keys_for;
 use crate::{Error, Published, Publisher};
 
@@ -22,110 +22,192 @@ pub(crate) struct Succession {
     /// A name that the key must be able to sign.
     sample: Name,
     keys: Mutex<Keys>,
+    /// When the last look at the key folder began. Locked during a look.
+    looked: tokio::sync::Mutex<Instant>,
 }
 
 struct Keys {
     /// Has the key to sign with, and its links.
-    newest: Publisher,
+    signer: Publisher,
     /// The keys that it has moved on from.
     former: HashSet<KeyId>,
-    /// Those that can never take its place.
+    /// Those of the folder that are revoked, or older than the one that it began with.
     unfit: HashSet<KeyId>,
-    /// When a key last failed for a cause that may pass, such as a grant that waits in an outbox.
-    failed: HashMap<KeyId, Instant>,
-    /// When the last look at the key folder began.
-    looked: Instant,
 }
 
 impl Publisher {
-    /// From now on it publishes with the key that [`Publisher::connect_for`] would choose at the time.
+    /// From now on it moves to another key for `name` in its key folder, when its own is being replaced.
     pub fn with_succession(mut self, config: &Config, name: &Name) -> Self {
-        let keys = Keys {
-            newest: self.clone(),
-            former: HashSet::new(),
-            unfit: HashSet::new(),
-            failed: HashMap::new(),
-            looked: Instant::now(),
-        };
-        let config = Arc::new(config.clone());
-        let succession = Succession { config, sample: name.clone(), keys: Mutex::new(keys) };
-        self.succession = Some(Arc::new(succession));
+        let unfit = older_keys(self.key(), keys_for(config, name).unwrap_or_default());
+        let keys = Keys { signer: self.clone(), former: HashSet::new(), unfit };
+        self.succession = Some(Arc::new(Succession {
+            config: Arc::new(config.clone()),
+            sample: name.clone(),
+            keys: Mutex::new(keys),
+            looked: Instant::now().into(),
+        }));
         self
     }
 
-    /// A clone with the newest key. Only after [`Publisher::with_succession`] can that be another.
+    /// A clone with the key to sign with now. Only after [`Publisher::with_succession`] can that be another.
     pub async fn renewed(&self) -> Self {
-        let Some(succession) = &self.succession else { return self.clone() };
-        let asked = Instant::now();
-        let mut keys = succession.keys.lock().await;
-        // The calls that waited for one look share the next.
-        if keys.looked <= asked {
-            let began = Instant::now();
-            Box::pin(succession.look(&mut keys)).await;
-            keys.looked = began;
+        if let Some(succession) = &self.succession {
+            let asked = Instant::now();
+            let mut looked = succession.looked.lock().await;
+            // The calls that waited for one look share the next.
+            if *looked <= asked {
+                let began = Instant::now();
+                match Box::pin(succession.look()).await {
+                    Err(error) if error.refusal() != Some(&Refusal::NotUpgraded) => {
+                        tracing::warn!("cannot tell whether to sign with another key: {error}");
+                    }
+                    _ => {}
+                }
+                *looked = began;
+            }
         }
-        self.clone().with_key_of(&keys.newest)
+        self.as_last_renewed()
+    }
+
+    /// Like [`Publisher::renewed`], but goes by the last look.
+    pub(crate) fn as_last_renewed(&self) -> Self {
+        match &self.succession {
+            Some(succession) => self.clone().with_key_of(&succession.keys.lock().signer),
+            None => self.clone(),
+        }
+    }
+
+    /// The last step before a commit. The next key for a folder may be unable to sign the names again.
+    pub(crate) async fn check_not_succeeded(&self) -> Result<(), Error> {
+        let row = self.heard.tables.lock().keys.get(&self.key()).cloned();
+        let folder = row.and_then(|row| row.grant.peek_unverified().ok()?.folder);
+        if folder.is_some() && self.renewed().await.key() != self.key() {
+            return Err(Error::Replaced(self.key()));
+        }
+        Ok(())
     }
 
     /// Signs again those names of a publish that are under a key which it has moved on from.
-    pub(crate) async fn hand_over(&self, published: &Published) {
+    pub(crate) async fn hand_over(&self, published: &Published) -> Result<(), Error> {
         let Some(succession) = self.succession.as_ref().filter(|_| published.new_names > 0) else {
-            return;
+            return Ok(());
         };
-        let newest = self.renewed().await;
-        let former = succession.keys.lock().await.former.clone();
+        let signer = self.renewed().await;
+        let former = succession.keys.lock().former.clone();
         let late = published.bindings.iter().filter(|binding| former.contains(&binding.key));
         let late = Vec::from_iter(late.cloned());
-        let Some(name) = late.last().map(|binding| binding.name.clone()) else { return };
-        if let Err(error) = Box::pin(newest.take_over(late)).await {
-            tracing::warn!("{name} stays under the old key, so run `key resign` again: {error}");
+        let Some(last) = late.last().cloned() else { return Ok(()) };
+        let Err(cause) = Box::pin(signer.take_over(late)).await else { return Ok(()) };
+        match signer.registry().key_standings(self.label(), vec![last.key]).await.as_deref() {
+            // `key resign` is yet to run, and will find them.
+            Ok([old]) if old.rank.is_some() && !old.is_replaced => Ok(()),
+            _ => Err(Error::LeftBehind { name: last.name, key: last.key, cause: cause.into() }),
         }
     }
 }
 
 impl Succession {
-    async fn look(&self, keys: &mut Keys) {
+    async fn look(&self) -> Result<(), Error> {
+        let signer = self.keys.lock().signer.clone();
+        let mut candidates = self.candidates(signer.key()).await?;
+        if candidates.is_empty() {
+            return Ok(());
+        }
+        let connect =
+            |keys| Publisher::first_valid(&self.config, signer.label(), keys, signer.patience);
+        let ids = Vec::from_iter(candidates.iter().map(PublisherKey::id).chain([signer.key()]));
+        let asked = signer.registry().key_standings(signer.label(), ids.clone()).await;
+        let standings = match asked.map_err(Error::from) {
+            // A revoked key is told nothing.
+            Err(Error::Revoked(_)) => {
+                let other = connect(candidates.clone()).await?;
+                other.registry().key_standings(signer.label(), ids).await?
+            }
+            standings => standings?,
+        };
+        let revoked = standings.iter().filter(|it| it.rank.is_none()).map(|it| it.key);
+        self.keys.lock().unfit.extend(revoked);
+        let Some(next) = successor(signer.key(), &standings) else { return Ok(()) };
+        candidates.retain(|key| key.id() == next);
+        if !candidates.is_empty() {
+            let successor = connect(candidates).await?;
+            tracing::info!("signing with key {next} from now on");
+            let mut keys = self.keys.lock();
+            keys.former.insert(signer.key());
+            keys.former.remove(&next);
+            keys.signer = successor;
+        }
+        Ok(())
+    }
+
+    /// Usually there is none, and the registry is asked nothing.
+    async fn candidates(&self, current: KeyId) -> Result<Vec<PublisherKey>, Error> {
         let config = self.config.clone();
         let sample = self.sample.clone();
-        let found = match blocking(move || keys_for(&config, &sample)).await {
-            Ok(found) => found,
-            Err(error) => return tracing::debug!(%error, "cannot look for a new key"),
-        };
-        let current = keys.newest.key();
-        for key in found.into_iter().take_while(|key| key.id() != current) {
-            let id = key.id();
-            let must_wait =
-                keys.failed.get(&id).is_some_and(|at| at.elapsed() < NEW_KEY_RETRY_PAUSE);
-            if must_wait || keys.unfit.contains(&id) || keys.former.contains(&id) {
-                continue;
-            }
-            match self.connect(&keys.newest, key).await {
-                Ok(Some(successor)) => {
-                    tracing::info!("signing with key {id} from now on");
-                    keys.former.insert(current);
-                    keys.newest = successor;
-                    return;
-                }
-                Ok(None) | Err(Error::Revoked(_)) => _ = keys.unfit.insert(id),
-                Err(error) => {
-                    if keys.failed.insert(id, Instant::now()).is_none() {
-                        tracing::warn!("cannot sign with key {id} yet: {error}");
-                    }
-                }
-            }
+        let mut found = blocking(move || keys_for(&config, &sample)).await?;
+        let keys = self.keys.lock();
+        found.retain(|key| key.id() != current && !keys.unfit.contains(&key.id()));
+        Ok(found)
+    }
+}
+
+/// A key folder lists the newest first, but those for one folder after all others.
+fn older_keys(current: KeyId, listed: Vec<PublisherKey>) -> HashSet<KeyId> {
+    let mut rest = listed.into_iter().skip_while(|key| key.id() != current);
+    let is_limited = rest.next().is_some_and(|own| own.is_limited());
+    rest.filter(|key| key.is_limited() == is_limited).map(|key| key.id()).collect()
+}
+
+/// The key to leave the `current` one for. Of several, it is the first that can do more than add names.
+///
+/// A key folder that has a key for the whole publisher may also have those of other machines, as the
+/// operator's does. So there a new key is no reason to move by itself.
+fn successor(current: KeyId, standings: &[KeyStanding]) -> Option<KeyId> {
+    let own = standings.iter().find(|it| it.key == current)?;
+    let is_due = |other: &&KeyStanding| {
+        let is_weaker = other.is_add_only && !own.is_add_only;
+        let is_a_way_out = own.rank.is_none() && !other.is_limited;
+        other.rank > own.rank
+            && (own.is_replaced || (!is_weaker && (own.is_limited || is_a_way_out)))
+    };
+    standings.iter().filter(is_due).min_by_key(|it| it.is_add_only).map(|it| it.key)
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::SecretKey;
+
+    use super::*;
+
+    /// Such as `2 folder replaced`. The number is its rank.
+    fn standing(text: &str) -> KeyStanding {
+        let number = text.as_bytes()[0];
+        KeyStanding {
+            key: SecretKey::from_seed([number; 32]).public().id(),
+            rank: Some(number.into()).filter(|_| !text.contains("revoked")),
+            is_limited: text.contains("folder"),
+            is_add_only: text.contains("adds"),
+            is_replaced: text.contains("replaced"),
         }
     }
 
-    /// `None` if `key` can only add names, and the `current` one can do more.
-    async fn connect(
-        &self,
-        current: &Publisher,
-        key: PublisherKey,
-    ) -> Result<Option<Publisher>, Error> {
-        let label = current.label();
-        let next = Publisher::first_valid(&self.config, label, vec![key], current.patience).await?;
-        let add_only = next.registry().restrictions(label).await?.add_only_keys;
-        let is_weaker = add_only.contains(&next.key()) && !add_only.contains(&current.key());
-        Ok(if is_weaker { None } else { Some(next) })
+    #[test]
+    fn a_publisher_leaves_its_key_only_for_one_that_is_meant_for_it() {
+        for (own, others, expected) in [
+            ("1", &["3", "2 folder"][..], None),
+            ("1 replaced", &["2", "3 folder"], Some("2")),
+            ("1 replaced", &["3 folder adds", "2 folder"], Some("2")),
+            ("1 replaced revoked", &["2 folder adds"], Some("2")),
+            ("2 replaced", &["1", "3 revoked"], None),
+            ("2 revoked", &["1 replaced"], Some("1")),
+            ("1 revoked", &["2 folder"], None),
+            ("1 folder", &["2 folder"], Some("2")),
+            ("1 folder", &["2 folder adds"], None),
+            ("1 folder adds", &["2 folder adds"], Some("2")),
+        ] {
+            let standings = Vec::from_iter(others.iter().chain([&own]).map(|it| standing(it)));
+            let expected = expected.map(|it| standing(it).key);
+            assert_eq!(successor(standing(own).key, &standings), expected, "{own}: {others:?}");
+        }
     }
 }

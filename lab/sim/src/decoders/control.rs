@@ -263,6 +263,7 @@ fn registry_requests() -> Vec<Vec<u8>> {
         Query::Confirm(registry::Question::States(vec![name("/a/b")])),
         Query::OlderThan(9),
         Query::Restrictions(label("a")),
+        Query::KeyStandings(label("a"), vec![binding().key]),
         Query::Expiries { prefix: "/a/".into() },
         Query::LogSince {
             since: 9,

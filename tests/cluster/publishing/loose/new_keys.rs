@@ -70,7 +70,6 @@ fn a_publish_that_commits_after_the_resign_signs_its_names_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a late name stays under the old key")]
 fn an_add_only_publish_that_commits_after_the_resign_stays_online() {
     let mut overlay = start(&[]);
     let equip = |overlay: &Overlay| {
@@ -88,18 +87,57 @@ fn an_add_only_publish_that_commits_after_the_resign_stays_online() {
         overlay.line(&format!("key resign --from {old} --trust {old}")).succeeds();
     });
     let revoked = overlay.line(&format!("key revoke {old}")).succeeds();
-    assert_eq!(revoked["offline"]["names"], 0, "known issue: a late name stays under the old key");
+    assert_eq!(revoked["offline"]["names"], 0, "a late name stays under the old key");
+}
+
+/// Adds a key to the overlay's own folder, and gives its id.
+fn add_key(overlay: &Overlay, options: &str) -> String {
+    let added = overlay.line(format!("key add studio {options}").trim_end()).succeeds();
+    added["key_id"].as_str().unwrap().to_owned()
 }
 
 #[test]
-#[should_panic(expected = "known issue: it does not go back to its own key")]
 fn a_gateway_outlasts_the_revocation_of_a_key_that_was_meant_for_another_machine() {
     let overlay = start(&[]);
     let gateway = overlay.gateway(&[]);
     let token = overlay.token("/studio/replays");
     let send = |file| put(&format!("{}/studio/replays/{file}", gateway.url), &token, b"x", &[]);
-    let added = overlay.line("key add studio").succeeds();
+    let anothers = add_key(&overlay, "");
+    assert_eq!([send(0), send(1)], [201; 2]);
+    let revoked = overlay.line(&format!("key revoke {anothers}")).succeeds();
+    assert_eq!(revoked["offline"]["names"], 0);
+    assert_eq!(send(2), 201);
+
+    // It also goes back from a replacement that is given up.
+    let dropped = add_key(&overlay, "");
+    overlay.line("key resign --all").succeeds();
+    assert_eq!(send(3), 201);
+    overlay.line(&format!("key revoke {dropped}")).succeeds();
+    assert_eq!(send(4), 201);
+}
+
+#[test]
+fn a_gateway_goes_on_under_a_narrower_key_that_replaces_its_own() {
+    let overlay = start(&[]);
+    let gateway = overlay.gateway(&[]);
+    let token = overlay.token("/studio/replays");
+    let send = |file| put(&format!("{}/studio/replays/{file}", gateway.url), &token, b"x", &[]);
+    let new = add_key(&overlay, "--folder /studio/replays");
+    overlay.line(&format!("overlay export publisher studio server --key {new}")).succeeds();
     assert_eq!(send(0), 201);
-    overlay.line(&format!("key revoke {}", added["key_id"].as_str().unwrap())).succeeds();
-    assert_eq!(send(1), 201, "known issue: it does not go back to its own key");
+    let resign = "key resign --config server/ridgeline.toml";
+    overlay.line(&format!("{resign} --from {0} --trust {0}", overlay.key)).succeeds();
+    assert_eq!(send(1), 201);
+    revoke_with_no_loss(&overlay);
+    assert_eq!(send(2), 201);
+}
+
+#[test]
+fn a_publish_moves_its_channel_though_its_first_key_has_been_revoked() {
+    let mut overlay = start(&[]);
+    publish_slowly(&mut overlay, &["--channel", "/studio/latest"], |overlay| {
+        hand_over(overlay);
+        revoke_with_no_loss(overlay);
+    });
+    assert_eq!(overlay.listed("channels"), 1);
 }

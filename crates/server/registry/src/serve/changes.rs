@@ -263,6 +263,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         Change::ListFiles { names, .. } | Change::Bar(names) => names.len(),
         Change::EndHolds(positions) => positions.len(),
         Change::AbortAll(_, uploads) => uploads.len(),
+        Change::Replace(keys) => keys.len(),
         Change::Abort(_)
         | Change::Claim(_)
         | Change::ClaimWithin(..)

@@ -109,6 +109,7 @@ impl Checker<'_> {
             Query::Usage(publisher)
             | Query::Balance(publisher)
             | Query::Restrictions(publisher)
+            | Query::KeyStandings(publisher, _)
             | Query::Served { publisher: Some(publisher), .. } => {
                 self.may_read(&format!("/{publisher}/"))
             }
@@ -256,6 +257,10 @@ impl Checker<'_> {
             Change::Fence(name) => {
                 let inside = name.join("x").unwrap_or_else(|_| name.clone());
                 self.may_change(&inside).map(|()| Step::Fence(name))
+            }
+            Change::Replace(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
+            Change::Replace(keys) => {
+                Ok(Step::Replace(self.publisher_key()?.publisher().clone(), keys))
             }
             Change::DeleteChannelsIf(deletion) => {
                 self.may_change_all(&deletion.channels)?;

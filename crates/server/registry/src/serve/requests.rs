@@ -503,6 +503,10 @@ pub(super) fn read_ledger(ledger: &Ledger, query: &Query) -> Option<Answer> {
             Answer::Expiries(all.filter(is_wanted).collect())
         }
         Query::Restrictions(publisher) => Answer::Restrictions(ledger.restrictions(publisher)),
+        Query::KeyStandings(publisher, keys) => {
+            let standings = keys.iter().filter_map(|key| ledger.key_standing(publisher, *key));
+            Answer::KeyStandings(standings.collect())
+        }
         Query::CheckVoid { id, mark } if ledger.is_void(*id, *mark) => Answer::Done,
         _ => return None,
     })

@@ -29,6 +29,7 @@ mod seats;
 mod sections;
 mod served;
 mod sheets;
+mod succession;
 #[cfg(test)]
 mod tests;
 

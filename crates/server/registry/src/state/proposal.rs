@@ -89,6 +89,7 @@ pub(crate) enum Step {
     SetChannelState(StateChange),
     Fence(Name),
     Bar(Vec<Name>),
+    Replace(Label, Vec<KeyId>),
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with

@@ -3,7 +3,7 @@
 //! They are stored as a list of tagged sections, and one that is missing has its default. So a later
 //! version adds a part with a field and a variant, and needs no new format of the ledger or image.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
@@ -24,6 +24,10 @@ pub(crate) struct Sections {
     pub(crate) add_only_keys: Arc<BTreeSet<KeyId>>,
     /// The folders whose expiry came from a backup, and has not been set since.
     pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
+    /// For each expiry that a folder's key has taken over, the keys that had it before.
+    pub(super) former_setters: Arc<BTreeMap<Name, BTreeSet<KeyId>>>,
+    /// The keys that a later one has begun to replace.
+    pub(super) replaced_keys: Arc<BTreeSet<KeyId>>,
     pub(crate) seats: Seats,
     pub(super) signatures: Arc<Signatures>,
     /// The origins that may know of retires and moves that a restore has lost.
@@ -48,6 +52,8 @@ enum Section {
     EntriesBeforeSeats(u64),
     Fences(Arc<Vec<Fence>>),
     Barred(Arc<BTreeSet<NameId>>),
+    FormerSetters(Arc<BTreeMap<Name, BTreeSet<KeyId>>>),
+    ReplacedKeys(Arc<BTreeSet<KeyId>>),
 }
 
 impl Default for Sections {
@@ -56,6 +62,8 @@ impl Default for Sections {
             facts: Head::of(&Frontier::default()),
             add_only_keys: Arc::default(),
             paused_expiries: Arc::default(),
+            former_setters: Arc::default(),
+            replaced_keys: Arc::default(),
             seats: Seats::default(),
             awaited_origins: Arc::default(),
             signatures: Arc::default(),
@@ -74,6 +82,8 @@ impl From<Vec<Section>> for Sections {
                 Section::Facts(head) => sections.facts = head,
                 Section::AddOnlyKeys(keys) => sections.add_only_keys = keys,
                 Section::PausedExpiries(folders) => sections.paused_expiries = folders,
+                Section::FormerSetters(keys) => sections.former_setters = keys,
+                Section::ReplacedKeys(keys) => sections.replaced_keys = keys,
                 Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
                 Section::Fences(fences) => sections.fences = fences,
                 Section::Barred(names) => sections.barred = names,
@@ -114,6 +124,12 @@ impl From<Sections> for Vec<Section> {
         }
         if !sections.barred.is_empty() {
             stored.push(Section::Barred(sections.barred));
+        }
+        if !sections.former_setters.is_empty() {
+            stored.push(Section::FormerSetters(sections.former_setters));
+        }
+        if !sections.replaced_keys.is_empty() {
+            stored.push(Section::ReplacedKeys(sections.replaced_keys));
         }
         stored
     }

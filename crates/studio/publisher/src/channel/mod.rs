@@ -233,6 +233,11 @@ impl Announcement {
         })
     }
 
+    /// Has the move made by another key, as when the first has been revoked during the publish.
+    pub fn by(self, client: &RegistryClient) -> Self {
+        Self { client: client.clone(), ..self }
+    }
+
     /// The channel as it was when this run began.
     pub fn start(&self) -> ChannelStart {
         start_of(&self.at_start)

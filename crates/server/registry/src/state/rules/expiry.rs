@@ -1,6 +1,6 @@
 //! Folders whose names are retired once they have been live for a time.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use ridgeline_proof::{KeyId, Name};
@@ -17,6 +17,7 @@ impl Draft<'_> {
         if self.ledger.level() >= 2 {
             self.check_within_others(&folder, seconds)?;
             self.log_change(&folder, seconds)?;
+            self.note_former_setters(&folder);
             Arc::make_mut(&mut self.ledger.sections.paused_expiries).remove(&folder);
         }
         let share = if self.is_folder_key() { FOLDER_KEY_SHARE as usize } else { 1 };
@@ -37,20 +38,42 @@ impl Draft<'_> {
         if !self.is_folder_key() || self.is_handover(folder, seconds) {
             return Ok(());
         }
-        let is_inherited = |expiry: &Expiry| {
-            let is_revoked = expiry.key.is_some_and(|key| self.ledger.tables.is_revoked(key));
-            is_revoked && is_folder_key(&self.ledger, expiry.key)
-        };
         let anothers = |folder: &Name| {
             let expiry = self.ledger.raised.expiries.get(folder);
-            expiry.filter(|expiry| expiry.key != self.by.key && !is_inherited(expiry))
+            expiry.filter(|_| !self.other_owners(folder).is_empty())
         };
         let above = folder.folders().find_map(|above| anothers(&above));
         let undercuts = above.zip(seconds).is_some_and(|(above, seconds)| seconds < above.seconds);
-        if undercuts || anothers(folder).is_some() {
+        let wanted = seconds.map(|seconds| Expiry { seconds, key: self.by.key });
+        if undercuts || anothers(folder).is_some_and(|was| Some(*was) != wanted) {
             return Err(Refusal::Forbidden);
         }
         Ok(())
+    }
+
+    /// Those besides this change's author that the folder's expiry belongs to. `None` is the root key.
+    fn other_owners(&self, folder: &Name) -> Vec<Option<KeyId>> {
+        let present = self.ledger.raised.expiries.get(folder).map(|expiry| expiry.key);
+        let former = self.ledger.sections.former_setters.get(folder).into_iter().flatten();
+        let has_left_it = |key: Option<KeyId>| {
+            let is_revoked = key.is_some_and(|key| self.ledger.tables.is_revoked(key));
+            is_revoked && is_folder_key(&self.ledger, key)
+        };
+        let owners = present.into_iter().chain(former.copied().map(Some));
+        owners.filter(|key| *key != self.by.key && !has_left_it(*key)).collect()
+    }
+
+    /// A handover only keeps an expiry running. It stays the earlier key's too, until that is revoked.
+    fn note_former_setters(&mut self, folder: &Name) {
+        let mut former = BTreeSet::new();
+        if self.is_folder_key() {
+            former.extend(self.other_owners(folder).into_iter().flatten());
+        }
+        let all = Arc::make_mut(&mut self.ledger.sections.former_setters);
+        match former.is_empty() {
+            true => all.remove(folder),
+            false => all.insert(folder.clone(), former),
+        };
     }
 
     /// Whether a key for one folder takes over a running expiry as it is, from an earlier key that

@@ -207,6 +207,9 @@ impl<'a> Draft<'a> {
             Step::DeleteChannels(channels) => self.delete_channels(channels),
             Step::DeleteChannelsIf(deletion) => self.delete_channels_if(deletion),
             Step::SetChannelState(change) => self.set_channel_state(change),
+            Step::Replace(publisher, keys) => {
+                Ok(self.ledger.begin_replacing(self.by.key, &publisher, keys)?)
+            }
         }
     }
 

@@ -1,0 +1,40 @@
+//! The keys that are being replaced. No rule depends on them: they only guide running publishers.
+
+use std::sync::Arc;
+
+use ridgeline_proof::{KeyId, Label};
+use ridgeline_registry_client::{KeyStanding, Refusal};
+
+use super::Ledger;
+
+impl Ledger {
+    pub(super) fn begin_replacing(
+        &mut self,
+        author: Option<KeyId>,
+        publisher: &Label,
+        keys: Vec<KeyId>,
+    ) -> Result<(), Refusal> {
+        let may_replace = |old: &KeyId| {
+            author.is_some_and(|new| self.tables.outranks(new, *old))
+                && self.key_standing(publisher, *old).is_some()
+        };
+        if !keys.iter().all(may_replace) {
+            return Err(Refusal::Forbidden);
+        }
+        Arc::make_mut(&mut self.sections.replaced_keys).extend(keys);
+        Ok(())
+    }
+
+    /// `None` unless the key is that publisher's.
+    pub(crate) fn key_standing(&self, publisher: &Label, key: KeyId) -> Option<KeyStanding> {
+        let row = self.tables.keys.get(&key)?;
+        let grant = row.grant.peek_unverified().ok().filter(|it| it.publisher == *publisher)?;
+        Some(KeyStanding {
+            key,
+            rank: self.tables.keys.version_of(&key).filter(|_| !row.is_revoked()),
+            is_limited: grant.folder.is_some(),
+            is_add_only: self.sections.add_only_keys.contains(&key),
+            is_replaced: self.sections.replaced_keys.contains(&key),
+        })
+    }
+}
