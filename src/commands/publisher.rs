@@ -6,7 +6,7 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use indicatif::DecimalBytes;
 use ridgeline_proof::limits::CHANNEL_WINDOW;
-use ridgeline_proof::{KeyRow, Label, Member, Publisher, Tables};
+use ridgeline_proof::{Hash, KeyRow, Label, Member, Publisher, Tables};
 use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
 use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
@@ -115,6 +115,7 @@ fn add(args: Account, context: &Context) -> Result<Report> {
         serial: tables
             .and_then(|tables| tables.publishers.get(&name).map(next_serial))
             .unwrap_or(1),
+        salt: salt(context, &name)?,
         name,
     };
     key::add(
@@ -171,6 +172,7 @@ fn set(
         // Offline the last serial is unknown. The date is higher, unless it has gone back.
         serial: old
             .map_or(date.max(submit::last_serial(context.config()?, &name)? + 1), next_serial),
+        salt: salt(context, &name)?.or(old.and_then(|old| old.salt)),
         name,
     };
     for group in pool.apply(&mut account)? {
@@ -211,13 +213,23 @@ fn set(
         paid_folders(&account).iter().map(|folder| format!("{folder} needs a ticket.\n")),
     );
     let spread = String::from_iter(account.spread.iter().map(super::spread::describe));
+    let shown = Publisher { salt: None, ..account.clone() };
     let deltas = excerpt("These deltas are deleted:", &deleted);
     Ok(Report::new(
         format!(
             "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{deltas}{delivery}"
         ),
-        json!({"publisher": account, "parcel": delivery.parcel, "deleted_deltas": deleted}),
+        json!({"publisher": shown, "parcel": delivery.parcel, "deleted_deltas": deleted}),
     ))
+}
+
+/// What hides an account from strangers, once no node is left that could not read it then.
+fn salt(context: &Context, name: &Label) -> Result<Option<Hash>> {
+    let config = context.config()?;
+    if config.seating()?.is_none_or(|seating| !seating.is_upgraded()) {
+        return Ok(None);
+    }
+    Ok(Some(Publisher::salt_for(&config.root_key()?, name)))
 }
 
 /// The registry cannot tell this command from the redo, since both hold the root key.

@@ -70,6 +70,7 @@ pub static CAST: LazyLock<Cast> = LazyLock::new(|| {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         tables.publishers = tables.publishers.with(account).expect("a few rows");
         tables.keys = tables.keys.with(first.key.row.clone()).expect("a few rows");

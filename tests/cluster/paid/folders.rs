@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use ridgeline_proof::codec::encode;
 use ridgeline_publisher::Publisher;
 use ridgeline_wire::{Ask, Refusal};
 use tokio::runtime::Runtime;
@@ -41,21 +42,30 @@ fn a_channel_in_a_paid_folder_is_not_given_a_free_release_by_mistake() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: anyone can read the names of paid folders")]
 fn a_stranger_cannot_read_an_account() {
     let (overlay, ..) = start(1);
     let tables = Runtime::new().unwrap().block_on(async {
         let publisher = Publisher::connect(overlay.config(), &"studio".parse().unwrap()).await;
         publisher.unwrap().registry().tables().await.unwrap()
     });
-    let ask = || Ask::Account { key: overlay.key, table: tables.head().publishers.root };
-    let mut answer = Err(Refusal::Stale);
-    eventually("the edge has that table", || {
-        answer = link_to_edge(&overlay, b"").ask(ask());
-        answer != Err(Refusal::Stale)
-    });
-    let is_shown = String::from_utf8_lossy(&answer.unwrap_or_default()).contains("/studio/dlc");
-    assert!(!is_shown, "known issue: anyone can read the names of paid folders");
+    let account = tables.publishers.rows().next().unwrap();
+    let private = [b"/studio/dlc".to_vec(), encode(&account.quota_bytes), encode(&account.group)];
+    let key = overlay.key;
+    let table = tables.head().publishers.root;
+    for (ask, is_answered) in
+        [(Ask::Account { key, table }, false), (Ask::PublicAccount { key, table }, true)]
+    {
+        let mut answer = Err(Refusal::Stale);
+        eventually("the edge has that table", || {
+            answer = link_to_edge(&overlay, b"").ask(ask);
+            answer != Err(Refusal::Stale)
+        });
+        assert_eq!(answer.is_ok(), is_answered);
+        let answer = answer.unwrap_or_default();
+        for field in &private {
+            assert!(!answer.windows(field.len()).any(|bytes| bytes == field), "{field:?}");
+        }
+    }
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl Question<'_> {
             Self::Hashed(name) => Ask::Entry { name, catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
-            Self::Account(key) => Ask::Account { key, table: tables.publishers.root },
+            Self::Account(key) => Ask::PublicAccount { key, table: tables.publishers.root },
             Self::Members(_) => Ask::Members { table: tables.members.root, page },
         };
         if let Self::Members(known) = self {

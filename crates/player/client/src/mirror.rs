@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ridgeline_proof::catalogue::{Entry, EntryProof};
 use ridgeline_proof::{
-    BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, Publisher, RowProof, Time,
-    codec,
+    BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, PublicAccount, Publisher,
+    RowProof, Time, codec,
 };
 use ridgeline_ticket::Held;
 
@@ -59,12 +59,16 @@ pub enum Search {
 }
 
 /// The account of a key's publisher under such a bulletin, and the root of the table that it is in.
-pub async fn account(client: &Client, key: &GrantedKey) -> Result<(Publisher, Hash), Error> {
+pub async fn account(client: &Client, key: &GrantedKey) -> Result<(PublicAccount, Hash), Error> {
     let effort = &mut Effort::new(&client.0);
     let found = effort.inquire(Question::Account(key.id()), recently(), |bytes, bulletin| {
         let head = &bulletin.bulletin().tables.publishers;
-        let proof: RowProof<Publisher> = codec::decode(bytes)?;
-        Ok((proof.check(key.publisher(), head)?, head.root))
+        let public = codec::decode::<RowProof<PublicAccount>>(bytes);
+        if let Ok(account) = public.and_then(|proof| proof.check(key.publisher(), head)) {
+            return Ok((account, head.root));
+        }
+        let whole: RowProof<Publisher> = codec::decode(bytes)?;
+        Ok((whole.check(key.publisher(), head)?.public(), head.root))
     });
     found.await
 }

@@ -7,7 +7,7 @@ use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::limits::PUBLISHERS_MAX;
-use crate::{Label, Name, Pool, Record, Row, SpreadFolder};
+use crate::{Hash, Label, Name, Pool, Record, Row, SpreadFolder};
 
 /// A publisher's account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +33,10 @@ pub struct Publisher {
     /// The groups that it has gained and given up. The same goes for this.
     #[serde(default, skip_serializing_if = "Pool::is_empty")]
     pub pool: Pool,
+    /// With it, the table's root proves only the [`PublicAccount`](crate::PublicAccount), and edges show no
+    /// more than that. A node of 0.4.0 cannot decode an account that has one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub salt: Option<Hash>,
 }
 
 /// The folders that need a ticket, and whose tickets count.
@@ -82,7 +86,10 @@ impl Paywall {
 impl Publisher {
     /// Whether version 0.3.1 can decode it.
     pub fn is_plain(&self) -> bool {
-        self.paywall.is_none() && self.spread.is_empty() && self.pool.is_empty()
+        self.paywall.is_none()
+            && self.spread.is_empty()
+            && self.pool.is_empty()
+            && self.salt.is_none()
     }
 
     /// A folder that needs a ticket under `old`, and that this record leaves out without saying so.
@@ -105,9 +112,19 @@ impl Row for Publisher {
     fn key(&self) -> Label {
         self.name.clone()
     }
+
+    fn leaf(&self, version: u64) -> Hash {
+        match self.salt {
+            Some(_) => self.public().leaf(version),
+            None => crate::table::whole_leaf(version, self),
+        }
+    }
 }
 
-/// Rows follow each other in lists, so the last three fields cannot simply be left off. They come first, after
+/// What the encoding of an account with a salt begins with.
+const SALTED: &str = "#";
+
+/// Rows follow each other in lists, so the optional fields cannot simply be left off. They come first, after
 /// an empty text, which no publisher's name is. An account with none of them is encoded as it always was.
 impl Serialize for Publisher {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
@@ -115,9 +132,11 @@ impl Serialize for Publisher {
             return Self::serialize(self, to);
         }
         let fields = (&self.name, &self.group, self.quota_bytes, self.quota_names, self.serial);
-        match self.is_plain() {
-            true => fields.serialize(to),
-            false => ("", &self.paywall, &self.spread, &self.pool, fields).serialize(to),
+        let later = (&self.paywall, &self.spread, &self.pool);
+        match self.salt {
+            Some(salt) => (SALTED, salt, later, fields).serialize(to),
+            None if self.is_plain() => fields.serialize(to),
+            None => ("", later, fields).serialize(to),
         }
     }
 }
@@ -127,7 +146,7 @@ impl<'de> Deserialize<'de> for Publisher {
         if from.is_human_readable() {
             return Self::deserialize(from);
         }
-        from.deserialize_tuple(3, BinaryAccount)
+        from.deserialize_tuple(4, BinaryAccount)
     }
 }
 
@@ -143,13 +162,15 @@ impl<'de> Visitor<'de> for BinaryAccount {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Publisher, A::Error> {
         let short = || A::Error::custom("the account is cut short");
         let first: String = fields.next_element()?.ok_or_else(short)?;
-        let (paywall, spread, pool, name) = if first.is_empty() {
+        let salt =
+            if first == SALTED { Some(fields.next_element()?.ok_or_else(short)?) } else { None };
+        let (paywall, spread, pool, name) = if first.is_empty() || salt.is_some() {
             fields.next_element()?.ok_or_else(short)?
         } else {
             (None, Vec::new(), Pool::default(), first.parse().map_err(A::Error::custom)?)
         };
         let (group, quota_bytes, quota_names, serial) = fields.next_element()?.ok_or_else(short)?;
-        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall, spread, pool })
+        Ok(Publisher { name, group, quota_bytes, quota_names, serial, paywall, spread, pool, salt })
     }
 }
 

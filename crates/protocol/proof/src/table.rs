@@ -25,6 +25,11 @@ pub trait Row: Clone + Debug + Serialize + DeserializeOwned {
     /// This row's key.
     fn key(&self) -> Self::Key;
 
+    /// What stands for this row, as of `version`, under the table's root.
+    fn leaf(&self, version: u64) -> Hash {
+        whole_leaf(version, self)
+    }
+
     /// Whether this row only says that its key has no row any more. A table keeps the latest
     /// [`DELETIONS_KEPT`] of these, so that copies learn of them, and shows them to no reader.
     fn is_deletion(&self) -> bool {
@@ -54,7 +59,7 @@ struct Slot<R: Row> {
     row: R,
 }
 
-fn leaf<R: Row>(version: u64, row: &R) -> Hash {
+pub(crate) fn whole_leaf<R: Row>(version: u64, row: &R) -> Hash {
     const { Domain::new(R::DOMAIN) }.hash(&codec::encode(&(version, row)))
 }
 
@@ -153,7 +158,7 @@ impl<R: Row> Table<R> {
         let mut slots: BTreeMap<_, _> =
             self.slots.iter().map(|slot| (slot.key.clone(), slot.clone())).collect();
         for (version, row) in changes {
-            let slot = Slot { key: row.key(), version, leaf: leaf(version, &row), row };
+            let slot = Slot { key: row.key(), version, leaf: row.leaf(version), row };
             slots.insert(slot.key.clone(), Arc::new(slot));
         }
         let deletions = slots.values().filter(|slot| slot.row.is_deletion());
@@ -198,9 +203,15 @@ pub struct RowProof<R> {
 }
 
 impl<R: Row> RowProof<R> {
+    /// The same proof for what `view` makes of the row, which must have the same leaf.
+    pub fn of_view<V>(&self, view: impl FnOnce(&R) -> Option<V>) -> Option<RowProof<V>> {
+        let Self { index, version, ref row, ref path } = *self;
+        Some(RowProof { index, version, row: view(row)?, path: path.clone() })
+    }
+
     /// Checks that this is the row for `key` in the table that `head` describes.
     pub fn check(self, key: &R::Key, head: &TableHead) -> Result<R, Invalid> {
-        let leaf = leaf(self.version, &self.row);
+        let leaf = self.row.leaf(self.version);
         merkle::check_path(leaf, self.index.into(), head.rows.into(), self.path, &head.root)?;
         (self.row.key() == *key && !self.row.is_deletion())
             .then_some(self.row)

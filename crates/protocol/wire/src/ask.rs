@@ -194,7 +194,8 @@ pub enum Ask {
     /// Shows that the asker has the key of the ticket in its hello. The answer is an empty record. Only
     /// for a relay that has given a challenge.
     Prove(TicketProof),
-    /// A `RowProof<Publisher>`, from which a cache learns which names need a ticket. From level 2.
+    /// A `RowProof<Publisher>`, from which a cache learns which names need a ticket. From level 2. It is
+    /// refused for an account that has a salt.
     Account {
         /// Any key of the publisher.
         key: KeyId,
@@ -212,6 +213,13 @@ pub enum Ask {
         span: Span,
         /// Made with the key that the challenge and the ticket's key agree.
         voucher: Voucher,
+    },
+    /// The marked form of [`Ask::Account`]. One that has a salt is given as a `RowProof<PublicAccount>`.
+    PublicAccount {
+        /// Any key of the publisher.
+        key: KeyId,
+        /// The root of the table of publishers in the asker's bulletin.
+        table: Hash,
     },
 }
 
@@ -270,7 +278,13 @@ impl Ask {
     /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
     /// relays of level 0 skip, so it can be sent before the relay's level is known.
     pub(crate) fn is_marked(&self) -> bool {
-        matches!(self, Self::Entry { .. } | Self::LocalBulletin { .. } | Self::StrictChallenge)
+        matches!(
+            self,
+            Self::Entry { .. }
+                | Self::LocalBulletin { .. }
+                | Self::StrictChallenge
+                | Self::PublicAccount { .. }
+        )
     }
 
     /// What the ask means after a mark.
@@ -281,6 +295,7 @@ impl Ask {
             }
             Self::Bulletin { nonce } => Self::LocalBulletin { nonce },
             Self::Challenge => Self::StrictChallenge,
+            Self::Account { key, table } => Self::PublicAccount { key, table },
             other => other,
         }
     }
@@ -323,7 +338,9 @@ impl Ask {
                     &[&[74], &folder.to_be_bytes(), &until.to_be_bytes(), &signature.0],
                 );
             }
-            Self::Account { key, table } => put(Self::ACCOUNT, &[&[48], &key.0, &table.0]),
+            Self::Account { key, table } | Self::PublicAccount { key, table } => {
+                put(Self::ACCOUNT, &[&[48], &key.0, &table.0])
+            }
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
             Self::Certified { nonce, may_be_local } => {
                 put(Self::CERTIFIED, &[&[33], &nonce.0, &[u8::from(*may_be_local)]]);

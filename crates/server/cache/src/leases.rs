@@ -7,7 +7,9 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use ridgeline_client::mirror::{self, KeyLease};
 use ridgeline_client::{Client, Error};
-use ridgeline_proof::{Confirmed, GrantedKey, Hash, KeyId, Label, Paywall, Publisher, Time};
+use ridgeline_proof::{
+    Confirmed, GrantedKey, Hash, KeyId, Label, Name, Paywall, PublicAccount, Time,
+};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::sleep;
@@ -22,8 +24,16 @@ pub(crate) struct Leases {
     /// The keys of all that is or was cached. Only keys of proven bindings enter, so the registry's bound
     /// holds here too. `None` until a key's standing is proved.
     keys: RwLock<HashMap<KeyId, Option<KeyLease>>>,
-    /// The accounts of their publishers, each with the root of the table that it was read in.
-    accounts: RwLock<HashMap<Label, (Publisher, Hash)>>,
+    /// The accounts of their publishers.
+    accounts: RwLock<HashMap<Label, Account>>,
+}
+
+struct Account {
+    public: PublicAccount,
+    /// It has only the keys.
+    paywall: Arc<Paywall>,
+    /// The root of the table that it was read in.
+    table: Hash,
 }
 
 impl Leases {
@@ -83,9 +93,15 @@ impl Leases {
         }
     }
 
-    /// Which names of a publisher that has a leased key need a ticket.
+    /// The ticket keys of a publisher that has a leased key.
     pub fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
-        self.accounts.read().get(publisher)?.0.paywall.clone()
+        Some(self.accounts.read().get(publisher)?.paywall.clone())
+    }
+
+    /// The same, if `name` needs a ticket.
+    pub fn paywall_over(&self, name: &Name) -> Option<Arc<Paywall>> {
+        let accounts = self.accounts.read();
+        Some(accounts.get(&name.publisher()).filter(|it| it.public.covers(name))?.paywall.clone())
     }
 
     /// A key is leased only together with its publisher's account, so no paid name is taken for a free one.
@@ -93,9 +109,12 @@ impl Leases {
         let lease = mirror::lease(&self.client, key).await?;
         if let KeyLease::Valid { granted, .. } = &lease {
             let table = mirror::bulletin(&self.client).await?.bulletin().tables.publishers.root;
-            let known = self.accounts.read().get(granted.publisher()).map(|(_, table)| *table);
+            let known = self.accounts.read().get(granted.publisher()).map(|it| it.table);
             if known != Some(table) {
-                let account = mirror::account(&self.client, granted).await?;
+                let (public, table) = mirror::account(&self.client, granted).await?;
+                let paywall =
+                    Arc::new(Paywall { keys: public.ticket_keys.clone(), ..Paywall::default() });
+                let account = Account { public, paywall, table };
                 self.accounts.write().insert(granted.publisher().clone(), account);
             }
         }

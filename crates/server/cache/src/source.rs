@@ -87,7 +87,7 @@ impl Source {
             Some((known, _)) => known,
             None => self.names.confirm(file.name_id()).await?,
         };
-        if !self.paywall(&file.name.publisher()).is_some_and(|rules| rules.covers(&file.name)) {
+        if self.paywall_over(&file.name).is_none() {
             return self.pass_on(&known.file, indexes, to).await;
         }
         let (folder, client) = self.loans.client_for(&file.name).ok_or(Refusal::Unavailable)?;
@@ -160,6 +160,10 @@ impl Directory for Source {
 
     fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
         self.leases.paywall(publisher)
+    }
+
+    fn paywall_over(&self, name: &Name) -> Option<Arc<Paywall>> {
+        self.leases.paywall_over(name)
     }
 
     fn borrows_tickets(&self) -> bool {

@@ -279,7 +279,7 @@ impl Session {
         if self.asker.is_member() || lab::planted("free-for-all") {
             return None;
         }
-        self.directory().paywall(&file.name.publisher()).filter(|rules| rules.covers(&file.name))
+        self.directory().paywall_over(&file.name)
     }
 
     /// On a cache, `lend` is given the loan that opens the name.

@@ -139,6 +139,7 @@ mod tests {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         let balance = Balance { live: Usage { names: 5, bytes: 400 }, ..Balance::default() };
         let bound =

@@ -185,7 +185,8 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::Challenge
         | Ask::StrictChallenge
         | Ask::Prove(_)
-        | Ask::Account { .. } => ask,
+        | Ask::Account { .. }
+        | Ask::PublicAccount { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {
             Ask::Binding { name, page, catalogue_size: 0 }

@@ -96,6 +96,7 @@ impl Clients {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         while self.operator.set_publisher(operator().sign(&account)).await.is_err()
             || self.operator.grant(self.key.row.grant.clone()).await.is_err()

@@ -37,6 +37,7 @@ fn accounts() -> Vec<Vec<u8>> {
         paywall,
         spread: Vec::new(),
         pool: Default::default(),
+        salt: None,
     };
     let plain = account(None);
     let folder = "/studio/replays".parse().expect("that is a name");
@@ -44,7 +45,13 @@ fn accounts() -> Vec<Vec<u8>> {
         vec![ridgeline_proof::SpreadFolder { folder, groups: vec![plain.group.clone(); 2] }];
     let handover = ridgeline_proof::Handover { from: label("main"), to: label("b"), is_done: true };
     let pool = ridgeline_proof::Pool { added: vec![label("b")], handovers: vec![handover] };
-    encode_each([plain.clone(), account(Some(paywall.into())), Publisher { spread, pool, ..plain }])
+    let salted = Publisher { salt: Some(ridgeline_proof::Hash::ZERO), ..plain.clone() };
+    encode_each([
+        plain.clone(),
+        salted,
+        account(Some(paywall.into())),
+        Publisher { spread, pool, ..plain },
+    ])
 }
 
 /// As a launcher sends it, whole, and as a cache has it on loan. No signature is checked this early.

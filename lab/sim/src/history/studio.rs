@@ -38,6 +38,7 @@ impl Studio {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         let (mut key, mut nightlies) = (self.new_key().await?, Vec::new());

@@ -74,6 +74,7 @@ impl Studio {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         self.operator.set_publisher(operator().sign(&account)).await?;
         self.grant(&self.key).await

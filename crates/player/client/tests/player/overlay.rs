@@ -162,7 +162,8 @@ impl Overlay {
             | Ask::Challenge
             | Ask::StrictChallenge
             | Ask::Prove(_)
-            | Ask::Account { .. } => Vec::new(),
+            | Ask::Account { .. }
+            | Ask::PublicAccount { .. } => Vec::new(),
             Ask::Gap { .. }
             | Ask::CertifiedGap { .. }
             | Ask::RunOf { .. }

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, OUTGOING, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, codec};
+use ridgeline_proof::{
+    ChannelRow, Invalid, PublicKey, Tables, TablesChanges, TablesHead, Time, codec,
+};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
 };
@@ -295,14 +297,16 @@ impl Desk {
             return Ok(encode(answer));
         }
         Ok(encode(match query {
-            Query::Tables if asker.level < 3 && has_newer_accounts(&ledger.tables) => {
-                Answer::Tables(with_plain_accounts(&ledger.tables))
+            Query::Tables if asker.level < 4 && has_newer_accounts(&ledger.tables) => {
+                Answer::Tables(with_older_accounts(ledger.tables.all_rows(), asker.level))
             }
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
             Query::Outlook(names) => {
-                let answer = Answer::Outlook(self.outlook(&asker.peer, ledger, names).await?);
+                let mut outlook = self.outlook(&asker.peer, ledger, names).await?;
+                outlook.tables = with_older_accounts(outlook.tables, asker.level);
+                let answer = Answer::Outlook(outlook);
                 if shows_changes(&answer) {
                     asker.wait(self.node.until_names_are_witnessed()).await??;
                 }
@@ -423,13 +427,17 @@ fn has_newer_accounts(tables: &Tables) -> bool {
     tables.publishers.rows().any(|account| !account.is_plain())
 }
 
-/// A command of 0.3.1 could not read them.
-fn with_plain_accounts(tables: &Tables) -> ridgeline_proof::TablesChanges {
-    let mut rows = tables.all_rows();
+/// Leaves out what a command of that `level` could not read.
+fn with_older_accounts(mut rows: TablesChanges, level: u8) -> TablesChanges {
     for (_, account) in &mut rows.publishers {
-        account.paywall = None;
-        account.spread.clear();
-        account.pool = Default::default();
+        if level < 4 {
+            account.salt = None;
+        }
+        if level < 3 {
+            account.paywall = None;
+            account.spread.clear();
+            account.pool = Default::default();
+        }
     }
     rows
 }

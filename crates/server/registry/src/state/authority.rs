@@ -144,6 +144,7 @@ pub(super) mod tests {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         }
     }
 

@@ -411,6 +411,7 @@ pub fn account(name: &str, serial: u64, quota: u64) -> Signed<Publisher> {
         paywall: None,
         spread: Vec::new(),
         pool: Default::default(),
+        salt: None,
     })
 }
 

@@ -122,6 +122,7 @@ async fn publishing_and_retiring_in_a_loop_runs_into_the_quota_and_can_be_undone
         paywall: None,
         spread: Vec::new(),
         pool: Default::default(),
+        salt: None,
     };
     group.operator().set_publisher(operator().sign(&small)).await.unwrap();
     let (thief, ours) = (group.publisher(&group.key), [group.publish("/studio/ours").await.name]);

@@ -11,8 +11,8 @@ use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope, Signers};
 use ridgeline_proof::{
-    BoundFile, GrantedKey, Hash, KeyId, Label, Name, NameId, Paywall, Role, Row, Table, Tables,
-    Time, codec, lab,
+    BoundFile, GrantedKey, Hash, KeyId, Label, Name, NameId, Paywall, Publisher, Role, Row,
+    RowProof, Table, Tables, Time, codec, lab,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
@@ -203,6 +203,14 @@ impl Followed {
         Ok(codec::encode(&proof.ok_or(Refusal::NotFound)?).into())
     }
 
+    /// The same for the account of a key's publisher.
+    fn account(&self, key: KeyId, root: Hash) -> Result<RowProof<Publisher>, Refusal> {
+        let grant = || self.tables()?.keys.get(&key)?.grant.peek_unverified().ok();
+        let publisher = grant().ok_or(Refusal::NotFound)?.publisher;
+        let view = self.follower.recent_view(|view| view.tables.publishers.head().root == root);
+        view.ok_or(Refusal::Stale)?.tables.publishers.prove(&publisher).ok_or(Refusal::NotFound)
+    }
+
     fn attest(
         &self,
         scope: Scope,
@@ -316,14 +324,21 @@ impl Directory for Followed {
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()
             }
-            Ask::Account { key, table } => {
-                let grant = || self.tables()?.keys.get(&key)?.grant.peek_unverified().ok();
-                let grant = grant().ok_or(Refusal::NotFound);
-                grant
-                    .and_then(|grant| {
-                        self.row(|tables| &tables.publishers, table, &grant.publisher)
-                    })
-                    .into()
+            Ask::Account { key, table } => match self.account(key, table) {
+                // A cache of 0.4.0 would take the public part for a forgery.
+                Ok(proof) if proof.of_view(|it| it.salt).is_some() => {
+                    Err(Refusal::Unavailable).into()
+                }
+                found => found.map(|proof| codec::encode(&proof).into()).into(),
+            },
+            Ask::PublicAccount { key, table } => {
+                let encode = |proof: RowProof<Publisher>| match proof
+                    .of_view(|it| it.salt.map(|_| it.public()))
+                {
+                    Some(public) => codec::encode(&public).into(),
+                    None => codec::encode(&proof).into(),
+                };
+                self.account(key, table).map(encode).into()
             }
             Ask::Members { table, page } => {
                 let view =

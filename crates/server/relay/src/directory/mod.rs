@@ -75,6 +75,11 @@ pub trait Directory: Send + Sync + 'static {
         self.tables()?.publishers.get(publisher)?.paywall.clone()
     }
 
+    /// The same, if `name` needs a ticket. A cache can tell that, but its rules list no folders.
+    fn paywall_over(&self, name: &Name) -> Option<Arc<Paywall>> {
+        self.paywall(&name.publisher()).filter(|rules| rules.covers(name))
+    }
+
     /// Whether this relay needs a player's ticket in order to fetch paid names, as a cache does.
     fn borrows_tickets(&self) -> bool {
         false

@@ -156,6 +156,7 @@ fn core_below(origins: &[(&str, &str)], added: &[&str]) -> Edge {
         paywall: None,
         spread: Vec::new(),
         pool: Default::default(),
+        salt: None,
     };
     game.pool.added = added.iter().map(|group| label(group)).collect();
     tables.publishers = tables.publishers.with(game).unwrap();

@@ -271,6 +271,7 @@ mod tests {
             paywall: None,
             spread: Vec::new(),
             pool: Default::default(),
+            salt: None,
         };
         ledger.set_publisher(account).unwrap();
         let row = ChannelRow { channel: name("/studio/f"), release: name("/studio/game") };
