@@ -74,9 +74,15 @@ fn the_checker_catches_each_planted_bug() {
 #[cfg(feature = "planted-bugs")]
 #[track_caller]
 fn assert_caught(arguments: &str, promise: &str) {
+    assert_caught_by(&mut lab(&format!("check {arguments}")), promise);
+}
+
+#[cfg(feature = "planted-bugs")]
+#[track_caller]
+fn assert_caught_by(command: &mut Command, promise: &str) {
     let _turn = turn();
     let folder = tempfile::tempdir().unwrap();
-    let mut command = lab(&format!("check --seed 0 --scenario connected {arguments}"));
+    command.args(["--seed", "0", "--scenario", "connected"]);
     let outcome = Outcome::of(command.arg("--dir").arg(folder.path()));
     let broken = &outcome.json["failed"][0]["broken"];
     assert!(broken[promise].is_u64(), "{promise} seemed to hold: {}", outcome.stderr);
@@ -86,6 +92,16 @@ fn assert_caught(arguments: &str, promise: &str) {
 #[test]
 fn the_checker_catches_a_commit_on_a_forgotten_acknowledgement() {
     assert_caught("--plant count-forgotten-replies --faults forgotten-ack --registries 5", "P2");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_player_that_takes_forgeries_by_datagrams_or_by_http() {
+    for transport in ["datagrams", "http"] {
+        let mut command = lab(&format!("check --faults forged-{transport}"));
+        // These players are in the checker's own process.
+        assert_caught_by(command.env("RIDGELINE_LAB", "skip-verification"), "P3");
+    }
 }
 
 #[cfg(feature = "planted-bugs")]

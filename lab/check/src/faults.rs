@@ -106,6 +106,10 @@ pub enum Episode {
     LoneOrigin,
     /// An origin, a core and an edge forge, swap, deny, withhold and replay answers
     Lies,
+    /// New players reach an edge only by datagrams, some of which are forged or replayed
+    ForgedDatagrams,
+    /// The same by HTTP
+    ForgedHttp,
 }
 
 /// An endless series of episodes on one set of nodes. Tracks run side by side.
@@ -221,7 +225,9 @@ impl Track {
                 let outage = (self.random.u8(..4) == 0).then_some(Step::Wait(LEASE));
                 during(on(Fault::Kill, &self.nodes), outage)
             }
-            Episode::Blackout => unreachable!("it is on no track"),
+            Episode::Blackout | Episode::ForgedDatagrams | Episode::ForgedHttp => {
+                unreachable!("it is on no track")
+            }
             Episode::Amnesia => self.amnesia(),
             Episode::LoneOrigin => {
                 let alone =

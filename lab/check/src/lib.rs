@@ -11,6 +11,7 @@ mod clients;
 mod content;
 mod deployed;
 mod faults;
+mod forging;
 mod game;
 mod history;
 mod judge;

@@ -28,7 +28,7 @@ use crate::scene::{Title, persist};
 use crate::selling::Shop;
 use crate::shipping::Shipping;
 use crate::theft::Theft;
-use crate::{Options, caching, replacing, retiring, rolling, sharing};
+use crate::{Options, caching, forging, replacing, retiring, rolling, sharing};
 
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -108,7 +108,19 @@ async fn play(
         }
         anyhow::Ok(remains)
     };
-    let (outcome, shipped, shipped_secretly, rotator, replacer, cached, sold, rolled, (), ()) = tokio::join!(
+    let (
+        outcome,
+        shipped,
+        shipped_secretly,
+        rotator,
+        replacer,
+        cached,
+        sold,
+        rolled,
+        forged,
+        (),
+        (),
+    ) = tokio::join!(
         faults,
         shipping.play(random.fork()),
         secret.play(random.fork()),
@@ -117,6 +129,7 @@ async fn play(
         caching::play(&load, random.clone().fork()),
         shop.play(&load),
         rolling::play(&load, random.clone().fork()),
+        forging::play(rig, &load, &episodes, random.clone().fork()),
         retiring::play(load.clone(), sharer.clone(), random.fork()),
         sharing::outlive(&load, &heir, random.fork())
     );
@@ -125,7 +138,7 @@ async fn play(
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
-    cached.and(sold).and(rolled)?;
+    cached.and(sold).and(rolled).and(forged)?;
     let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;

@@ -2,7 +2,7 @@
 //!
 //! | Planted bug | Is found by `lab check` with | Breaks |
 //! |---|---|---|
-//! | `skip-verification` | `--faults lies` | P1 |
+//! | `skip-verification` | `--faults lies`; in the checker's own environment, `forged-datagrams` or `forged-http` | P1; P3 |
 //! | `ack-one-replica` | `--faults lone-origin`, on a seed that leaves `origin-0` alone, such as 1 | P2 |
 //! | `origin-healthy-early` | `--faults replace-disks` | P2 |
 //! | `free-shared-bytes` | any run; `sim --origins` | P2 |

@@ -24,7 +24,7 @@ use crate::limits::{
 };
 use crate::scene::{Scene, Title};
 
-const CHANNEL: &str = "stable";
+pub const CHANNEL: &str = "stable";
 const FIRST: &str = "first";
 
 /// The clients of a run. Clones share them.

@@ -73,7 +73,8 @@ impl Reader {
         Ok(Self { scene: scene.clone(), player: Player::Library(edge.id.clone()), via })
     }
 
-    fn library_via(
+    /// A library player that knows only `edges`, and may be kept to one transport.
+    pub fn library_via(
         scene: &Arc<Scene>,
         player: Player,
         edges: &[Edge],

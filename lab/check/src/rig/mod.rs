@@ -4,6 +4,7 @@
 mod bulletins;
 pub mod clock;
 pub(crate) mod disk;
+pub mod forger;
 mod forgetting;
 mod gate;
 pub mod impostor;
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use ridgeline_config::ClusterNode;
+use ridgeline_config::{ClusterNode, Edge};
 use ridgeline_overlay::local::{Cluster, Plan, Tweak};
 use ridgeline_proof::{Label, Name, Role};
 use ridgeline_traffic::loss::Loss;
@@ -132,6 +133,12 @@ impl Rig {
             small_disks,
             _serving: serving,
         })
+    }
+
+    /// An edge with the addresses of its own process, past any impostor.
+    pub fn process_of(&self, edge: &str) -> Result<Option<Edge>> {
+        let member = self.scene.config.members()?.into_iter().find(|it| it.id.as_str() == edge);
+        Ok(member.and_then(|member| Edge::of(&self.network.behind(&member))))
     }
 
     pub async fn perform(&self, steps: &[Step]) -> Result<()> {
