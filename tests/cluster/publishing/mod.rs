@@ -15,6 +15,7 @@ mod parts;
 mod piecing;
 mod pools;
 mod protocol;
+mod queued;
 mod quotas;
 mod refusals;
 mod releases;

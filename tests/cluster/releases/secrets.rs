@@ -200,8 +200,9 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_sec
     ] {
         assert!((0..2).all(|at| secret[at] <= plain[at] + plain[at] / 20), "{secret:?} {plain:?}");
     }
-    // Its patches may only copy.
+    // Its patches may only copy, since any other kind would show the old build. That costs 5.4% here.
     let changed = costs("changed", ["--secret one", "--secret two"], " --previous-secret one");
+    assert!(changed[0] <= plain[0] + plain[0] / 20, "{changed:?} {plain:?}");
     assert!(changed[0] <= plain[0] + plain[0] / 20, "{changed:?} {plain:?}");
     assert!(changed[1] <= plain[1] + plain[1] / 10, "{changed:?} {plain:?}");
     overlay.line("get /studio/changed-2 -o old --secret one").fails_with(1);

@@ -320,7 +320,7 @@ fn a_retire_takes_a_delta_that_came_after_it_began() {
     let delta = Item::bytes(name("/studio/1/.ridgeline/late"), "delta");
     let published = block_on(async { overlay.studio().await.publish(vec![delta]).await });
     kill_process(Pid::from_child(&retire), Signal::CONT).unwrap();
-    retire.wait().unwrap();
+    assert!(retire.wait().unwrap().success());
     published.unwrap();
     assert_eq!(overlay.names("--all"), ["/studio/1/notes"]);
 }

@@ -295,7 +295,10 @@ impl Node {
             Phase::Joined(joined) => joined,
             Phase::Asking(why) => return Err(format!("starting, and {why}")),
         };
-        if !is_in_touch(&joined.report()) {
+        let report = joined.report();
+        if !is_in_touch(&report) {
+            // Whoever reads the gauges next must not take it for the leader.
+            self.metrics.observe(&report, false, &self.state.ledger());
             return Err("out of touch with a majority of the registry".to_owned());
         }
         let applied = self.state.ledger().applied.clone();

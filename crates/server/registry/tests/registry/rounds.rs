@@ -61,8 +61,7 @@ async fn a_leader_that_has_lost_its_majority_signs_nothing() {
         group.replica(leader).health().unwrap_err(),
         "out of touch with a majority of the registry"
     );
-    // Unlike the health, the gauge is set only now and then.
-    eventually(async || (group.metric(leader, "leader") == 0).then_some(())).await;
+    assert_eq!(group.metric(leader, "leader"), 0);
 }
 
 #[tokio::test]
