@@ -63,6 +63,11 @@ impl Ages {
         self.marks = kept;
     }
 
+    /// What another seat that has counted as long agrees to, though it notes ages at other moments.
+    fn surely_older_than(&self, age: Duration) -> u64 {
+        self.older_than(age.saturating_add(*EXPIRY_PAUSE.start()))
+    }
+
     /// Every entry before this position is at least so old.
     fn older_than(&self, age: Duration) -> u64 {
         let older = self.marks.partition_point(|&(time, _)| self.now - time >= age);
@@ -83,7 +88,7 @@ pub(super) fn older_than(node: &Node, ledger: &Ledger, age: Duration) -> Older {
 pub(super) async fn agreed_ages(node: &Node, ledger: &Ledger, seconds: u64) -> Older {
     let own = older_than(node, ledger, Duration::from_secs(seconds));
     let mut due = Due { before: own.position, words: None };
-    due.cut_to_quorum(node, seconds).await;
+    due.cut_to_quorum(node, seconds, own.position).await;
     Older { position: due.before, ..own }
 }
 
@@ -105,11 +110,14 @@ impl Due {
     /// Cuts it back to what a quorum of seats agrees to, if the overlay needs that.
     async fn ask_seats(&mut self, node: &Node, seconds: u64) {
         if node.state.ledger().needs_orders() {
-            self.cut_to_quorum(node, seconds).await;
+            // Holding out for more would have each folder wait for a seat that is frozen.
+            let enough = node.ages.lock().surely_older_than(Duration::from_secs(seconds));
+            self.cut_to_quorum(node, seconds, enough).await;
         }
     }
 
-    async fn cut_to_quorum(&mut self, node: &Node, seconds: u64) {
+    /// It waits for no further seat once a quorum agrees to the position `enough`.
+    async fn cut_to_quorum(&mut self, node: &Node, seconds: u64, enough: u64) {
         let ledger = node.state.ledger();
         let Some(seating) = &ledger.seats().in_force else { return };
         let others = seating.seats.iter().filter(|seat| seat.id != node.me.id);
@@ -118,7 +126,7 @@ impl Due {
             others.map(|seat| node.peers.age(seat, ledger.era, seconds)),
         );
         let mut words = vec![sign_age(node, seconds)];
-        while ledger.agreed_position(seating, seconds, &words) < self.before
+        while ledger.agreed_position(seating, seconds, &words) < enough.max(1).min(self.before)
             && let Some(answer) = answers.next().await
         {
             words.extend(answer);
@@ -291,6 +299,35 @@ mod tests {
         let frozen = light.after(Time::ZERO, age, hour);
         assert_eq!(frozen.next - Time::ZERO, Duration::from_secs(1));
         assert_eq!(frozen.after(Time::ZERO, age, hour).next - Time::ZERO, 10 * hour);
+    }
+
+    /// A leader and one other seat, in tenths of a second. The catalogue gains an entry in each.
+    #[test]
+    fn every_name_goes_on_time_with_no_wait_for_a_third_seat() {
+        const TENTH: Duration = Duration::from_millis(100);
+        let pause = EXPIRY_PAUSE.start().div_duration_f64(TENTH) as u32;
+        for (seconds, phases) in
+            [1, 7, 50].into_iter().flat_map(|it| (0..pause * pause).map(move |phases| (it, phases)))
+        {
+            let age = Duration::from_secs(seconds);
+            let mut seats = [(Ages::default(), phases / pause), (Ages::default(), phases % pause)];
+            let mut schedule = Schedule::AT_ONCE;
+            let mut retired = 0;
+            for step in 0..1000 {
+                for (ages, _) in seats.iter_mut().filter(|(_, phase)| step % pause == *phase) {
+                    ages.advance(*EXPIRY_PAUSE.start(), 1, u64::from(step) + 1);
+                }
+                let now = Time::ZERO + TENTH * step;
+                let [(leader, _), (other, _)] = &seats;
+                if step % pause == 0 && schedule.next <= now {
+                    assert!(other.older_than(age) >= leader.surely_older_than(age));
+                    retired = leader.older_than(age).min(other.older_than(age)) as u32;
+                    schedule = schedule.after(now, age, Duration::ZERO);
+                }
+                assert!(retired == 0 || TENTH * (step + 1 - retired) >= age, "one went early");
+                assert!(TENTH * (step - retired) <= age + Duration::from_secs(2), "one is late");
+            }
+        }
     }
 
     #[test]
