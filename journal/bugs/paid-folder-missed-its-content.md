@@ -15,7 +15,8 @@ that order, `publish --channel` refuses a free release for a channel in a paid f
 **What failed, and what is left.** Closing a release by its channel would break the promise that a channel opens and closes
 nothing, and the release's own name would stay free.
 
-With the root key offline, `overlay submit` warns of a channel. It was also to look for other spellings, but a node may list no
-names (`a_folder_in_the_wrong_case_is_pointed_out_with_the_root_key_offline` is expected to fail).
+With the root key offline, `overlay submit` makes the same checks, and exits 2 after its commit. Holding the account back would leave its other folders free.
+Origins and replicas may list names for that, since they store them all anyway. A relay may not, and says so
+(`a_folder_in_the_wrong_case_is_pointed_out_with_the_root_key_offline`).
 
 Found by: testers of a studio's week, and public reports.

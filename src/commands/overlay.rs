@@ -353,7 +353,7 @@ fn deliver(files: &[PathBuf], node: &Path, force: bool, context: &Context) -> Re
     let client = outbox.client().filter(|_| !sellers.is_empty());
     let changes = outbox.outcome()?;
     if let Some(client) = client {
-        context.block_on(super::paid_folders::warn_of_misses(&sellers, &client).map(Ok))?;
+        context.block_on(super::paid_folders::check_submitted(&sellers, &client))?;
     }
     Ok(Report::new(format!("Committed {changes} changes."), json!({"changes": changes})))
 }

@@ -49,21 +49,31 @@ fn free_channel(folder: &str, paywall: &Paywall, tables: &Tables) -> Option<Stri
     ))
 }
 
-/// For accounts that were signed offline, and are in force by now. A node may read channels, but no names.
+/// For accounts that were signed offline, and are in force by now.
 #[cfg(unix)]
-pub async fn warn_of_misses(publishers: &[ridgeline_proof::Label], registry: &RegistryClient) {
-    let tables = match registry.tables().await {
-        Ok(tables) => tables,
-        Err(error) => return tracing::warn!("cannot check the paid folders: {error}"),
-    };
+pub async fn check_submitted(
+    publishers: &[ridgeline_proof::Label],
+    registry: &RegistryClient,
+) -> Result<()> {
+    use anyhow::Context as _;
+    use ridgeline_registry_client::Refusal;
+
+    let context = "the changes are committed, but a paid folder did not pass its check";
+    let tables = registry.tables().await.map_err(failed).context(context)?;
     let accounts = tables.publishers.rows().filter(|account| publishers.contains(&account.name));
     for paywall in accounts.filter_map(|account| account.paywall.as_ref()) {
         for folder in &paywall.folders {
-            if let Some(free) = free_channel(folder, paywall, &tables) {
-                tracing::warn!("--require-ticket {folder}: {free}");
+            if let Err(Error::Refused(Refusal::Forbidden)) = has_names(folder, registry).await {
+                free_channel(folder, paywall, &tables).inspect(|free| tracing::warn!("{free}"));
+                tracing::warn!(
+                    "a relay cannot check {folder}; submit this as an origin or a replica too"
+                );
+            } else {
+                check(folder, paywall, &tables, registry).await.context(context)?;
             }
         }
     }
+    Ok(())
 }
 
 /// All that can be checked with no registry to ask.

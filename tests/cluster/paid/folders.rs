@@ -83,7 +83,7 @@ fn an_account_that_is_refused_for_something_else_costs_no_delta() {
     assert_eq!(overlay.line(sell).succeeds()["deleted_deltas"].as_array().unwrap().len(), 1);
 }
 
-/// Sells `folder` with the root key offline, and gives the warnings of `overlay submit`.
+/// Sells `folder` with the root key offline, and gives the error of `overlay submit`.
 fn submit_sale(folder: &str) -> String {
     let (overlay, ..) = start(1);
     overlay.publish("/studio/skins/1", b"skins");
@@ -95,8 +95,7 @@ fn submit_sale(folder: &str) -> String {
     let node = "cluster/nodes/origin-0/node.toml";
     let submitted =
         overlay.ridgeline(&["overlay", "submit", parcel.as_str().unwrap(), "--as", node]);
-    assert_eq!(submitted.code, 0, "{submitted:?}");
-    submitted.stderr
+    submitted.fails_with(2)
 }
 
 #[test]
@@ -105,8 +104,7 @@ fn a_channel_is_pointed_out_with_the_root_key_offline() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing compares an offline account with the names")]
 fn a_folder_in_the_wrong_case_is_pointed_out_with_the_root_key_offline() {
     let is_named = submit_sale("/studio/Skins").contains("/studio/skins");
-    assert!(is_named, "known issue: nothing compares an offline account with the names");
+    assert!(is_named, "nothing compares an offline account with the names");
 }

@@ -82,6 +82,15 @@ impl Checker<'_> {
             | Query::CheckVoid { .. }
             | Query::Challenge
             | Query::OlderThan(_) => Ok(()),
+            // Both have every name anyway. `overlay submit` checks paid folders as one of them.
+            Query::List { .. } | Query::LookUp(_)
+                if self
+                    .peer
+                    .member()
+                    .is_some_and(|node| matches!(node.role, Role::Origin | Role::Registry)) =>
+            {
+                Ok(())
+            }
             Query::Outlook(names) => names.iter().try_for_each(|name| self.may_read(name.as_str())),
             Query::LookUp(names)
             | Query::Confirm(Question::States(names))
