@@ -1,7 +1,7 @@
-//! What a folder holds, found without reading any file.
+//! What a folder holds, found without reading any file, but for the first bytes on Windows.
 
 use std::fs;
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
@@ -142,11 +142,46 @@ fn describe(folder: &Path, path: &Path) -> io::Result<(Entry, Stamp)> {
         (Node::Link(text(&fs::read_link(path)?)?), Stamp::default())
     } else if metadata.is_file() {
         let content = Content { digest: Hash::ZERO, chunks: Vec::new() };
-        let executable = is_executable(&metadata).unwrap_or(false);
+        let executable = is_executable(&metadata).unwrap_or_else(|| is_a_unix_program(path));
         (Node::File { executable, content }, Stamp::of(&metadata))
     } else {
         return Err(io::Error::other("it is not a file, a folder or a link"));
     };
     let path = text(path.strip_prefix(folder).expect("the walk began there"))?;
     Ok((Entry { path, node }, stamp))
+}
+
+/// For a system that has no executable bit: whether the file begins as a script, or as a program of Linux or macOS.
+fn is_a_unix_program(path: &Path) -> bool {
+    // A universal Mach-O file begins like a Java class, whose version is never this low.
+    const STARTS: [&[u8]; 5] =
+        [b"#!/", b"#! /", b"\x7fELF", b"\xcf\xfa\xed\xfe", b"\xca\xfe\xba\xbe\0\0\0\x02"];
+    let mut start = Vec::new();
+    // A file that cannot be read is reported when it is published.
+    let _ = fs::File::open(path).and_then(|file| file.take(8).read_to_end(&mut start));
+    STARTS.iter().any(|known| start.starts_with(known))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_linux_games_programs_are_marked_where_no_bit_says_so() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("game");
+        for (bytes, is_program) in [
+            (&b"\x7fELF\x02\x01\x01\0\0"[..], true),
+            (b"#!/bin/sh\n", true),
+            (b"MZ", false),
+            (b"\xca\xfe\xba\xbe\0\0\0\x34", false),
+            (b"", false),
+        ] {
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(is_a_unix_program(&path), is_program);
+            let node = describe(folder.path(), &path).unwrap().0.node;
+            let is_marked = matches!(node, Node::File { executable: true, .. });
+            assert_eq!(is_marked, is_program && cfg!(windows));
+        }
+    }
 }
