@@ -50,8 +50,9 @@ pub struct Sender<'a> {
 
 impl<'a> Sender<'a> {
     pub fn new(loose: &'a Loose<'a>) -> Result<Self> {
+        // An upload's last tasks may hold its files while the next ones are opened. Links get the other half.
         #[cfg(unix)]
-        let allowed = rlimit::increase_nofile_limit(2 * OPEN_FILES_MAX)? / 2;
+        let allowed = rlimit::increase_nofile_limit(4 * OPEN_FILES_MAX)? / 4;
         #[cfg(windows)]
         let allowed = OPEN_FILES_MAX;
         Ok(Self {
