@@ -16,7 +16,8 @@ item, which expects the bytes that were searched. Its refusal is a fault of that
 refused too.
 
 **What failed, and what is left.** A release's files are still read by path, since there may be 200,000. The folder is listed and
-hashed again before the commit.
+hashed again before the commit. That left a file which was rewritten between the search and the first hashing, with no trace in its stamp.
+So the search keeps each file's digest, and the manifest must have the same (`a_file_that_is_swapped_after_the_search_is_not_published`).
 
 Opening without blocking at first failed on a file server's lease (`a_file_servers_lease_is_waited_out`).
 

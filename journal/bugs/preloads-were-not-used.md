@@ -6,12 +6,13 @@
 | `--complete` downloaded a preloaded part again | `--first-parts` had deleted the preload | It stays while a `later` part is missing |
 | A launcher that gave the installed release's secret could not preload the next | Any secret had to fit | In an install of a secret release, one that does not fit is ignored |
 | A preload exited 3 if its delta was deleted meanwhile | The second try used the same delta, and one with no secret had no second try | Both try again without it |
+| A preload with no secret left a part that had become required for the launch | A delta took every player to have all of its base | It also lists the old chunks that more players need now |
+| It left a part that was asked for too | Only the manifest says which blocks a part has | It takes the whole release, if that fits |
 
-**Still open.** A preload with no secret cannot read the manifest, and so does not know which blocks a part has. It leaves a part that the player lacks for the launch.
-A fix needs those ranges in the delta's head, which would tell everyone the parts' sizes.
+Listing each part's ranges in the delta's head would download less, but tell everyone the parts' sizes. It was not built.
 
 **Tests.** `releases/launch_day.rs`.
 
-**Cost.** A preload takes its room until `--complete`.
+**Cost.** A preload takes its room until `--complete`. Players who have a part that becomes required preload it again, if they lack the secret.
 
 Found by: testers of the clients and of a studio's week.

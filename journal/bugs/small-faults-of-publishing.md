@@ -14,7 +14,7 @@ patterns are tried together. Every ticket is trimmed.
 
 **Cost.** None.
 
-**What failed, and what is left.** The estimate still leaves out a part that becomes required
+The estimate also left out a part that becomes required, for the same cause as [a preload did](preloads-were-not-used.md)
 (`an_estimate_counts_a_part_that_becomes_required`).
 
 Found by: testers of a studio's week and of limits, and public reports.

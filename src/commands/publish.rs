@@ -1,7 +1,6 @@
 //! `ridgeline publish`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
@@ -9,12 +8,14 @@ use indicatif::{DecimalBytes, ProgressBar};
 use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
-use ridgeline_publisher::{Build, Error, Item, Progress, Published, Publisher, Stage, guard_file};
-use ridgeline_registry_client::{Error as RegistryError, Form, Outlook, Refusal, Statement};
+use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage, guard_file};
+use ridgeline_registry_client::{
+    ChannelStart, Error as RegistryError, Form, Outlook, Refusal, Statement,
+};
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
 
-use super::publish_checks::CheckArgs;
+use super::publish_checks::{CheckArgs, Checked};
 use super::publish_loose;
 use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
 use crate::context::Context;
@@ -146,13 +147,16 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         }
     };
     let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release);
-    let (traced, build) = tokio::join!(traced, checked);
-    let (build, outlook) = build?;
+    let (traced, checked) = tokio::join!(traced, checked);
+    let checked @ Checked { build, outlook, .. } = &checked?;
     traced?;
     let start = announcement.as_ref().map(Announcement::start);
     let game = match &args.game {
         None if build.is_some() => {
-            let previous = start.as_ref().and_then(|start| start.target.clone());
+            let mut previous = None;
+            if let Some(ChannelStart { channel, target: Some(target), .. }) = &start {
+                previous = publisher.last_own_release(channel, target).await.map_err(failed)?;
+            }
             let bases = Vec::from_iter(previous.into_iter().chain(release.delta_from.clone()));
             publisher.inherited_game(name, &bases).await.map_err(failed)?
         }
@@ -164,8 +168,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         is_live: args.live,
         ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
-    let sending = send_or_mend(args, config, build.as_ref(), &publisher, &statement);
-    let (published, summary) = beside(sending, warn_of_quotas(&publisher, &outlook)).await?;
+    let sending = send_or_mend(args, config, checked, &publisher, &statement);
+    let (published, summary) = beside(sending, warn_of_quotas(&publisher, outlook)).await?;
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
         Some(announcement) => announce(args, announcement, &publisher).await?,
@@ -229,11 +233,11 @@ pub async fn until(holds: impl Fn() -> bool) {
 async fn send_or_mend(
     args: &Args,
     config: &Config,
-    build: Option<&Arc<Build>>,
+    checked: &Checked,
     publisher: &Publisher,
     statement: &Statement,
 ) -> Result<(Published, Option<Summary>)> {
-    let send = |making| send(args, config, build, publisher.clone(), statement.clone(), making);
+    let send = |making| send(args, config, checked, publisher.clone(), statement.clone(), making);
     let mut sent = send(Making::WhatIsNew).await?;
     // A publish to another channel has just bound its own ancestors, and this one can do without.
     if let Some(Refusal::Conflict(name)) = sent.as_ref().err().and_then(Error::refusal)
@@ -241,7 +245,7 @@ async fn send_or_mend(
     {
         sent = send(Making::WhatIsNew).await?;
     }
-    let is_release = build.is_some() || args.release.secret.is_some();
+    let is_release = checked.build.is_some() || args.release.secret.is_some();
     // Copies tie a release to the group that has their originals, and that may be full or down.
     let may_go_elsewhere =
         matches!(sent, Err(Error::NoMajority { .. })) && publisher.has_choice_of_groups(&args.name);
@@ -273,12 +277,13 @@ async fn send_or_mend(
 async fn send(
     args: &Args,
     config: &Config,
-    build: Option<&Arc<Build>>,
+    checked: &Checked,
     mut publisher: Publisher,
     mut statement: Statement,
     making: Making,
 ) -> Result<Result<(Published, Option<Summary>), Error>> {
     let bar = progress_bar("");
+    let build = checked.build.as_ref();
     let listing = match build {
         Some(build) => Some(build.listing().clone()),
         None => args.release.listing_of_file(&args.path)?,
@@ -301,7 +306,9 @@ async fn send(
             };
             let prepared =
                 args.release.prepare(job, move |label, done, total| show(&bar, label, done, total));
-            let Prepared { mut parts, manifest, summary, premises, draft } = prepared.await?;
+            let Prepared { mut parts, manifest, manifest_digest, summary, premises, draft } =
+                prepared.await?;
+            checked.check_made(name, draft.manifest(), manifest_digest).map_err(failed)?;
             publisher = publisher.with_premises(premises);
             if let Some(game) = &statement.game {
                 parts.push(Item::bytes(game_name(name)?, game.to_string()));

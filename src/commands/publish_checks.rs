@@ -6,11 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{Kind, Name};
+use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_publisher::{
     Build, BuildError, Error, Intent, Item, KeySearch, LooseFiles, Opened, Publisher, Rules,
+    Searched,
 };
-use ridgeline_registry_client::{Form, Outlook, RegistryClient};
+use ridgeline_registry_client::{Form, NameState, Outlook, Refusal, RegistryClient};
+use ridgeline_release::Manifest;
 
 use super::paid_folders::check_channel;
 use super::publish::failed;
@@ -43,8 +45,36 @@ pub struct CheckArgs {
     pub allow_kind_change: bool,
 }
 
+/// What has passed the checks.
+pub struct Checked {
+    /// Unless it is a single file.
+    pub build: Option<Arc<Build>>,
+    pub outlook: Outlook,
+    path: PathBuf,
+    searched: Searched,
+}
+
+impl Checked {
+    /// Checks the release `name` once it is `made`, and before the registry hears of its files. `digest` is
+    /// that of its published manifest.
+    pub fn check_made(&self, name: &Name, made: &Manifest, digest: Hash) -> Result<(), Error> {
+        let source_of = |file: &str| {
+            if self.build.is_some() { self.path.join(file) } else { self.path.clone() }
+        };
+        if let Some(file) = self.searched.first_swapped(made, source_of) {
+            return Err(Error::Changed(name.join(file).unwrap_or_else(|_| name.clone())));
+        }
+        match self.outlook.states.first() {
+            Some(NameState::Bound(old) | NameState::Retired(old)) if old.digest != digest => {
+                Err(Refusal::Conflict(name.clone()).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl CheckArgs {
-    /// Checks all that a listing can tell. Gives the build if `path` is a folder.
+    /// Checks all that a listing can tell.
     pub async fn check(
         &self,
         publisher: &Publisher,
@@ -52,7 +82,7 @@ impl CheckArgs {
         name: &Name,
         channel: Option<&Name>,
         release: &ReleaseArgs,
-    ) -> Result<(Option<Arc<Build>>, Outlook)> {
+    ) -> Result<Checked> {
         let found = look_at(path)?;
         let (mut files, mut sources) = (Vec::new(), Vec::new());
         let (kind, build) = if found.is_dir() {
@@ -89,8 +119,8 @@ impl CheckArgs {
         if let Some(channel) = &intent.channel {
             check_channel(&outlook.tables, channel, &intent.name, publisher.registry()).await?;
         }
-        self.check_no_keys(publisher, path, sources, release).await?;
-        Ok((build, outlook))
+        let searched = self.check_no_keys(publisher, path, sources, release).await?;
+        Ok(Checked { build, outlook, path: path.to_owned(), searched })
     }
 
     /// What files are searched for.
@@ -118,15 +148,15 @@ impl CheckArgs {
         path: &Path,
         sources: Vec<(PathBuf, u64)>,
         release: &ReleaseArgs,
-    ) -> Result<()> {
+    ) -> Result<Searched> {
         let (checker, secrets) = (publisher.clone(), release.secrets()?);
-        let hex_files = match blocking(move || checker.check_no_keys(sources, &secrets)).await {
+        let searched = match blocking(move || checker.search_files(sources, &secrets)).await {
             Err(error @ Error::PrivateKey(_)) if path.is_dir() => bail!(with_advice(&error)),
             checked => checked.map_err(failed)?,
         };
-        match hex_files.into_iter().next() {
+        match searched.hex_files.first().cloned() {
             Some(path) if !self.allow_hex_files => bail!(with_advice(&Error::HexDigits(path))),
-            _ => Ok(()),
+            _ => Ok(searched),
         }
     }
 

@@ -12,17 +12,18 @@ use ridgeline_draft::{Access, Bytes, Draft, Options, Part, Stage};
 use ridgeline_durable::blocking;
 use ridgeline_install::{DiskCost, Error, Release};
 use ridgeline_proof::catalogue::ChannelMove;
-use ridgeline_proof::{Kind, Name};
+use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_publisher::channel::has_parts;
 use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
+use ridgeline_release::ancestors::{self, Mark};
 use ridgeline_release::{
-    DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
+    DraftError, Listing, Manifest, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
 };
 use serde::Serialize;
 
 use super::published::Releases;
-use super::{paywall, secret, update};
+use super::{lineage, paywall, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -78,6 +79,7 @@ pub enum Making {
 pub struct Prepared {
     pub parts: Vec<Item>,
     pub manifest: Item,
+    pub manifest_digest: Hash,
     pub summary: Summary,
     pub premises: Vec<DeltaPremise>,
     pub draft: Draft,
@@ -214,7 +216,9 @@ impl ReleaseArgs {
             && job.is_due(ancestors_name(job.name)?).await?
         {
             let earlier = base.ancestors().await.unwrap_or_default();
-            draft.add_ancestors(&[vec![base.name().clone()], earlier].concat())?;
+            let names = [vec![base.name().clone()], earlier].concat();
+            let marks = job.marks(base, draft.manifest(), &names).await?;
+            draft.add_ancestors_with_marks(&names, &marks)?;
         }
         let taken = job.taken(&draft.parts).await?;
         draft.parts.retain(|it| !taken.contains(&it.name));
@@ -237,6 +241,7 @@ impl ReleaseArgs {
             }
         }
         let parts = job.items(std::mem::take(&mut draft.parts)).await?;
+        let manifest_digest = Hash::of(&draft.published_manifest);
         let manifest = Item::bytes(job.name.clone(), std::mem::take(&mut draft.published_manifest));
         let summary = Summary {
             files: draft.manifest().files().count(),
@@ -244,7 +249,14 @@ impl ReleaseArgs {
             install_bytes: draft.install_bytes,
             updates,
         };
-        Ok(Prepared { parts, manifest: manifest.of_kind(Kind::Release), summary, premises, draft })
+        Ok(Prepared {
+            parts,
+            manifest: manifest.of_kind(Kind::Release),
+            manifest_digest,
+            summary,
+            premises,
+            draft,
+        })
     }
 }
 
@@ -284,6 +296,27 @@ impl Job<'_> {
         drop(draft);
         options.paid_bases = &options.paid_bases ^ &differing;
         make(options).await.map_err(draft_failed)
+    }
+
+    /// What the list of the ancestors `names` vouches for. One that is published comes out the same again
+    /// on any machine, but a thief's word is not taken over by a new release.
+    async fn marks(
+        &self,
+        base: &Release,
+        manifest: &Manifest,
+        names: &[Name],
+    ) -> Result<Vec<Mark>> {
+        let marks = lineage::marks_after(base, manifest).await.unwrap_or_default();
+        if marks.is_empty() {
+            return Ok(marks);
+        }
+        let plain = Hash::of(&ancestors::encode(names));
+        let has_marks = match &self.states(&[ancestors_name(self.name)?]).await?[..] {
+            [NameState::Bound(old) | NameState::Retired(old)] if old.digest == plain => false,
+            [NameState::Bound(_)] if self.making == Making::Everything => true,
+            _ => lineage::is_own(base, self.publisher).await,
+        };
+        Ok(if has_marks { marks } else { Vec::new() })
     }
 
     /// Refuses a release that has lost the parts of the one before it.

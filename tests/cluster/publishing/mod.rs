@@ -23,6 +23,7 @@ mod repair;
 mod resign;
 mod scratch;
 mod sharing;
+mod swaps;
 
 use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};

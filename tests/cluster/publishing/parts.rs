@@ -23,7 +23,6 @@ fn forgotten_parts_are_caught_on_a_new_channel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the estimate leaves out a part that becomes required")]
 fn an_estimate_counts_a_part_that_becomes_required() {
     let overlay = with_a_divided_release();
     overlay.line("update /studio/stable game").succeeds();
@@ -37,5 +36,5 @@ fn an_estimate_counts_a_part_that_becomes_required() {
             .unwrap();
         overlay.path("game/hd.pak").exists()
     });
-    assert!(real < 2 * said, "known issue: the estimate leaves out a part that becomes required");
+    assert!(real < 2 * said, "the estimate leaves out a part that becomes required");
 }

@@ -137,3 +137,16 @@ fn a_followed_channel_that_goes_to_another_game_deletes_no_install() {
     let restored = overlay.line("restore game game.exe").succeeds();
     assert_eq!(kept(&overlay, &restored), ["fern", "moss"]);
 }
+
+#[test]
+fn a_release_that_follows_a_thiefs_keeps_its_games_label() {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    overlay.publish_alike("racer", " --game racer");
+    let evil = "publish racer /studio/evil --channel /studio/racer --game evil --allow-kind-change";
+    overlay.line(&format!("{evil} --config thief/ridgeline.toml")).succeeds();
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("publish racer /studio/racer-2 --channel /studio/racer --no-delta").succeeds();
+    assert_eq!(overlay.get("/studio/racer-2/.ridgeline/game", &[]).unwrap(), b"racer");
+}

@@ -57,25 +57,31 @@ fn a_player_who_holds_only_an_older_secret_can_preload() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a part is left for the launch")]
 fn a_secret_preload_brings_the_part_that_is_asked_for() {
     let overlay = before_a_secret_launch(HD);
     overlay.line(&format!("{PRELOAD} --with hd")).succeeds();
     assert!(
         launch(&overlay, " --with hd --secret secret") < 50_000,
-        "known issue: a part is left for the launch"
+        "a part is left for the launch"
     );
 }
 
 #[test]
-#[should_panic(expected = "known issue: a part is left for the launch")]
 fn a_secret_preload_brings_a_part_that_joins_the_base_game() {
     let overlay = before_a_secret_launch("once = ['game']");
     overlay.line(PRELOAD).succeeds();
-    assert!(
-        launch(&overlay, " --secret secret") < 50_000,
-        "known issue: a part is left for the launch"
-    );
+    assert!(launch(&overlay, " --secret secret") < 50_000, "a part is left for the launch");
+}
+
+/// The sale covers all but the manifest, as if it had begun once that was read.
+#[test]
+fn a_secret_preload_that_lacks_a_ticket_says_so() {
+    let overlay = before_a_secret_launch(HD);
+    overlay.line("ticket key login.pem --public login.pub").succeeds();
+    let sell = "publisher set studio --ticket-keys login.pub --require-ticket /studio/2/.ridgeline";
+    overlay.line(sell).succeeds();
+    eventually("it is paid", || overlay.get("/studio/2/.ridgeline/delta-none", &[]) == Err(6));
+    overlay.line(PRELOAD).fails_with(6);
 }
 
 #[test]

@@ -226,22 +226,53 @@ fn a_change_of_keys_takes_away_no_edit_of_a_file_that_is_marked_later() {
     assert_eq!(overlay.text_at("settings"), "mine");
 }
 
-/// A player cannot tell such a release from a thief's.
-#[test]
-#[should_panic(expected = "known issue: an unchanged file gets today's defaults")]
-fn a_change_of_keys_leaves_what_a_retired_release_has_shipped_once() {
+/// What unchanged settings of release 1 are once that is retired, and its key replaced.
+fn settings_after_a_change_of_keys(after_the_install: impl FnOnce(&Overlay)) -> String {
     let overlay = small();
     overlay.release_in_parts("1", "game settings", ONCE);
     overlay.update();
+    after_the_install(&overlay);
     overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.release_in_parts("3", "game settings", ONCE);
     overlay.retire_and_wait("1");
     overlay.replace_key();
     overlay.line("key resign studio").succeeds();
     overlay.update();
-    assert!(
-        overlay.text_at("settings") == "1",
-        "known issue: an unchanged file gets today's defaults"
-    );
+    overlay.text_at("settings")
+}
+
+#[test]
+fn a_change_of_keys_leaves_what_a_retired_release_has_shipped_once() {
+    assert_eq!(settings_after_a_change_of_keys(|_| {}), "1");
+}
+
+/// Neither the player nor the publisher can tell such a release from a thief's.
+#[test]
+#[should_panic(expected = "known issue: an unchanged file gets today's defaults")]
+fn a_change_of_keys_leaves_what_an_unrecorded_release_has_shipped_once() {
+    let lose_the_record = |overlay: &Overlay| {
+        fs::remove_file(overlay.path("cluster/keys/studio/signed")).unwrap();
+    };
+    let settings = settings_after_a_change_of_keys(lose_the_record);
+    assert_eq!(settings, "1", "known issue: an unchanged file gets today's defaults");
+}
+
+#[test]
+fn a_thiefs_settings_go_though_the_studio_has_built_on_that_release() {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    make(&overlay.path("evil"), &[("game", file("evil")), ("settings", file("evil"))]);
+    let publish = "publish evil /studio/evil --channel /studio/stable --parts parts.toml";
+    overlay.line(&format!("{publish} --config thief/ridgeline.toml")).succeeds();
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "evil");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.retire_and_wait("evil");
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    overlay.assert_installed("2");
 }
 
 #[test]
@@ -255,4 +286,89 @@ fn the_players_settings_outlast_a_return_from_a_release_that_names_no_ancestor()
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.update();
     assert_eq!(overlay.text_at("settings"), "mine");
+}
+
+fn assert_rolls_back_to_the_first(overlay: &Overlay) {
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.update();
+    overlay.assert_installed("1");
+}
+
+/// Has release 3 with the settings of release 2, and no note of that.
+fn as_installed_by_0_4() -> Overlay {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    for version in ["2", "3"] {
+        overlay.release_in_parts(version, "game settings", ONCE);
+        overlay.update();
+    }
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
+    overlay
+}
+
+#[test]
+fn a_rollback_updates_an_unchanged_file_that_a_launcher_of_0_4_has_written_once() {
+    assert_rolls_back_to_the_first(&as_installed_by_0_4());
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unknown default is taken for an edit")]
+fn a_rollback_updates_an_untraced_file_whose_release_is_retired() {
+    let overlay = as_installed_by_0_4();
+    overlay.retire_and_wait("2");
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.update();
+    let settings = overlay.text_at("settings");
+    assert_eq!(settings, "1", "known issue: an unknown default is taken for an edit");
+}
+
+#[test]
+fn a_rollback_updates_an_unchanged_file_that_a_killed_update_has_placed() {
+    let overlay = small();
+    overlay.release_in_parts("1", "engine game", "");
+    overlay.update();
+    overlay.release_in_parts("2", "engine game", "");
+    overlay.kill_update_at("game/game");
+    overlay.release_in_parts("3", "engine game", "once = ['engine']");
+    overlay.update();
+    assert_eq!(overlay.text_at("engine"), "2");
+    assert_rolls_back_to_the_first(&overlay);
+}
+
+#[test]
+fn a_killed_updates_folder_makes_way_for_a_file_that_is_shipped_once() {
+    let overlay = small();
+    overlay.release_in_parts("1", "engine/a game", "");
+    overlay.kill_update_at("game/game");
+    assert!(overlay.path("game/engine").is_dir());
+    overlay.release_in_parts("2", "engine game", "once = ['engine']");
+    overlay.update();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn verify_brings_the_parts_of_a_release_whose_name_was_freed() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game", "");
+    overlay.update();
+    overlay.replace_key();
+    overlay.line("channel delete /studio/stable").succeeds();
+    overlay.line("retire /studio/1 --now --free").succeeds();
+    overlay.release_in_parts("1", "game map", "part.maps = { paths = ['map'], required = true }");
+    overlay.line("verify game").succeeds();
+    overlay.assert_installed("1");
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn an_update_with_nothing_to_do_needs_no_room_after_a_change_of_keys() {
+    let overlay = small();
+    let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    eventually("it is served again", || overlay.line("update /studio/stable other").code == 0);
+    disk.leave_free(0);
+    assert_eq!(overlay.update()["warnings"].as_array().unwrap().len(), 1);
 }

@@ -14,7 +14,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{CHANNEL, MIB, Thing, file, listing, small};
-use crate::common::{Overlay, noise, text};
+use crate::common::{Overlay, eventually, noise, text};
 
 /// A path in the record of versions up to 0.3.1.
 #[derive(Serialize)]
@@ -240,9 +240,8 @@ fn chunks_that_are_only_in_a_displaced_file_are_found() {
     assert!(restored(&overlay, "pack") == original);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a difference is lost with the file that it leans on")]
-fn a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it() {
+/// Whether a file can be restored, if the one that replaced it is deleted before the next update.
+fn is_restored_after_a_loss(before_the_update: impl FnOnce(&Overlay)) -> bool {
     let overlay = small();
     let the_mod = noise(1, 300_000);
     overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone()))]);
@@ -252,7 +251,22 @@ fn a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it() {
     fs::remove_dir_all(overlay.path("game/.ridgeline/displaced")).unwrap();
     fs::remove_file(overlay.path("game/a")).unwrap();
     overlay.release("3", &[("a", file("3"))]);
+    before_the_update(&overlay);
     overlay.update();
-    let is_restored = overlay.line("restore game a").code == 0;
+    overlay.line("restore game a").code == 0 && restored(&overlay, "a") == the_mod
+}
+
+#[test]
+fn a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it() {
+    assert!(is_restored_after_a_loss(|_| {}));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a difference is lost with the file that it leans on")]
+fn a_replaced_file_outlasts_the_loss_of_its_successor_and_of_that_ones_release() {
+    let is_restored = is_restored_after_a_loss(|overlay| {
+        overlay.line("retire /studio/2").succeeds();
+        eventually("edges have heard", || overlay.get("/studio/2/a", &[]) == Err(3));
+    });
     assert!(is_restored, "known issue: a difference is lost with the file that it leans on");
 }

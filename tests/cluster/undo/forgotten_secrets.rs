@@ -240,3 +240,14 @@ fn after_an_aborted_secret_rollout() {
     overlay.line("publish one /studio/3 --channel /studio/stable --public").succeeds();
     overlay.line("publish one /studio/4 --channel /studio/stable").succeeds();
 }
+
+/// The registry finds a file's conflict before its release's, if it hears of the file.
+#[test]
+fn under_the_name_of_a_public_release_no_file_is_looked_up() {
+    let again = "publish one /studio/1";
+    let overlay = after(&[again, "publish one /studio/2 --secret secret", again]);
+    std::fs::write(overlay.path("one/game"), "the secret build, of another length").unwrap();
+    let refused = overlay.line(again).fails_with(1);
+    assert!(refused.contains("/studio/1") && !refused.contains("/studio/1/game"), "{refused}");
+    assert!(overlay.line(&format!("{again} --public")).fails_with(1).contains("/studio/1/game"));
+}

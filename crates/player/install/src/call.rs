@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures_util::future::{join, try_join};
 use ridgeline_client::{Client, File, Status};
 use ridgeline_proof::{KeyId, Kind, Name};
-use ridgeline_release::{Header, Manifest, ManifestError, Secret};
+use ridgeline_release::{Chunk, Header, Manifest, ManifestError, Secret};
 
 use crate::changes::Changes;
 use crate::commit::{self, Before, Committed};
@@ -25,14 +25,14 @@ use crate::outcome::Outcome;
 use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
-use crate::preloading::{self, Preloading};
+use crate::preloading::{self, Need, Preloading};
 use crate::prepare::Prepared;
 use crate::progress::{Progress, Step, Watcher};
 use crate::provenance::{Provenance, Source};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped, read_manifest};
 use crate::release::Release;
-use crate::replaced::Store;
+use crate::replaced::{Store, fetch_lost};
 use crate::resemblance::resembles;
 use crate::rollout::Draw;
 use crate::scope::{History, Scope};
@@ -121,6 +121,8 @@ struct Findings {
     parts: Selection,
     origins: Origins,
     is_passing: bool,
+    /// What replaced files need of the installed release, and the disk no longer has.
+    lost: Vec<Chunk>,
 }
 
 /// The wanted release's manifest.
@@ -249,6 +251,11 @@ impl Call {
         if !self.mode.commits() {
             return Ok(outcome);
         }
+        if let Some(name) = installed.filter(|_| !findings.lost.is_empty())
+            && let Some(old) = Release::fetch_if_able(&direct, name, self.secret(), &kept).await?
+        {
+            optional(Box::pin(fetch_lost(&site, &old, std::mem::take(&mut findings.lost))).await)?;
+        }
         let spent = match self.mode {
             Mode::Update if lenders.lend_one_in(PRELOAD_SPENT_ONE_IN, &gaps.wanted) => {
                 vec![true; preload.others.len()]
@@ -338,9 +345,15 @@ impl Call {
         };
         let Some(remote) = self.read_unless_secret(&fetcher, &file, &preload, &kept).await? else {
             let installed = kept.installed.as_ref().map(|it| &it.name);
-            if optional(preloading.blind(installed).await)?.is_none() {
+            let wish = self.options.parts.clone();
+            let need = blocking(&kept, move |kept| match kept.manifest_with_parts() {
+                Some(manifest) if kept.record.parts.lacks_a_part_for(manifest, &wish) => Need::All,
+                _ => Need::Changes,
+            });
+            let need = need.await;
+            if optional(preloading.blind(installed, need).await)?.is_none() {
                 // Its delta may have been deleted meanwhile.
-                preloading.blind(installed).await?;
+                preloading.blind(installed, need).await?;
             }
             let bytes_to_download = fetcher.spent();
             return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });
@@ -521,12 +534,20 @@ impl Call {
             installed = blocking(kept, Source::installed).await;
         }
         let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
-        let provenance = match fetched {
+        let mut provenance = match fetched {
             Some(it) => {
                 Provenance::ask(&fetcher, &mut origins, installed, it.source.clone()).await?
             }
             None => Provenance::of_retired(self.release.clone(), installed),
         };
+        if let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref()) {
+            let (known, wanted) = (origins.clone(), fetched.manifest.clone());
+            let paths =
+                blocking(kept, move |it| known.untraced(it.manifest_with_parts(), &wanted)).await;
+            if !paths.is_empty() {
+                provenance.read_defaults(&fetcher, marker, &paths, self.secret(), kept).await?;
+            }
+        }
         if ships_once && self.mode.commits() && kept.record.release.as_ref() != Some(&self.release)
         {
             provenance.mark(&fetcher, &mut origins, kept.record.release.as_ref()).await?;
@@ -542,7 +563,9 @@ impl Call {
         let whole = manifests.whole().ok_or_else(unknown)?;
         let is_install = record.release.is_some() && !record.is_passing;
         let parts = match self.mode {
-            Mode::Repair | Mode::Inspect => record.parts.clone(),
+            Mode::Repair | Mode::Inspect if manifests.kept.has_chosen_for(&self.release, whole) => {
+                record.parts.clone()
+            }
             Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
                 Selection::all(whole)
             }
@@ -653,9 +676,10 @@ impl Call {
         let was_install = record.release.is_some() && !record.is_passing;
         // What is kept of replaced files is of no use without the install's manifest.
         let is_passing = self.mode == Mode::Download && !was_install && replaced.is_empty();
+        let lost = old.map_or(Vec::new(), |old| replaced.lost(&disk, old, manifest));
         let before = Before { record: kept.record.clone(), has_other_manifest };
         let Scope { parts, once, .. } = scope;
-        Ok(Findings { before, changes, gaps, game, parts, origins: once.origins, is_passing })
+        Ok(Findings { before, changes, gaps, game, parts, origins: once.origins, is_passing, lost })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.
@@ -708,7 +732,11 @@ impl Call {
         let release = Some(self.release.clone());
         let is_same = before.record.release == release && before.record.signers == signers;
         if !is_same || !changes.actions.is_empty() {
-            origins.write(&work.site.root)?;
+            let can_wait = before.record.release == release && changes.actions.is_empty();
+            match origins.write(&work.site.root) {
+                Err(error) if can_wait && error.status() == Status::DiskFull => {}
+                written => written?,
+            }
         }
         let next = Record { release, signers, game, parts, is_passing, ..Record::default() };
         let mut committed = commit::apply(work, changes, &before, next, &prepared, confirm)?;

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rayon::prelude::*;
+use ridgeline_client::Status;
 use ridgeline_durable::other_users::LINKS_FOLLOWED_MAX;
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{Entry, Manifest, Node, portable};
@@ -70,7 +71,15 @@ pub(crate) fn apply(
     }
     let is_unfinished = before.record.is_unfinished || !changes.actions.is_empty();
     let record = Record { rows, is_unfinished, ..next };
-    let begun = record.write_unless(&before.record, &site.root);
+    let mut begun = record.write_unless(&before.record, &site.root);
+    let mut warnings = Vec::new();
+    // New stamps and a new signer can wait for room.
+    let is_as_before = !is_unfinished
+        && !before.has_other_manifest
+        && (&record.release, &record.parts) == (&before.record.release, &before.record.parts);
+    if is_as_before && begun.as_ref().is_err_and(|error| error.status() == Status::DiskFull) {
+        warnings.extend(std::mem::replace(&mut begun, Ok(())).err());
+    }
 
     let (undo, displaced, short_names) = Default::default();
     let mut commit = Commit {
@@ -93,7 +102,6 @@ pub(crate) fn apply(
         });
     }
     let Commit { mut record, displaced, .. } = commit;
-    let mut warnings = Vec::new();
     if std::mem::take(&mut record.is_unfinished) {
         for path in &changes.given {
             record.rows.remove(path);

@@ -102,6 +102,16 @@ impl Kept {
         self.installed.as_ref()?.manifest().map(Arc::as_ref)
     }
 
+    /// Whether the record's parts were chosen among those of this release. Its name may have been freed and
+    /// published again since. Blocks.
+    pub fn has_chosen_for(&self, release: &Name, manifest: &Manifest) -> bool {
+        // An unfinished record is ahead of the installed manifest.
+        let installed = self.manifest_with_parts().filter(|_| !self.record.is_unfinished);
+        self.record.release.as_ref() == Some(release)
+            && self.record.parts.installed.is_some() == manifest.parts().is_some()
+            && installed.is_none_or(|installed| installed.parts() == manifest.parts())
+    }
+
     pub fn has_installed_manifest(&self) -> bool {
         self.installed.as_ref().is_some_and(|base| base.kept.length > 0)
     }

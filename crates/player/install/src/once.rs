@@ -73,6 +73,19 @@ impl Origins {
         self.files.get(path).into_iter().flatten().any(|origin| origin.owner == Owner::Install)
     }
 
+    /// The paths that `wanted` ships as any file, and whose files may be those of any release before `old`.
+    /// Version 0.4.0 did not note which had written them.
+    pub fn untraced(&self, old: Option<&Manifest>, wanted: &Manifest) -> BTreeSet<String> {
+        let marked = self.files.keys().map(String::as_str);
+        let mut paths =
+            BTreeSet::from_iter(marked.chain(old.into_iter().flat_map(Manifest::shipped_once)));
+        for path in wanted.shipped_once() {
+            paths.remove(path);
+        }
+        paths.retain(|path| !self.was_written(path) && wanted.get(path).is_some());
+        paths.into_iter().map(String::from).collect()
+    }
+
     pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
         let of_files = self.files.values_mut().flatten().map(|origin| &mut origin.source);
         of_files.chain(self.marker.as_mut().map(|marker| &mut marker.source))
@@ -132,7 +145,12 @@ impl Facts<'_> {
                 origins.clear();
             }
             let mut is_written = found.is_none();
-            if matches!(row.and_then(Row::shipped), Some(Shipped::Folder | Shipped::Link(_))) {
+            let is_no_file =
+                |it: Option<&Shipped>| matches!(it, Some(Shipped::Folder | Shipped::Link(_)));
+            let incoming = row.and_then(|row| row.incoming.as_deref());
+            let has_come_in =
+                is_no_file(incoming) && found.as_ref().is_some_and(|it| !it.is_file());
+            if is_no_file(row.and_then(Row::shipped)) || has_come_in {
                 // What is there is the last release's, and makes way as for any file.
                 is_written = true;
             } else if let Some(found) = found.filter(|_| !self.links.hide(&path)) {
@@ -184,6 +202,10 @@ impl Facts<'_> {
             if let Some(digest) = digest() {
                 add(origins, Origin { source, digest, length, owner: Owner::Player });
             }
+        } else if let Some(&Shipped::File(incoming, _)) = row.incoming.as_deref()
+            && digest() == Some(incoming)
+        {
+            add(origins, Origin { source, digest: incoming, length, owner: Owner::Install });
         } else if let Some(placed) = &row.placed
             && let Shipped::File(digest, _) = placed.shipped
             // An unfinished record names the next release, but may have the last one's rows.
@@ -223,6 +245,9 @@ impl Facts<'_> {
             return match origins.iter().find(is_from) {
                 Some(origin) => row(origin.owner),
                 None if !self.provenance.is_rollback || is_wanted() => row(Owner::Player),
+                None if digest().is_some_and(|it| self.provenance.defaults.contains(&it)) => {
+                    row(Owner::Player)
+                }
                 None => None,
             };
         }

@@ -87,9 +87,7 @@ impl Selection {
         wish: &Wish,
     ) -> Result<Self, Error> {
         let record = &kept.record;
-        let is_decided =
-            record.parts.installed.is_some() && record.release.as_ref() == Some(release);
-        let looks = !is_decided && root.is_dir();
+        let looks = !kept.has_chosen_for(release, manifest) && root.is_dir();
         let has_file = |path: &str| {
             let is_ours = || record.release.is_none() || record.rows.contains_key(path);
             looks && is_ours() && root.join(path).is_file()
@@ -197,6 +195,12 @@ impl Selection {
         let parts = list_of(manifest).iter().zip(&sizes[1..]).map(describe).collect();
         let (base_files, base_bytes) = sizes[0];
         PartList { release, base_files, base_bytes, parts }
+    }
+
+    /// Whether the `wish` would add a part of the `installed` release that is not there.
+    pub fn lacks_a_part_for(&self, installed: &Manifest, wish: &Wish) -> bool {
+        let is_asked_for = |part: &OptionalPart| wish.choices.get(&part.name) == Some(&true);
+        list_of(installed).iter().any(|part| is_asked_for(part) && !self.has(&part.name))
     }
 
     pub fn lacks_a_later_part(&self, manifest: &Manifest) -> bool {

@@ -23,6 +23,14 @@ use crate::threads::blocking;
 /// Ranges to preload, by file.
 type Parts = Vec<(Origin, Vec<Range<u64>>)>;
 
+/// How much of a release that cannot be read yet must be preloaded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Need {
+    Changes,
+    /// A further part is wanted, and only the secret tells which blocks have it.
+    All,
+}
+
 /// A call that preloads. It holds the install's lock.
 pub(crate) struct Preloading<'a> {
     pub fetcher: &'a Fetcher,
@@ -50,13 +58,24 @@ impl Preloading<'_> {
 
     /// Preloads a release that cannot be read yet, as a delta's head directs. The delta is from the
     /// release that was preloaded last, or failing that the `installed` one, or nothing.
-    pub async fn blind(&self, installed: Option<&Name>) -> Result<(), Error> {
+    pub async fn blind(&self, installed: Option<&Name>, need: Need) -> Result<(), Error> {
         let Self { fetcher, preload, release, .. } = *self;
         if installed == Some(&release.binding().name) {
             return self.remove_earlier().await;
         }
         let secret = secret_of(fetcher, release).await?;
         self.begin(secret).await?;
+        if need == Need::All
+            && let Some(mut parts) = self.parts_from(None).await?
+        {
+            // The update begins with the delta from the installed release, which comes first.
+            parts.extend(self.parts_from(installed).await?.into_iter().flatten().take(1));
+            match self.keep(parts).await {
+                // The changes alone may fit.
+                Err(Error::NoSpace { .. }) => {}
+                kept => return kept,
+            }
+        }
         // Players get only the last release's secret, and it must open all that came before.
         let opens = |log: &&Log| log.subject().is_some_and(|it| it.secret.or(secret) == secret);
         let last = preload.others.last().filter(|log| log.notes(|it| it.is_complete));
@@ -77,6 +96,15 @@ impl Preloading<'_> {
                     remove_others(preload).await?;
                 }
                 return self.keep(parts).await;
+            }
+        }
+        // A delta that needs a ticket counts as none, but then the ticket is what the caller lacks.
+        if let Ok(block) = block_name(&release.binding().name, 0) {
+            let read = async { fetcher.direct().read(&fetcher.open(&block).await?, 0..1).await };
+            if let Err(error @ Error::Download(ridgeline_client::Error::NotEntitled { .. })) =
+                read.await
+            {
+                return Err(error);
             }
         }
         Err(ManifestError::NoSecret.into())

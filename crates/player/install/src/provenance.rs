@@ -1,9 +1,10 @@
 //! Asks how the releases that have shipped files [once](crate::once) stand today.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use ridgeline_client::Client;
 use ridgeline_proof::{Binding, Hash, KeyId, Name};
+use ridgeline_release::{Node, Secret, ancestors};
 use serde::{Deserialize, Serialize};
 
 use crate::deltas;
@@ -11,8 +12,9 @@ use crate::error::Error;
 use crate::fetch::Fetcher;
 use crate::kept::Kept;
 use crate::once::Origins;
+use crate::release::Release;
 
-/// A release, and the key that it was last seen to be signed by.
+/// A release, and the key that it was last seen to be signed or vouched for by.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Source {
     release: Name,
@@ -36,13 +38,18 @@ impl Source {
         Some(Self { release: base.name.clone(), digest, key: kept.record.signers.last().copied() })
     }
 
-    /// The same release under a valid key. `None` if its key is revoked, and it is not served under another.
-    /// That of the `wanted` release is known to be valid, so usually nothing is asked.
-    async fn vouched_for(&self, client: &Client, wanted: &Self) -> Result<Option<Self>, Error> {
+    /// The same release under a valid key. `None` if its key is revoked, it is not served under another, and
+    /// the `wanted` release does not vouch for it. That one's key is known to be valid, so usually nothing is asked.
+    async fn vouched_for(&self, fetcher: &Fetcher, wanted: &Self) -> Result<Option<Self>, Error> {
         use ridgeline_client::Error::{NotEntitled, NotFound, Revoked};
+        let client = fetcher.client();
         match self.key {
             Some(key) if self.key != wanted.key && client.is_revoked(key).await? => {}
             _ => return Ok(Some(self.clone())),
+        }
+        let own = deltas::own_ancestors(fetcher, &wanted.release).await?;
+        if self.digest.is_some_and(|digest| own.contains(&ancestors::mark(digest))) {
+            return Ok(Some(Self { key: wanted.key, ..self.clone() }));
         }
         let now = match client.open(&self.release).await {
             Ok(file) => Self::of(file.binding()),
@@ -82,13 +89,21 @@ pub(crate) struct Provenance {
     pub disowned: BTreeSet<Source>,
     /// The wanted release is older than the marks, which so still protect the player's changes.
     pub is_rollback: bool,
+    /// What other releases have shipped at the paths that a rollback [cannot trace](Origins::untraced).
+    pub defaults: BTreeSet<Hash>,
 }
 
 impl Provenance {
     /// For the installed `release`, when that is retired. Nothing changes hands then.
     pub fn of_retired(release: Name, installed: Option<Source>) -> Self {
         let wanted = Source { release, digest: None, key: None };
-        Self { wanted, installed, disowned: BTreeSet::new(), is_rollback: true }
+        Self {
+            wanted,
+            installed,
+            disowned: BTreeSet::new(),
+            is_rollback: true,
+            defaults: BTreeSet::new(),
+        }
     }
 
     /// Also brings the keys in `origins` up to date.
@@ -108,8 +123,7 @@ impl Provenance {
         let mut disowned = BTreeSet::new();
         for source in origins.sources_mut().chain(&mut installed).collect::<Vec<_>>() {
             if !answers.contains_key(source) {
-                answers
-                    .insert(source.clone(), source.vouched_for(fetcher.client(), &wanted).await?);
+                answers.insert(source.clone(), source.vouched_for(fetcher, &wanted).await?);
             }
             match &answers[source] {
                 Some(now) => source.clone_from(now),
@@ -117,7 +131,36 @@ impl Provenance {
             }
         }
         origins.marker.take_if(|it| disowned.contains(&it.source) || !it.covers(&wanted));
-        Ok(Self { is_rollback: origins.marker.is_some(), wanted, installed, disowned })
+        Ok(Self {
+            is_rollback: origins.marker.is_some(),
+            wanted,
+            installed,
+            disowned,
+            defaults: BTreeSet::new(),
+        })
+    }
+
+    /// Finds the [`Provenance::defaults`] at these `paths`, in the releases that can still be read.
+    pub async fn read_defaults(
+        &mut self,
+        fetcher: &Fetcher,
+        marker: &Marker,
+        paths: &BTreeSet<String>,
+        secret: Option<&Secret>,
+        kept: &Arc<Kept>,
+    ) -> Result<(), Error> {
+        let mut releases = BTreeSet::from_iter(marker.ancestors.iter().cloned());
+        releases.remove(&self.wanted.release);
+        for name in releases {
+            let Some(release) = Release::fetch_if_able(fetcher, &name, secret, kept).await? else {
+                continue;
+            };
+            for path in paths {
+                let content = release.manifest().get(path).and_then(Node::content);
+                self.defaults.extend(content.map(|content| content.digest));
+            }
+        }
+        Ok(())
     }
 
     /// Notes that the wanted release ships files once, unless a later one has. The release that it `replaces`

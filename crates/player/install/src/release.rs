@@ -14,7 +14,7 @@ use crate::bound::Bound;
 use crate::deltas::{self, Delta};
 use crate::download::{self, Job, Source};
 use crate::error::Error;
-use crate::fetch::{Fetcher, Origin};
+use crate::fetch::{Fetcher, Origin, optional};
 use crate::kept::Kept;
 use crate::manifest;
 use crate::progress::{Meter, Step, Watcher};
@@ -58,6 +58,11 @@ impl Release {
         &self.bound.file().binding().name
     }
 
+    /// What its name is bound to.
+    pub fn binding(&self) -> &ridgeline_proof::Binding {
+        self.bound.file().binding()
+    }
+
     /// The key that signed it.
     pub fn key(&self) -> KeyId {
         self.bound.file().binding().key
@@ -83,6 +88,11 @@ impl Release {
         deltas::ancestors(&self.fetcher, self.name()).await
     }
 
+    /// The earlier releases that its publisher vouches for, latest first.
+    pub async fn own_ancestors(&self) -> Result<Vec<ridgeline_release::ancestors::Mark>, Error> {
+        deltas::own_ancestors(&self.fetcher, self.name()).await
+    }
+
     /// Downloads each of these chunks of the release, and gives it to `keep` on some other thread.
     pub async fn download_chunks(
         &self,
@@ -95,6 +105,20 @@ impl Release {
         self.download(sources, &meter, move |chunks, bytes| receiver.receive(chunks, bytes, &keep))
             .await?;
         wanted.is_complete().then_some(()).ok_or_else(|| Error::Inconsistent(self.name().clone()))
+    }
+
+    /// Another release than the wanted one. `None` if it is not served, or needs another secret or ticket.
+    pub(crate) async fn fetch_if_able(
+        fetcher: &Fetcher,
+        name: &Name,
+        secret: Option<&Secret>,
+        kept: &Arc<Kept>,
+    ) -> Result<Option<Self>, Error> {
+        let file = optional(fetcher.open(name).await)?;
+        let Some(file) = file.filter(|it| it.binding().kind == Kind::Release) else {
+            return Ok(None);
+        };
+        optional(Box::pin(Self::fetch(fetcher.clone(), file, secret, kept)).await)
     }
 
     pub(crate) async fn fetch(

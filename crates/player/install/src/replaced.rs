@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
 
 use ridgeline_durable::{folder_of, if_present, state_file, sync_folder_if_able};
 use ridgeline_proof::Hash;
@@ -21,9 +22,12 @@ use crate::changes::{Changes, Fate};
 use crate::error::{Error, at};
 use crate::found::{Disk, Found};
 use crate::record::{read_manifest, read_or_default};
+use crate::release::Release;
 use crate::request;
+use crate::sections::write_at;
 use crate::site::{REPLACED, Site, create_anew, replace_file};
 use crate::stage::{Layout, Method};
+use crate::threads::blocking;
 use crate::volume::set_executable;
 
 const FORMAT: u8 = 1;
@@ -130,6 +134,18 @@ impl Store {
         Batch { chunks: self.needed(&recipes, leaving, staying), recipes }
     }
 
+    /// The chunks of the `installed` release that a recipe needs, that have gone from the `disk`, and that
+    /// `wanted` will not bring back.
+    pub fn lost(&self, disk: &Disk, installed: &Manifest, wanted: &Manifest) -> Vec<Chunk> {
+        if self.is_empty() {
+            return Vec::new();
+        }
+        let there = disk.found.values().filter_map(Found::content);
+        let staying = there.chain(wanted.files().map(|(_, content)| content));
+        let leaving = installed.files().map(|(_, content)| content);
+        self.needed(&[], leaving, staying.flat_map(|content| &content.chunks))
+    }
+
     /// A killed commit may have left a chunk only in a staged file, which the next update may delete.
     pub fn rescue_staged(&mut self, site: &Site, disk: &Disk) -> Result<(), Error> {
         if self.is_empty() {
@@ -197,6 +213,32 @@ impl Store {
     fn path(&self, extension: &str) -> PathBuf {
         self.folder.join(format!("{}.{extension}", self.latest))
     }
+}
+
+/// Downloads and stores the chunks that are [lost](Store::lost), before an update leaves their `release`.
+pub(crate) async fn fetch_lost(
+    site: &Arc<Site>,
+    release: &Release,
+    chunks: Vec<Chunk>,
+) -> Result<(), Error> {
+    let create = |site: &Site| {
+        let path = site.first_volume().scratch()?.join("lost");
+        create_anew(&path).map(|file| (path, file))
+    };
+    let (path, file) = blocking(site, create).await.map_err(at(&site.root))?;
+    let offsets: HashMap<_, _> =
+        placed(&chunks).map(|(offset, chunk)| (chunk.id(), offset)).collect();
+    let sources = Places::new([(path.clone(), placed(&chunks))]);
+    let target = path.clone();
+    let keep = move |chunk: &Chunk, bytes: &[u8]| {
+        write_at(&file, offsets[&chunk.id()], bytes).map_err(at(&target))
+    };
+    release.download_chunks(&chunks, keep).await?;
+    blocking(site, move |site| {
+        Store::read(&site.root)?.save(Batch { recipes: Vec::new(), chunks }, &sources)?;
+        fs::remove_file(&path).map_err(at(&path))
+    })
+    .await
 }
 
 /// Writes and syncs a file, and gives its digest. `None` if a chunk is in none of its places.

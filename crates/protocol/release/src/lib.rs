@@ -40,7 +40,7 @@ pub use layout::{
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};
 pub use pack::{estimate_frame, pack_chunk, pack_frame, unpack_chunks, unpack_frame};
-pub use parts::{Group, OptionalPart, Parts, SYSTEMS};
+pub use parts::{Audience, Group, OptionalPart, Parts, SYSTEMS};
 pub use places::{ChunkReader, Places};
 pub use route::{Packing, Run, cost, held_runs, read_cost, route};
 pub use secret::{Secret, SecretError, TAG_BYTES};

@@ -44,6 +44,17 @@ pub struct Group {
     pub is_once: bool,
 }
 
+/// Which players get a file, from the fewest to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Audience {
+    /// Those who ask for one of its parts.
+    Askers,
+    /// Those who have not left its parts out.
+    AllButDecliners,
+    /// It is required, or in no part.
+    Everyone,
+}
+
 /// How a release is divided.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parts {
@@ -69,6 +80,15 @@ impl Parts {
         self.group(entry).parts.iter().map(|number| &self.list[usize::from(*number)].name)
     }
 
+    fn audience(&self, entry: usize) -> Audience {
+        let of_part = |number: &u16| match &self.list[usize::from(*number)] {
+            part if part.required => Audience::Everyone,
+            part if part.default => Audience::AllButDecliners,
+            _ => Audience::Askers,
+        };
+        self.group(entry).parts.iter().map(of_part).max().unwrap_or(Audience::Everyone)
+    }
+
     pub(crate) fn fits(&self, manifest: &Manifest) -> bool {
         let mut numbers = self.groups.iter().flat_map(|group| &group.parts);
         let mut entries = manifest.entries().iter().zip(&self.of_entries);
@@ -83,6 +103,11 @@ impl Parts {
 }
 
 impl Manifest {
+    /// Which players get the entry with this number.
+    pub fn audience(&self, entry: usize) -> Audience {
+        self.parts().map_or(Audience::Everyone, |parts| parts.audience(entry))
+    }
+
     /// The paths that are shipped once, and are then the player's.
     pub fn shipped_once(&self) -> impl Iterator<Item = &str> {
         self.parts().into_iter().flat_map(|parts| {

@@ -1,5 +1,6 @@
 //! Makes the patches from one release to another, and writes them as a delta.
 
+use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
@@ -9,8 +10,8 @@ use rayon::prelude::*;
 use ridgeline_install::Release;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Chunk, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch, PatchEntry, Run,
-    Secret, Selection, Slot, cost, read_cost, route,
+    Audience, Chunk, ChunkId, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch,
+    PatchEntry, Run, Secret, Selection, Slot, cost, read_cost, route,
 };
 
 use crate::blocks::saves;
@@ -134,6 +135,9 @@ pub(crate) fn write(
     file: File,
 ) -> io::Result<(u64, u64)> {
     let mut have = ids(old, new);
+    for chunk in for_more_players(old, new) {
+        have.remove(&chunk);
+    }
     if !patches.is_empty() {
         let slots: Vec<_> = new.slots().map(|slot| (slot.chunk, slot.entry as u32)).collect();
         let target = |made: &Made| Vec::from_iter(made.target.iter().map(|&it| slots[it as usize]));
@@ -157,6 +161,19 @@ pub(crate) fn write(
     }
     let length = file.into_inner()?.metadata()?.len();
     Ok((read_cost(length, std::iter::once(0..length)), cost(&rest, &|_| false)))
+}
+
+/// The chunks of `old` that players who lack them need for `new`, as when a part becomes required.
+fn for_more_players(old: &Manifest, new: &Manifest) -> Vec<ChunkId> {
+    let mut audiences = HashMap::new();
+    for slot in old.parts().into_iter().flat_map(|_| old.slots()) {
+        let widest = audiences.entry(slot.chunk.id()).or_insert(Audience::Askers);
+        *widest = old.audience(slot.entry).max(*widest);
+    }
+    let is_widened = |slot: &Slot| {
+        audiences.get(&slot.chunk.id()).is_some_and(|was| *was < new.audience(slot.entry))
+    };
+    new.slots().filter(is_widened).map(|slot| slot.chunk.id()).collect()
 }
 
 /// What chunks cost without a patch. Each is given with its file's entry.

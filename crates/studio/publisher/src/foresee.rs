@@ -1,7 +1,7 @@
 //! Refuses a publish that its names and lengths alone show to be hopeless, before any file is read.
 
 use ridgeline_proof::limits::FILE_BYTES_MAX;
-use ridgeline_proof::{Kind, Name};
+use ridgeline_proof::{Kind, Name, random_bytes};
 use ridgeline_registry_client::{Declaration, NameState, Outlook, Query, Refusal, Usage};
 
 use crate::{Error, Publisher};
@@ -23,7 +23,8 @@ pub struct Intent {
 
 impl Publisher {
     /// Fails as the publish, or the channel's move after it, is bound to fail. Given a statement, it
-    /// first checks that, so that a forgotten secret sends the registry no name of a file.
+    /// first checks that, so that a forgotten secret sends the registry no name of a file. The outlook has
+    /// the state of the intent's own name.
     pub async fn foresee(&self, intent: &Intent) -> Result<Outlook, Error> {
         let Intent { name, kind, files, channel, allow_kind_change } = intent;
         if let Some((name, length)) = files.iter().find(|(_, length)| *length > FILE_BYTES_MAX) {
@@ -35,7 +36,7 @@ impl Publisher {
             checks.push(Query::CheckSecrecy { declared, allow_kind_change: *allow_kind_change });
         }
         let release = (*kind == Kind::Release).then_some(name);
-        let names: Vec<_> =
+        let mut names: Vec<_> =
             release.into_iter().chain(files.iter().map(|it| &it.0)).cloned().collect();
         if let Some(channel) = channel {
             if names.contains(channel) {
@@ -52,11 +53,16 @@ impl Publisher {
         if names.len() == 1 {
             checks.push(Query::CheckNames(names.clone()));
         } else {
-            self.outlook(std::mem::take(&mut checks), &[]).await?;
+            let outlook = self.outlook(std::mem::take(&mut checks), &names[..1]).await?;
+            let is_used = !matches!(outlook.states[..], [NameState::Unknown]);
+            if is_used && self.may_have_forgotten_a_secret(channel).await? {
+                names.truncate(1);
+            }
             self.registry().check_names(&names).await?;
         }
         let mut outlook = self.outlook(checks, &names).await?;
-        let added = additions(intent, std::mem::take(&mut outlook.states))?;
+        let own = Vec::from_iter(outlook.states.first().cloned());
+        let added = additions(intent, std::mem::replace(&mut outlook.states, own))?;
 
         let publisher = self.label().clone();
         let quota = self.quota(&outlook.tables)?;
@@ -66,6 +72,18 @@ impl Publisher {
             return Err(Refusal::OverQuota { publisher, wanted: added, quota: quota.live }.into());
         }
         Ok(outlook)
+    }
+
+    /// A used name passes the check of secrecy, as a rerun must. So this asks about one that is made up.
+    async fn may_have_forgotten_a_secret(&self, channel: &Option<Name>) -> Result<bool, Error> {
+        let Some(statement) = &self.terms.statement else { return Ok(false) };
+        let unused = format!("/{}/{}", self.label(), hex::encode(random_bytes::<8>()));
+        let name = unused.parse().expect("a label and digits make a name");
+        let declared = Declaration { name, channel: channel.clone(), ..statement.into() };
+        match self.registry().check_secrecy(&declared, true).await.map_err(Error::from) {
+            Err(error) if matches!(error.refusal(), Some(Refusal::FollowsSecret(_))) => Ok(true),
+            checked => checked.map(|()| false),
+        }
     }
 }
 

@@ -1,14 +1,16 @@
 //! Which game a release is a build of. Launchers will not update an install to another game.
 
-use ridgeline_proof::{Label, Name};
-use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal};
+use std::collections::HashSet;
+
+use ridgeline_proof::{Binding, Label, Name};
+use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span};
 use ridgeline_release::game_name;
 
 use crate::{Error, Publisher};
 
 impl Publisher {
     /// The game of `release` if its publisher names none: that of an earlier run, or for a new
-    /// release that of the first of `bases` that has one under a valid key.
+    /// release that of the first of `bases` that has one which cannot be a thief's.
     pub async fn inherited_game(
         &self,
         release: &Name,
@@ -27,13 +29,51 @@ impl Publisher {
         let own_bases = bases.iter().filter(|base| base.publisher() == *self.label());
         let files = Vec::from_iter(own_bases.filter_map(|base| game_name(base).ok()));
         for state in self.registry().look_up(&files).await? {
-            if let NameState::Bound(file) = state
-                && !self.tables().await?.is_revoked(file.key)
+            if let NameState::Bound(file) | NameState::Retired(file) = state
+                && !self.may_be_a_thiefs(&file).await?
                 && let Some(record) = self.registry().record(&file.name).await?
             {
                 return Ok(record.statement.and_then(|statement| statement.game));
             }
         }
         Ok(None)
+    }
+
+    /// The release to inherit from on a channel that points to `target`. If that may be a thief's, it is
+    /// the last one that the channel had before the thief's.
+    pub async fn last_own_release(
+        &self,
+        channel: &Name,
+        target: &Name,
+    ) -> Result<Option<Name>, Error> {
+        if self.is_own_name(target).await? {
+            return Ok(Some(target.clone()));
+        }
+        let mut earlier = Vec::new();
+        let log = Span::One(channel.clone());
+        self.registry().channel_log(log, |_, moved| earlier.extend(moved.from)).await?;
+        let mut seen = HashSet::new();
+        for release in earlier.into_iter().rev().filter(|it| seen.insert(it.clone())) {
+            if self.is_own_name(&release).await? {
+                return Ok(Some(release));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn is_own_name(&self, name: &Name) -> Result<bool, Error> {
+        match self.registry().look_up(std::slice::from_ref(name)).await?.first() {
+            Some(NameState::Bound(it) | NameState::Retired(it)) => {
+                Ok(!self.may_be_a_thiefs(it).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Whether its key is revoked, and this machine has no record of signing it.
+    async fn may_be_a_thiefs(&self, binding: &Binding) -> Result<bool, Error> {
+        Ok(binding.key != self.key()
+            && self.tables().await?.is_revoked(binding.key)
+            && !self.vouched().await.is_ok_and(|record| record.contains(binding)))
     }
 }

@@ -65,7 +65,7 @@ pub use opened::Opened;
 pub use origins::{Origins, files_in};
 pub use parts::PartsError;
 pub use premise::DeltaPremise;
-pub use private_keys::KeySearch;
+pub use private_keys::{KeySearch, Searched};
 pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};
 pub use purge::Left;

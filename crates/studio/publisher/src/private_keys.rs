@@ -1,12 +1,13 @@
 //! Finds Ridgeline's own private keys by what is in a file, whatever it is called.
 
+use std::collections::HashMap;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 use ridgeline_config::KEY_LINE_PREFIX;
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::Secret;
+use ridgeline_release::{Manifest, Secret};
 
 use crate::item::unreadable;
 use crate::limits::KEY_FILE_BYTES_MAX;
@@ -45,6 +46,35 @@ pub struct KeySearch {
     pub allow_hex_files: bool,
 }
 
+/// The bytes that a search has let through.
+struct Harmless {
+    digest: Hash,
+    is_hex_file: bool,
+}
+
+/// Files in which a search has found no private key.
+#[derive(Debug, Default)]
+pub struct Searched {
+    /// Those that hold only 64 hex digits, and are no checksums.
+    pub hex_files: Vec<PathBuf>,
+    digests: HashMap<PathBuf, Hash>,
+}
+
+impl Searched {
+    /// The first file that a release has with other bytes than were searched, unless it is too long to be
+    /// searched. `source_of` says where a path of the manifest was read from.
+    pub fn first_swapped<'a>(
+        &self,
+        made: &'a Manifest,
+        source_of: impl Fn(&str) -> PathBuf,
+    ) -> Option<&'a str> {
+        let mut short = made.files().filter(|(_, content)| content.length() <= KEY_FILE_BYTES_MAX);
+        let swapped =
+            short.find(|(path, it)| self.digests.get(&source_of(path)) != Some(&it.digest));
+        swapped.map(|(path, _)| path)
+    }
+}
+
 impl Publisher {
     /// Makes an item of `file`, unless it holds a private key: the operator's, a node's, a publisher's, a
     /// ticket key or a secret. The item can be published only with the bytes that were searched. Blocks.
@@ -52,8 +82,8 @@ impl Publisher {
         if file.stamp().length > KEY_FILE_BYTES_MAX {
             return Ok(Item::open(name, file));
         }
-        let bytes = self.search_for_keys(&file, search)?;
-        Ok(Item::open(name, file).expecting(Hash::of(&bytes)))
+        let digest = self.search_for_keys(&file, search)?.digest;
+        Ok(Item::open(name, file).expecting(digest))
     }
 
     /// Fails if one of these files, given with their lengths, cannot be opened or holds a private key, as
@@ -63,24 +93,37 @@ impl Publisher {
         files: Vec<(PathBuf, u64)>,
         secrets: &[Secret],
     ) -> Result<Vec<PathBuf>, Error> {
-        let search = KeySearch { secrets: secrets.to_vec(), allow_hex_files: false };
-        let check = |(path, length): (PathBuf, u64)| {
+        Ok(self.search_files(files, secrets)?.hex_files)
+    }
+
+    /// Like [`Publisher::check_no_keys`], and remembers what was searched. Blocks.
+    pub fn search_files(
+        &self,
+        files: Vec<(PathBuf, u64)>,
+        secrets: &[Secret],
+    ) -> Result<Searched, Error> {
+        let search = KeySearch { secrets: secrets.to_vec(), allow_hex_files: true };
+        let check = |(path, length): (PathBuf, u64)| -> Result<_, Error> {
             let file = Opened::at(&path)?;
-            if length > KEY_FILE_BYTES_MAX {
+            if length.min(file.stamp().length) > KEY_FILE_BYTES_MAX {
                 return Ok(None);
             }
-            match self.search_for_keys(&file, &search) {
-                Err(Error::HexDigits(path)) => Ok(Some(path)),
-                searched => searched.map(|_| None),
-            }
+            Ok(Some((path, self.search_for_keys(&file, &search)?)))
         };
         let found: Vec<_> =
             files.into_par_iter().map(check).filter_map(Result::transpose).collect();
-        found.into_iter().collect()
+        let mut searched = Searched::default();
+        for file in found {
+            let (path, Harmless { digest, is_hex_file }) = file?;
+            if is_hex_file {
+                searched.hex_files.push(path.clone());
+            }
+            searched.digests.insert(path, digest);
+        }
+        Ok(searched)
     }
 
-    /// Gives the bytes that it searched.
-    fn search_for_keys(&self, file: &Opened, search: &KeySearch) -> Result<Vec<u8>, Error> {
+    fn search_for_keys(&self, file: &Opened, search: &KeySearch) -> Result<Harmless, Error> {
         let path = file.path();
         let length = file.stamp().length.min(KEY_FILE_BYTES_MAX);
         let mut bytes = Vec::with_capacity(length as usize);
@@ -91,10 +134,11 @@ impl Publisher {
         if holds_key(&text, &known) {
             return Err(Error::PrivateKey(path.into()));
         }
-        if is_key_digits(text.trim()) && !search.allow_hex_files && !is_checksum(path) {
+        let is_hex_file = is_key_digits(text.trim()) && !is_checksum(path);
+        if is_hex_file && !search.allow_hex_files {
             return Err(Error::HexDigits(path.into()));
         }
-        Ok(bytes)
+        Ok(Harmless { digest: Hash::of(&bytes), is_hex_file })
     }
 }
 

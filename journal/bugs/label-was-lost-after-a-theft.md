@@ -1,0 +1,13 @@
+# A release that followed a thief's lost its label
+
+**How it showed.** The studio revoked a stolen key, and published its fix to the channel. That release and all later ones had no `--game` label.
+
+**Cause.** Only the channel's present release was asked, and a label under a revoked key does not count.
+
+**Fix.** A release under a revoked key is passed over for the one that the channel had before, unless the signing record has it. A label that the record has counts under any key.
+
+**Test.** `a_release_that_follows_a_thiefs_keeps_its_games_label`.
+
+**Cost.** A round trip for a publish to a channel with no `--game`.
+
+Found by: a review.

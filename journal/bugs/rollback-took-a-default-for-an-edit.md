@@ -1,0 +1,16 @@
+# A rollback took an unchanged `once` file for an edit
+
+**How it showed.** `update` and `verify` exited 0 with the bad release's file in place. The install had been made by 0.4.0, or an update had been killed before the file was marked.
+
+**Cause.** 0.4.0 did not note which release wrote such a file, and the guess was the installed one. After a kill, only what the record had placed was read, and not what was coming in. So a killed update's folder also stayed where a later release ships a file once.
+
+**Fix.** A rollback compares an untraced file with the manifests of the releases before. What was coming in counts as an origin.
+
+**Test.** The tests of rollbacks and of killed updates in `releases/once.rs`.
+
+**Cost.** Such a rollback reads up to 17 more manifests.
+
+**What is left.** An untraced file whose release can no longer be read is taken for an edit, since nothing else knows its bytes
+(`a_rollback_updates_an_untraced_file_whose_release_is_retired`).
+
+Found by: a tester of installs.
