@@ -89,7 +89,12 @@ impl Loose<'_> {
         let mut listed = self.checks.list_loose(self.path).await?;
         let mut sender = Sender::new(self)?;
         let mut reported = HashSet::new();
+        let mut era = self.publisher.era();
         loop {
+            if std::mem::replace(&mut era, self.publisher.era()) != era {
+                tracing::warn!("the registry has been restored, so each file is published again");
+                sender = Sender::new(self)?;
+            }
             let LooseFiles { paths, faults } = listed;
             let mut tally = Tally { faults, ..Tally::default() };
             let files = sender.unsettled(&paths);

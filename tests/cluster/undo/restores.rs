@@ -1,6 +1,7 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
 mod differences;
+mod followers;
 mod open;
 
 use std::path::PathBuf;

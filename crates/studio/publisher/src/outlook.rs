@@ -31,10 +31,16 @@ impl Publisher {
         let asked = Instant::now();
         let outlook = self.registry().outlook(self.label(), checks, names).await?;
         *self.heard.tables.lock() = outlook.tables.clone();
+        *self.era.lock() = outlook.moment.map(|moment| moment.era);
         if let Ok(mut last) = self.heard.challenge.try_lock() {
             *last = Some((outlook.challenge, asked));
         }
         Ok(outlook)
+    }
+
+    /// The registry's era, as last heard. Once that changes, a restore may have lost earlier publishes.
+    pub fn era(&self) -> Option<u64> {
+        *self.era.lock()
     }
 
     /// The rows of its account, its origins and its own key.

@@ -69,6 +69,8 @@ pub struct Publisher {
     pub(crate) listener: Listener,
     pub(crate) lines: Lines,
     pub(crate) heard: Arc<Heard>,
+    /// See [`Publisher::era`]. It outlasts a change of key.
+    pub(crate) era: Arc<parking_lot::Mutex<Option<u64>>>,
     /// Shared only by clones with the same settings, since a batch has one set of them.
     pub(crate) batcher: Arc<Batcher>,
     uploads: Arc<Semaphore>,
@@ -138,6 +140,7 @@ impl Publisher {
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
             heard: Arc::default(),
+            era: Arc::default(),
             batcher: Arc::default(),
             uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
             succession: None,

@@ -12,6 +12,8 @@ mod revival;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
 use futures_util::future::try_join_all;
@@ -35,6 +37,8 @@ use crate::{Error, Item, KeySearch, Publisher};
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message describes it")]
 pub enum LiveError {
+    #[error("the registry has been restored, and may have lost some of the stream")]
+    Restored,
     #[error("cannot follow {path}: {why}")]
     Playlist { path: PathBuf, why: Unfit },
     #[error("{0} is not there, or its last line is not whole; is the encoder running?")]
@@ -74,17 +78,37 @@ impl Publisher {
     /// Publishes the stream of the playlist at `path` under `folder`, until the playlist says that it
     /// has ended. It may list the playlists of several qualities. Outages are waited out.
     pub async fn follow(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
+        let mut pass = Pass { era: self.era(), is_first: true, pieces: Arc::default() };
+        loop {
+            match self.follow_in(&pass, path, folder).await {
+                Err(LiveError::Restored) => {
+                    tracing::warn!(
+                        "the registry has been restored, so {folder} is published again"
+                    );
+                    pass = Pass { era: self.era(), is_first: false, ..pass };
+                }
+                followed => return followed,
+            }
+        }
+    }
+
+    async fn follow_in(
+        &self,
+        pass: &Pass,
+        path: &Path,
+        folder: &Name,
+    ) -> Result<Followed, LiveError> {
         let at = |variant| Location { top: path.to_owned(), variant };
-        let mut top = Stream::open(self, at(None), join(folder, &at(None).in_folder())?).await?;
+        let mut top =
+            Stream::open(self, pass, at(None), join(folder, &at(None).in_folder())?).await?;
         let mut followed = BTreeSet::new();
-        let mut running = JoinSet::<Result<usize, LiveError>>::new();
-        let mut pieces = 0;
+        let mut running = JoinSet::<Result<(), LiveError>>::new();
         while !(running.is_empty() && top.has_no_more().await?) {
             top.look_ahead().await;
             let version = tokio::select! {
                 version = top.next_version() => version?,
                 Some(ended) = running.join_next() => {
-                    pieces += ended.expect("following a playlist does not panic")?;
+                    ended.expect("following a playlist does not panic")?;
                     continue;
                 }
             };
@@ -92,7 +116,7 @@ impl Publisher {
             for variant in &version.playlist.variants {
                 if followed.insert(variant.clone()) {
                     let channel = join(folder, variant)?;
-                    added.push(Stream::open(self, at(Some(variant.clone())), channel).await?);
+                    added.push(Stream::open(self, pass, at(Some(variant.clone())), channel).await?);
                 }
             }
             // Viewers who find the top playlist must find the others.
@@ -102,8 +126,17 @@ impl Publisher {
             }
             top.try_version(version).await?;
         }
-        Ok(Followed { channel: top.channel, pieces: pieces + top.pieces })
+        Ok(Followed { channel: top.channel, pieces: pass.pieces.load(Ordering::Relaxed) })
     }
+}
+
+/// Following a stream within one era of the registry. What an earlier pass has published may be lost.
+#[derive(Clone)]
+struct Pass {
+    era: Option<u64>,
+    is_first: bool,
+    /// How many all passes have published.
+    pieces: Arc<AtomicUsize>,
 }
 
 /// How pieces looked just before they were published.
@@ -129,12 +162,13 @@ struct Stream {
     last: Option<(Vec<u8>, Playlist)>,
     /// Those of that version's pieces.
     stamps: Stamps,
-    pieces: usize,
+    pass: Pass,
 }
 
 impl Stream {
     async fn open(
         publisher: &Publisher,
+        pass: &Pass,
         location: Location,
         channel: Name,
     ) -> Result<Self, LiveError> {
@@ -146,19 +180,20 @@ impl Stream {
             seen: None,
             last: None,
             stamps: Stamps::new(),
-            pieces: 0,
+            pass: pass.clone(),
         };
-        stream.found = Some(stream.read().await?.1);
+        if pass.is_first {
+            stream.found = Some(stream.read().await?.1);
+        }
         Ok(stream)
     }
 
-    /// Gives the number of pieces.
-    async fn finish(mut self) -> Result<usize, LiveError> {
+    async fn finish(mut self) -> Result<(), LiveError> {
         while !self.last.as_ref().is_some_and(|(_, playlist)| playlist.is_ended) {
             self.look_ahead().await;
             self.advance().await?;
         }
-        Ok(self.pieces)
+        Ok(())
     }
 
     /// Looks at the channel while the encoder works on the next piece.
@@ -329,17 +364,34 @@ impl Stream {
             if is_all {
                 break (pieces, stamps);
             }
-            self.pieces += for_pieces.publish(pieces).await?.new_names;
+            self.count(&for_pieces.publish(pieces).await?);
             self.stamps = stamps;
         };
         let for_version = self.publisher.clone().with_statement(statement);
         let item = Item::bytes(version.clone(), bytes.to_vec());
         let (published, _) =
             tokio::try_join!(for_pieces.publish(pieces), for_version.publish(vec![item]))?;
-        self.pieces += published.new_names;
-        move_channel_seen(registry, &seen, &version, false, may_move).await?;
+        self.count(&published);
+        self.check_era()?;
+        if let Err(error) = move_channel_seen(registry, &seen, &version, false, may_move).await {
+            let is_refused =
+                matches!(error, MoveError::Registry(ridgeline_registry_client::Error::Refused(_)));
+            // The restore may have come just before the move.
+            if is_refused && self.publisher.own_tables().await.is_ok() {
+                self.check_era()?;
+            }
+            return Err(error.into());
+        }
         self.stamps = stamps;
         Ok(())
+    }
+
+    fn check_era(&self) -> Result<(), LiveError> {
+        if self.publisher.era() == self.pass.era { Ok(()) } else { Err(LiveError::Restored) }
+    }
+
+    fn count(&self, pieces: &crate::Published) {
+        self.pass.pieces.fetch_add(pieces.new_names, Ordering::Relaxed);
     }
 
     /// Those that the last version did not list, and those that have been written since. The registry
