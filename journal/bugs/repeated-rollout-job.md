@@ -26,4 +26,7 @@ Scripts must add the release to `set` and `finish`. A repeat and a new step are 
 A flag such as `--again` would itself restart the rollout when its job ran twice, which a number does not.
 `halt` and `abort` need no release, since they are urgent and take nobody forward. Nor does a `finish` at 100%.
 
+At first a `finish` with no release still passed at 100%, though it ends the chance to abort
+(`a_repeated_finish_does_not_end_the_next_rollout_at_its_full_share`).
+
 Found by: testers of keys and of a studio's week.

@@ -106,10 +106,12 @@ async fn set(
     let aborted = roll_back_rollout(&client, &channel, &release, given_if_at.as_ref()).await;
     let aborted = aborted.map_err(move_failed)?;
     let check = |seen: &Sighting| check_at(seen, if_at.as_ref());
-    let previous = move_channel(&client, &channel, &release, allow_kind_change, check)
-        .await
-        .map_err(move_failed)?
-        .release;
+    let before = move_channel(&client, &channel, &release, allow_kind_change, check).await;
+    let before = before.map_err(move_failed)?;
+    if before.release.as_ref() == Some(&release) {
+        client.choose_present_target(&before).await.map_err(failed)?;
+    }
+    let previous = before.release;
     let was = match (&aborted, &previous) {
         (Some(staged), _) => format!(", and its rollout of {staged} is aborted"),
         (None, Some(name)) => format!(" (it was {name})"),

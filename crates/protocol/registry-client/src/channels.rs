@@ -9,6 +9,9 @@ use crate::{
     Answer, Change, Deletion, Error, Log, Move, Query, Refusal, RegistryClient, Span, actor, date,
 };
 
+/// The log of a channel's name with this ending has the times at which a key has chosen its present target.
+pub const CHOICE_LOG_ENDING: &str = "/.ridgeline/chosen";
+
 /// A channel as its mover saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
@@ -102,6 +105,20 @@ impl RegistryClient {
     /// Adds to a channel's log that it stays where it is.
     pub async fn keep_channel(&self, channel: Name) -> Result<(), Error> {
         self.change(Change::KeepChannel(channel)).await
+    }
+
+    /// Logs that this key too wants the channel where it was `seen`, if another key had moved it there. That
+    /// one may turn out to be stolen. The channel's own log would not do, since an abort adds to it too.
+    pub async fn choose_present_target(&self, seen: &Sighting) -> Result<(), Error> {
+        let mover = seen.last_move.as_ref().and_then(|(_, moved)| moved.by.key);
+        let is_anothers = mover.is_some_and(|key| key != self.identity().secret().public().id());
+        match format!("{}{CHOICE_LOG_ENDING}", seen.channel).parse() {
+            Ok(log) if is_anothers => match self.keep_channel(log).await {
+                Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+                outcome => outcome,
+            },
+            _ => Ok(()),
+        }
     }
 
     /// Like [`RegistryClient::move_channel`], but also from a release to a file or the other way.

@@ -100,7 +100,8 @@ impl Step {
     fn widens(self, state: &State) -> bool {
         match self {
             Self::Set(share) => Some(share) > state.share,
-            Self::Finish => state.share != Some(Share::WHOLE),
+            // Browsers get the release only now, whatever the share.
+            Self::Finish => true,
             Self::Halt | Self::Abort => false,
         }
     }
@@ -266,7 +267,7 @@ impl Rollout {
             if step.widens(&state) {
                 self.check_is_meant(&state.release).await?;
             }
-            if tries > 0 && (step.widens(&state) || matches!(step, Step::Finish)) {
+            if tries > 0 && step.widens(&state) {
                 break;
             }
             meant = Some(state.release.clone());

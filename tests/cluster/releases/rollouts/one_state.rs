@@ -59,6 +59,20 @@ fn a_repeated_start_does_not_undo_an_abort() {
 }
 
 #[test]
+fn a_repeated_finish_does_not_end_the_next_rollout_at_its_full_share() {
+    let overlay = start();
+    publish(&overlay, 3, "");
+    for step in [
+        START,
+        "rollout finish /studio/stable",
+        "rollout start /studio/stable /studio/3 --percent 100",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    assert!(overlay.line("rollout finish /studio/stable").fails_with(2).contains("add /studio/3"));
+}
+
+#[test]
 fn a_repeated_step_does_not_widen_the_next_rollout() {
     let overlay = start();
     publish(&overlay, 3, "");

@@ -58,6 +58,40 @@ fn an_undo_reopens_no_rollout_that_the_owner_has_aborted_after_the_thief() {
     assert_eq!(versions(&overlay), "111");
 }
 
+/// The thief runs a command, the owner runs the same, and the theft is undone.
+fn undo_after_both_ran(overlay: &Overlay, command: &str) {
+    let stolen = steal_key(overlay);
+    overlay.line(&format!("{command}{AS_THIEF}")).succeeds();
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.line(command).succeeds();
+    overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+}
+
+#[test]
+fn an_undo_keeps_a_halt_that_the_owner_has_repeated() {
+    let overlay = start();
+    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 100"], "");
+    undo_after_both_ran(&overlay, "rollout halt /studio/stable");
+    assert_eq!(versions(&overlay), "111");
+}
+
+#[test]
+fn an_undo_keeps_a_rollback_that_the_owner_has_repeated() {
+    let overlay = start();
+    overlay.line("channel set /studio/stable /studio/2").succeeds();
+    undo_after_both_ran(&overlay, "channel set /studio/stable /studio/1");
+    assert_eq!(versions(&overlay), "111");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a retire that changes nothing leaves no trace")]
+fn an_undo_keeps_a_retire_that_the_owner_has_repeated() {
+    let overlay = start();
+    undo_after_both_ran(&overlay, "retire /studio/2");
+    let is_retired = overlay.line("ls /studio/2").code == 3;
+    assert!(is_retired, "known issue: a retire that changes nothing leaves no trace");
+}
+
 #[test]
 fn a_redo_ships_no_release_whose_rollout_was_aborted_since_the_restore() {
     let overlay = restored(|it| _ = it.line("channel set /studio/stable /studio/3").succeeds());

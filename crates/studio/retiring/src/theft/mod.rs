@@ -280,16 +280,18 @@ impl Theft {
         let mut exposed = Vec::new();
         for (position, entry) in &evidence.log {
             let Entry::Channel(moved) = entry else { continue };
-            if *position < damage.start || moved.from == moved.to {
+            let Some(row) = rollouts::row_decided_by(evidence, moved) else { continue };
+            let trail = trails.by_name.get(&row);
+            let is_idle = moved.from == moved.to && !matches!(trail, Some(Trail::Stolen { .. }));
+            if *position < damage.start || is_idle {
                 continue;
             }
-            if let Some(Trail::Stolen { was: Some(release), .. }) =
-                trails.by_name.get(&moved.channel)
+            if let Some(Trail::Stolen { was: Some(release), .. }) = trail
                 && moved.by.key.is_none_or(|key| !evidence.tables.is_revoked(key))
             {
                 exposed.push((release.clone(), damage.start..*position));
             }
-            trails.follow(moved.channel.clone(), moved.from.clone(), moved.by);
+            trails.follow(row, moved.from.clone(), moved.by);
         }
         for (channel, trail) in trails.by_name {
             let now = evidence.target(&channel).cloned();

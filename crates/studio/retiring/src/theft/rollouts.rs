@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
+use ridgeline_registry_client::CHOICE_LOG_ENDING;
 use ridgeline_release::rollout::{Channels, channel_of};
 
 use super::{Damage, Evidence};
@@ -66,6 +67,23 @@ impl Damage {
             Some(_) => self.channels.insert(row.clone(), None),
             None => self.channels.remove(row),
         };
+    }
+}
+
+/// The row that an entry has set. A valid key also decides one by asking for what it already is.
+pub(super) fn row_decided_by(evidence: &Evidence, moved: &ChannelMove) -> Option<Name> {
+    let row = &moved.channel;
+    if moved.from != moved.to {
+        return Some(row.clone());
+    }
+    if !is_by_valid_key(evidence, moved) {
+        return None;
+    }
+    match row.as_str().strip_suffix(CHOICE_LOG_ENDING) {
+        Some(channel) => channel.parse().ok(),
+        None => {
+            Channels::of(&channel_of(row)).ok().map(|rows| rows.share).filter(|share| share == row)
+        }
     }
 }
 

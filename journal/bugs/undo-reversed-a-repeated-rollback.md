@@ -1,0 +1,15 @@
+# `key undo` reversed a halt or rollback that the owner had repeated
+
+**How it showed.** A stolen key halted a rollout, or rolled a channel back. The owner did the same with a valid key. The undo then gave the release out again.
+
+**Cause.** It passed over the entries that change nothing, and such a `channel set` logged none.
+
+**Fix.** A valid key's entry for a share counts. `channel set` notes its choice in a log beside the channel's, if another key made the last move.
+
+**Test.** `an_undo_keeps_a_halt_that_the_owner_has_repeated`, `an_undo_keeps_a_rollback_that_the_owner_has_repeated`.
+
+**Cost.** Such a `channel set` takes about 100 bytes of history, and notes nothing if that is full.
+
+**What is left.** A repeated `retire` or `retire --undo` still logs nothing, so the undo reverses and lists it (`an_undo_keeps_a_retire_that_the_owner_has_repeated`).
+
+Found by: a tester of rollouts.
