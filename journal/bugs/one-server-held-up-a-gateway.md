@@ -16,4 +16,7 @@ bound to be refused, and a repeat waits without ending the batch. A token holds 
 
 **What failed, and what is left.** A deadline for each request would also end a long upload that makes progress.
 
+At first a token's parallel uploads met their limit together, and all failed. Its oldest now goes on
+(`one_of_the_uploads_that_meet_the_limit_together_goes_on`).
+
 Found by: a tester of limits.

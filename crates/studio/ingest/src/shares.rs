@@ -10,7 +10,8 @@ use crate::limits::CONNECTIONS_MAX;
 
 #[derive(Default)]
 struct Held {
-    uploads: usize,
+    /// Their numbers, oldest first.
+    uploads: Vec<u64>,
     bytes: u64,
 }
 
@@ -22,6 +23,7 @@ pub(crate) struct Shares(Mutex<HashMap<String, Held>>);
 pub(crate) struct Share<'a> {
     all: &'a Shares,
     token: String,
+    number: u64,
     bytes: u64,
 }
 
@@ -29,13 +31,15 @@ impl Shares {
     /// `None` if the token has too many uploads under way.
     pub(crate) fn begin(&self, token: &str) -> Option<Share<'_>> {
         let mut all = self.0.lock();
-        let left = CONNECTIONS_MAX.saturating_sub(all.values().map(|held| held.uploads).sum());
+        let left =
+            CONNECTIONS_MAX.saturating_sub(all.values().map(|held| held.uploads.len()).sum());
         let held = all.entry(token.to_owned()).or_default();
-        if held.uploads > 0 && held.uploads >= left {
+        if !held.uploads.is_empty() && held.uploads.len() >= left {
             return None;
         }
-        held.uploads += 1;
-        Some(Share { all: self, token: token.to_owned(), bytes: 0 })
+        let number = held.uploads.last().map_or(0, |last| last + 1);
+        held.uploads.push(number);
+        Some(Share { all: self, token: token.to_owned(), number, bytes: 0 })
     }
 }
 
@@ -46,7 +50,7 @@ impl Share<'_> {
         let held = all.get_mut(&self.token).expect("this share is counted");
         held.bytes += more;
         self.bytes += more;
-        held.bytes == self.bytes || held.bytes <= room
+        held.uploads[0] == self.number || held.bytes <= room
     }
 }
 
@@ -54,9 +58,9 @@ impl Drop for Share<'_> {
     fn drop(&mut self) {
         let mut all = self.all.0.lock();
         let held = all.get_mut(&self.token).expect("this share is counted");
-        held.uploads -= 1;
+        held.uploads.retain(|number| *number != self.number);
         held.bytes -= self.bytes;
-        if held.uploads == 0 {
+        if held.uploads.is_empty() {
             all.remove(&self.token);
         }
     }
@@ -65,6 +69,14 @@ impl Drop for Share<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_of_the_uploads_that_meet_the_limit_together_goes_on() {
+        let shares = Shares::default();
+        let mut uploads = ["a"; 3].map(|token| shares.begin(token).unwrap());
+        assert_eq!(uploads.each_mut().map(|it| it.grow(10, 40)), [true; 3]);
+        assert_eq!(uploads.each_mut().map(|it| it.grow(10, 30)), [true, false, false]);
+    }
 
     #[test]
     fn a_token_leaves_the_others_as_much_of_the_disk_as_it_holds() {
