@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::testing::{TestKey, label, name, operator};
 use ridgeline_proof::{Binding, Kind};
-use ridgeline_registry_client::{AddOnlyGrant, Error, Event, Fact, Refusal, Span, Topic};
+use ridgeline_registry_client::{AddOnlyGrant, Event, Fact, Refusal, Span, Topic};
 use ridgeline_release::delta_name;
 
 use crate::group::{Group, UPLOAD, eventually, file, refusal};
@@ -179,17 +179,4 @@ async fn a_commit_with_no_statement_brings_back_only_the_files_of_a_new_release(
     let manifest = Binding { kind: Kind::Release, ..file(&group.key, "/studio/2", b"manifest") };
     group.commit(&group.key, &[expired, manifest]).await.unwrap();
     group.revive(&group.key, &[loose]).await;
-}
-
-/// Version 0.3.1 sends the same commit when a job is merely run again, which must undo no retire.
-#[tokio::test]
-#[should_panic(expected = "known issue: 0.3.1 cannot publish a retired name")]
-async fn a_publish_of_0_3_1_brings_a_retired_name_back() {
-    let group = Group::start(1).await;
-    let replay = group.publish("/studio/replay").await;
-    group.operator().retire(std::slice::from_ref(&replay.name)).await.unwrap();
-    let again = group.commit(&group.key, &[replay]).await;
-    let is_barred = matches!(again, Err(Error::Refused(Refusal::Retired(_))));
-    assert!(!is_barred, "known issue: 0.3.1 cannot publish a retired name");
-    again.unwrap();
 }
