@@ -8,6 +8,7 @@
 | A preload exited 3 if its delta was deleted meanwhile | The second try used the same delta, and one with no secret had no second try | Both try again without it |
 | A preload with no secret left a part that had become required for the launch | A delta took every player to have all of its base | It also lists the old chunks that more players need now |
 | It left a part that was asked for too | Only the manifest says which blocks a part has | It takes the whole release, if that fits |
+| A power cut lost a preload that had exited 0 | Its file was never synced | It is, once it is complete |
 
 Listing each part's ranges in the delta's head would download less, but tell everyone the parts' sizes. It was not built.
 

@@ -6,6 +6,9 @@
 
 **Fix.** It downloads those from the installed release before it leaves that.
 
+The same loss came when the successor was marked `once`, and so left the install. Its chunks are now stored then
+(`a_replaced_file_outlasts_its_successor_becoming_the_players`).
+
 **Test.** `a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it`.
 
 **Cost.** That download, which a dry run does not count. It needs its room twice for a moment.

@@ -13,4 +13,7 @@
 **What is left.** An untraced file whose release can no longer be read is taken for an edit, since nothing else knows its bytes
 (`a_rollback_updates_an_untraced_file_whose_release_is_retired`).
 
+An install of 0.4.0 also lost sight of a rollback from a retired release, whose list of ancestors is retired too, and displaced changed settings.
+The manifest that it had before now shows one step back. Nothing shows more (`settings_from_0_4_outlast_two_steps_back_from_a_retired_release`).
+
 Found by: a tester of installs.

@@ -166,3 +166,15 @@ fn a_preload_does_without_a_delta_that_is_deleted_meanwhile() {
         overlay.line("retire /studio/1 --now").succeeds();
     });
 }
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn a_finished_preload_is_synced() {
+    let overlay = before_a_secret_launch(HD);
+    let mut traced = std::process::Command::new("strace");
+    traced.current_dir(overlay.path("")).args(["-fy", "-o", "calls", "-e", "trace=fsync"]);
+    traced.arg(crate::common::BINARY).args(PRELOAD.split(' '));
+    assert!(traced.args(["--config", "cluster/ridgeline.toml"]).status().unwrap().success());
+    let calls = fs::read_to_string(overlay.path("calls")).unwrap();
+    assert!(calls.contains("/game/.ridgeline/preload"), "{calls}");
+}

@@ -600,3 +600,17 @@ fn a_late_write_into_the_saved_sections_does_not_pass_for_the_old_release() {
     assert!(error.contains("half done"), "{error}");
     assert!(fs::read(overlay.path("game/pack")).unwrap() == patched(&noise(1, LONG)));
 }
+
+#[test]
+fn a_damaged_list_of_chunks_in_the_kept_manifest_stops_no_update() {
+    let (overlay, old) = before_a_patch(shifted);
+    let chunks = ridgeline_release::Content::of(&old[..]).unwrap().chunks;
+    let hash = ridgeline_proof::codec::encode(&chunks[chunks.len() * 3 / 4].hash);
+    let path = overlay.path("game/.ridgeline/manifest");
+    let mut manifest = fs::read(&path).unwrap();
+    let at = manifest.windows(hash.len()).position(|it| it == hash).unwrap();
+    manifest[at] ^= 1;
+    fs::write(&path, manifest).unwrap();
+    overlay.update();
+    overlay.assert_installed("2");
+}

@@ -372,3 +372,30 @@ fn an_update_with_nothing_to_do_needs_no_room_after_a_change_of_keys() {
     disk.leave_free(0);
     assert_eq!(overlay.update()["warnings"].as_array().unwrap().len(), 1);
 }
+
+/// Whether changed settings outlast a rollback to release 1 from a retired one, in an install of 0.4.0.
+fn stays_in_a_rollback_after(versions: &[&str]) -> bool {
+    let overlay = small();
+    for version in versions {
+        overlay.release_in_parts(version, "game settings", if *version == "1" { "" } else { ONCE });
+        overlay.update();
+    }
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    overlay.retire_and_wait(versions.last().unwrap());
+    overlay.update();
+    overlay.text_at("settings") == "mine"
+}
+
+#[test]
+fn settings_from_0_4_outlast_a_step_back_from_a_retired_release() {
+    assert!(stays_in_a_rollback_after(&["1", "2"]));
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing shows that it is a rollback")]
+fn settings_from_0_4_outlast_two_steps_back_from_a_retired_release() {
+    let stays = stays_in_a_rollback_after(&["1", "2", "3"]);
+    assert!(stays, "known issue: nothing shows that it is a rollback");
+}

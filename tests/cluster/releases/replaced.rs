@@ -270,3 +270,18 @@ fn a_replaced_file_outlasts_the_loss_of_its_successor_and_of_that_ones_release()
     });
     assert!(is_restored, "known issue: a difference is lost with the file that it leans on");
 }
+
+#[test]
+fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
+    let overlay = small();
+    let the_mod = noise(1, 300_000);
+    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone()))]);
+    overlay.release("2", &[("a", Thing::File([&the_mod[..], b"more"].concat()))]);
+    overlay.update();
+    overlay.release_in_parts("3", "a game", "once = ['a']");
+    overlay.line("retire /studio/2").succeeds();
+    eventually("edges have heard", || overlay.get("/studio/2/a", &[]) == Err(3));
+    overlay.update();
+    fs::write(overlay.path("game/a"), "saved").unwrap();
+    assert!(restored(&overlay, "a") == the_mod);
+}

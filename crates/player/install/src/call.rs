@@ -16,7 +16,7 @@ use crate::fetch::{Fetcher, optional};
 use crate::found::{Disk, Found};
 use crate::game::{Game, Kinship, Relation};
 use crate::in_place::UndoLog;
-use crate::kept::{Base, Kept};
+use crate::kept::{Base, Kept, KeptManifest};
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::local::Local;
@@ -486,6 +486,9 @@ impl Call {
         let release = release.clone();
         let read = move |call: &Self| {
             let mut kept = Site::read_kept(&call.options.folder)?;
+            if call.trust == Trust::Nothing {
+                kept.drop_damaged_manifest();
+            }
             let preload = Preload::open(&call.options.folder, release.binding());
             let (lenders, preloaded) = Lenders::read(&preload, &kept, &call.release, call.secret());
             kept.preloaded = preloaded;
@@ -536,7 +539,15 @@ impl Call {
         let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
         let mut provenance = match fetched {
             Some(it) => {
-                Provenance::ask(&fetcher, &mut origins, installed, it.source.clone()).await?
+                let encoded = it.encoded.clone();
+                let came_before = async {
+                    blocking(site, move |site| {
+                        KeptManifest::at(site.previous_manifest()).is(&encoded)
+                    })
+                    .await
+                };
+                Provenance::ask(&fetcher, &mut origins, installed, it.source.clone(), came_before)
+                    .await?
             }
             None => Provenance::of_retired(self.release.clone(), installed),
         };
@@ -640,6 +651,9 @@ impl Call {
             replaced.rescue_staged(site, &disk)?;
         }
         if self.mode.commits() {
+            // These become the player's, and so may change at any time.
+            let given = scope.once.staying.iter().filter(|it| kept.record.rows.contains_key(*it));
+            replaced.rescue(given.map(|it| site.root.join(it)).filter(|it| it.is_file()), &disk)?;
             settle_stage(site)?;
         }
         let choose = if self.mode.commits() { Layout::choose_to_fit } else { Layout::choose };

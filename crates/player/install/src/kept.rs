@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::Manifest;
+use ridgeline_release::{Content, Header, Manifest};
 
 use crate::record::Record;
 use crate::survey::digest;
@@ -68,7 +68,7 @@ impl KeptManifest {
         self.decoded.get_or_init(|| decode().map(Arc::new)).as_ref()
     }
 
-    fn is(&self, other: &[u8]) -> bool {
+    pub fn is(&self, other: &[u8]) -> bool {
         match &self.encoded {
             _ if self.length != other.len() as u64 => false,
             Encoded::Memory(bytes) => **bytes == other,
@@ -119,6 +119,19 @@ impl Kept {
     /// Whether the installed release has this manifest. Blocks.
     pub fn is_installed(&self, encoded: &[u8]) -> bool {
         self.installed.as_ref().is_some_and(|base| base.kept.is(encoded))
+    }
+
+    /// Forgets the installed manifest unless it has the bytes that its own header lists. Otherwise a file with the
+    /// right digest would be taken to have false chunks. Blocks.
+    pub fn drop_damaged_manifest(&mut self) {
+        let Some(base) = &mut self.installed else { return };
+        let encoded = base.kept.encoded();
+        let is_intact = Header::decode(&encoded).is_ok_and(|header| {
+            Content::of(&encoded[header.length..]).is_ok_and(|body| body.chunks == header.chunks)
+        });
+        if !is_intact {
+            *base = Base::new(base.name.clone(), Vec::new());
+        }
     }
 
     /// The releases to look for a delta from, the likeliest to have a short one first.

@@ -106,18 +106,25 @@ impl Provenance {
         }
     }
 
-    /// Also brings the keys in `origins` up to date.
+    /// Also brings the keys in `origins` up to date. `came_before` says whether the install had the `wanted`
+    /// release just before the installed one.
     pub async fn ask(
         fetcher: &Fetcher,
         origins: &mut Origins,
         mut installed: Option<Source>,
         wanted: Source,
+        came_before: impl Future<Output = bool>,
     ) -> Result<Self, Error> {
         // A launcher of 0.4.0 notes none.
         if let Some(installed) = installed.as_ref().filter(|it| it.release != wanted.release)
             && !origins.marker.as_ref().is_some_and(|marker| marker.covers(installed))
         {
-            origins.marker = Some(Marker::of(fetcher, installed).await?);
+            let mut marker = Marker::of(fetcher, installed).await?;
+            // The list is retired with its release.
+            if marker.ancestors.is_empty() && came_before.await {
+                marker.ancestors.push(wanted.release.clone());
+            }
+            origins.marker = Some(marker);
         }
         let mut answers = BTreeMap::new();
         let mut disowned = BTreeSet::new();

@@ -151,16 +151,28 @@ impl Store {
         if self.is_empty() {
             return Ok(());
         }
-        let mut staged = Vec::new();
-        for found in site.all_staged()?.into_iter().filter(|found| found.file_type().is_file()) {
-            let path = found.into_path();
-            let content = File::open(&path).and_then(Content::of).map_err(at(&path))?;
-            staged.push((path, content));
+        let staged = site.all_staged()?.into_iter().filter(|found| found.file_type().is_file());
+        self.rescue(staged.map(walkdir::DirEntry::into_path), disk)
+    }
+
+    /// Stores the chunks that a recipe needs from these files, and that the install's own do not have.
+    pub fn rescue(
+        &mut self,
+        paths: impl Iterator<Item = PathBuf>,
+        disk: &Disk,
+    ) -> Result<(), Error> {
+        if self.is_empty() {
+            return Ok(());
         }
-        let leaving = staged.iter().map(|(_, content)| content);
+        let mut files = Vec::new();
+        for path in paths {
+            let content = File::open(&path).and_then(Content::of).map_err(at(&path))?;
+            files.push((path, content));
+        }
+        let leaving = files.iter().map(|(_, content)| content);
         let staying = disk.found.values().filter_map(Found::content);
         let chunks = self.needed(&[], leaving, staying.flat_map(|content| &content.chunks));
-        let sources = staged.iter().map(|(path, content)| (path.clone(), placed(&content.chunks)));
+        let sources = files.iter().map(|(path, content)| (path.clone(), placed(&content.chunks)));
         self.save(Batch { recipes: Vec::new(), chunks }, &Places::new(sources))
     }
 

@@ -2,7 +2,7 @@
 //!
 //! It is `format (1)` and then records, each `key (16) | offset (8) | length (4) | checksum (8) |
 //! bytes`. The key is the start of the digest of the published file that the bytes are from, or zero
-//! for a [`Note`]. The file is never synced: a record that is torn or damaged is downloaded again.
+//! for a [`Note`]. The file is synced only once it is complete: a record that is torn or damaged is downloaded again.
 //!
 //! Format 1 has no notes, and its keys are hashes of names. It is read, and never added to.
 

@@ -14,10 +14,12 @@ use std::path::Path;
 pub(crate) use log::Log;
 pub use log::{Blob, Note, RecordHeader, Subject};
 use ridgeline_durable::if_present;
+use ridgeline_durable::{folder_of, sync_folder_if_able};
 use ridgeline_proof::{Binding, Hash, Name, lab};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::error::{Error, at};
+use crate::syncing::sync_one;
 
 pub(crate) const PREFIX: &str = "preload-";
 
@@ -142,9 +144,13 @@ impl Preload {
         self.note(Note::Manifest(blob))
     }
 
-    /// Says that nothing is left to fetch.
+    /// Says that nothing is left to fetch, and makes it all outlast a power cut.
     pub fn finish(&self) -> Result<(), Error> {
-        if self.own.notes(|it| it.is_complete) { Ok(()) } else { self.note(Note::Complete) }
+        if !self.own.notes(|it| it.is_complete) {
+            self.note(Note::Complete)?;
+        }
+        let path = &self.own.path;
+        sync_one(path).and_then(|()| sync_folder_if_able(folder_of(path))).map_err(at(path))
     }
 
     /// The files that are for this release.
