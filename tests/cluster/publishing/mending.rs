@@ -155,3 +155,20 @@ fn a_file_that_shared_its_lost_tree_is_mended_only_with_its_neighbour() {
     block_on(async { studio(&overlay).await.publish(vec![item(1), item(0)]).await.unwrap() });
     assert!(overlay.get("/studio/0", &[]).unwrap() == files[0]);
 }
+
+#[test]
+fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
+    let overlay = start(&[]);
+    let files = Vec::from_iter((0..8).map(|number| noise(number, 110_000)));
+    let mut items = Vec::new();
+    for (number, bytes) in files.iter().enumerate() {
+        overlay.write(&format!("out/{number}"), bytes);
+        items.push(Item::bytes(name(&format!("/studio/replays/{number}")), bytes.clone()));
+    }
+    block_on(async { studio(&overlay).await.publish(items).await.unwrap() });
+    overlay.rot_everywhere(&files[3]);
+    // They part the files of that tree by more than one batch can hold.
+    (0..600).for_each(|number| overlay.write(&format!("out/4-{number}"), "new"));
+    overlay.line("publish --each out /studio/replays --unchanged-for 0").succeeds();
+    assert!(overlay.get("/studio/replays/3", &[]).unwrap() == files[3]);
+}

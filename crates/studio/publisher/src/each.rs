@@ -1,7 +1,8 @@
 //! Publishes many loose files, of which none depends on another.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use ridgeline_durable::blocking;
 use ridgeline_proof::KeyId;
@@ -9,7 +10,7 @@ use ridgeline_registry_client::{NameState, Refusal};
 
 use crate::item::Source;
 use crate::limits::BATCH_NAMES_MAX;
-use crate::{Error, Item, Publisher};
+use crate::{Error, Item, Published, Publisher};
 
 /// What [`Publisher::publish_each`] did.
 #[derive(Debug, Default)]
@@ -31,13 +32,14 @@ impl Publisher {
     /// published. Any other failure ends the call, and a second call then goes on from there.
     pub async fn publish_each(&self, mut items: Vec<Item>) -> Result<Each, Error> {
         let mut each = self.renewed().await.drop_retired(&mut items).await?;
-        let calls = stream::iter(items).map(|item| self.publish(vec![item]));
-        let mut outcomes = calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize);
+        let calls = stream::iter(by_tree(items)).map(|items| self.publish_together(items));
+        let mut outcomes =
+            calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize).flat_map(stream::iter);
         while let Some(outcome) = outcomes.next().await {
             match outcome {
-                Ok(published) if published.new_names == 0 => each.standing += 1,
                 Ok(published) => {
-                    each.new += 1;
+                    each.standing += published.bindings.len() - published.new_names;
+                    each.new += published.new_names;
                     each.new_bytes += published.new_bytes;
                 }
                 Err(error) if is_about_one_file(&error) => each.failures.push(error),
@@ -47,22 +49,33 @@ impl Publisher {
         Ok(each)
     }
 
+    /// If one of the items is at fault, each is published by itself.
+    async fn publish_together(&self, items: Vec<Item>) -> Vec<Result<Published, Error>> {
+        match self.publish(items.clone()).await {
+            outcome @ Err(Error::Unstored { .. }) => vec![outcome],
+            Err(error) if items.len() > 1 && is_about_one_file(&error) => {
+                join_all(items.into_iter().map(|item| self.publish(vec![item]))).await
+            }
+            outcome => vec![outcome],
+        }
+    }
+
     /// Takes out the items whose names are retired. One that had other bytes there is a failure. So is
     /// one under a revoked key, if ours can only add names.
     pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<Each, Error> {
         let mut each = Each::default();
-        if self.terms.may_revive_purged {
-            return Ok(each);
-        }
         let names = Vec::from_iter(items.iter().map(|item| item.name.clone()));
         let states = self.registry().look_up(&names).await?;
         let irreplaceable = self.irreplaceable_keys(&states).await?;
-        for (item, state) in std::mem::take(items).into_iter().zip(states) {
+        for (mut item, state) in std::mem::take(items).into_iter().zip(states) {
             if matches!(&state, NameState::Bound(old) if irreplaceable.contains(&old.key)) {
                 each.failures.push(Error::NeedsSigning(item.name));
                 continue;
             }
-            let NameState::Retired(old) = state else {
+            if let NameState::Bound(old) = &state {
+                item.stored_in = old.trees.first().map(|tree| tree.root);
+            }
+            let (NameState::Retired(old), false) = (state, self.terms.may_revive_purged) else {
                 items.push(item);
                 continue;
             };
@@ -102,6 +115,20 @@ impl Publisher {
         }
         Ok(keys)
     }
+}
+
+/// A lost tree can be made again only from all of its files, so those stay together.
+fn by_tree(items: Vec<Item>) -> Vec<Vec<Item>> {
+    let mut groups = Vec::<Vec<Item>>::new();
+    let mut places = HashMap::new();
+    for item in items {
+        let place = item.stored_in.map(|root| *places.entry(root).or_insert(groups.len()));
+        match place.and_then(|place| groups.get_mut(place)) {
+            Some(group) => group.push(item),
+            None => groups.push(vec![item]),
+        }
+    }
+    groups
 }
 
 fn is_about_one_file(error: &Error) -> bool {

@@ -43,6 +43,8 @@ pub struct Item {
     /// Its payload hashes, and its length when they were taken.
     hashes: Option<(u64, Arc<[PayloadHash]>)>,
     proviso: Option<Proviso>,
+    /// The root of its first tree, if it is known to be published already.
+    pub(crate) stored_in: Option<Hash>,
 }
 
 impl Item {
@@ -70,7 +72,15 @@ impl Item {
     }
 
     fn new(name: Name, content: Content) -> Self {
-        Self { name, kind: Kind::File, content, digest: None, hashes: None, proviso: None }
+        Self {
+            name,
+            kind: Kind::File,
+            content,
+            digest: None,
+            hashes: None,
+            proviso: None,
+            stored_in: None,
+        }
     }
 
     /// Says that the bytes are something other than a plain file.

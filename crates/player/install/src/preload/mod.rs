@@ -13,8 +13,7 @@ use std::path::Path;
 
 pub(crate) use log::Log;
 pub use log::{Blob, Note, RecordHeader, Subject};
-use ridgeline_durable::if_present;
-use ridgeline_durable::{folder_of, sync_folder_if_able};
+use ridgeline_durable::{folder_of, if_present, sync_folder_if_able};
 use ridgeline_proof::{Binding, Hash, Name, lab};
 use ridgeline_release::STATE_FOLDER;
 
