@@ -41,6 +41,16 @@ pub const WASTE_ALLOWED: Duration = CONNECTION_COST.saturating_mul(20);
 /// The time in which that much debt is forgiven.
 pub const DEBT_FORGIVEN_IN: Duration = Duration::from_secs(10);
 
+/// How long waste keeps an address in doubt. One that has taken content must first have done nothing but
+/// waste for as long.
+pub const DOUBTED_FOR: Duration = DEBT_FORGIVEN_IN.saturating_mul(2);
+
+/// An edge has a crowd if connections are found to have taken content this often in a lap.
+pub const CROWD_EARNINGS: f64 = 256.0;
+
+/// It stands still once none of them has for this long.
+pub const STANDSTILL_AFTER: Duration = LAP_TIME.checked_div(2).unwrap();
+
 /// A debtor's connection may ask for this many absent names between segments of content, as an update
 /// does for deltas, and still get short turns. Past it, it waits for its address's.
 pub const REFUSALS_ALLOWED: u32 = 8;

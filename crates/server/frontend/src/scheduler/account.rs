@@ -24,6 +24,8 @@ pub(super) struct Account {
     /// What it has earned, fading as credit does.
     earned: f64,
     at: Time,
+    /// The length of the edge's standstills that it has been spared.
+    standstills: Duration,
     /// A network may waste twice as much as an address.
     is_network: bool,
 }
@@ -40,6 +42,15 @@ impl Account {
         self.balance += amount;
         self.earned += amount.max(0.0);
         amount
+    }
+
+    /// Keeps credit from fading during the edge's `standstills`, which is the length of all so far.
+    pub fn spare(&mut self, standstills: Duration) {
+        let new = standstills.saturating_sub(self.standstills);
+        self.standstills += new;
+        if self.balance > 0.0 {
+            self.at += new;
+        }
     }
 
     /// The part of the amount just posted that lay within the allowance. `counted` is what that gave.

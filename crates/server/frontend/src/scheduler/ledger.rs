@@ -1,15 +1,17 @@
 //! The accounts of addresses and networks, which all of a node's workers share.
 
 use std::net::IpAddr;
+use std::ops::Range;
 use std::time::Duration;
 
 use quick_cache::unsync::Cache;
 use ridgeline_proof::Time;
 
 use super::account::{Account, Standing};
+use super::standstill::Standstills;
 use super::{Payer, Terms};
 use crate::limits::{
-    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, EDGE_LOOK_UPS, LAP_TIME, NETWORK_LOOK_UPS,
+    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, DOUBTED_FOR, EDGE_LOOK_UPS, LAP_TIME, NETWORK_LOOK_UPS,
     QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
 };
 
@@ -49,8 +51,7 @@ struct Entry {
     account: Account,
     /// The one address of a network whose debt is its own affair.
     lone_debtor: Option<Payer>,
-    /// Until when its latest waste counts against it, unless it takes content first.
-    doubted_until: Time,
+    doubt: Doubt,
     /// When those that it has opened in debt with no ration will have cost no more than they may.
     unrationed_until: Time,
     /// When the connections that it has opened in debt will be within its ration.
@@ -64,6 +65,25 @@ struct Entry {
     look_ups: QuotaUsed,
 }
 
+/// Whether an address has lately done nothing but waste.
+#[derive(Default)]
+struct Doubt {
+    /// Whether it has taken content since its latest waste.
+    has_earned: bool,
+    during: Range<Time>,
+}
+
+impl Doubt {
+    fn note(&mut self, now: Time, amount: f64) {
+        let is_waste = amount < 0.0;
+        // This counts from the waste, since the edge may have been out of reach for any time before it.
+        if std::mem::replace(&mut self.has_earned, !is_waste) {
+            self.during.start = now + DOUBTED_FOR;
+        }
+        self.during.end = if is_waste { now + DOUBTED_FOR } else { now };
+    }
+}
+
 /// When it is full, the account that has been used least is forgotten.
 pub struct Ledger {
     entries: Cache<Payer, Entry>,
@@ -72,6 +92,7 @@ pub struct Ledger {
     /// The debtors that have connected in this lap, and in the one before.
     connecting: ByLap,
     look_ups: QuotaUsed,
+    standstills: Standstills,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -117,6 +138,7 @@ impl Default for Ledger {
             doubted_due: Time::ZERO,
             connecting: ByLap::default(),
             look_ups: QuotaUsed::default(),
+            standstills: Standstills::default(),
         }
     }
 }
@@ -124,8 +146,13 @@ impl Default for Ledger {
 impl Ledger {
     /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
     pub fn post(&mut self, now: Time, payer: Payer, amount: f64) {
+        if amount > 0.0 {
+            self.standstills.note_earning(now);
+        }
+        let standstills = self.standstills.total(now);
         let (counted, allowed) = self.with(payer, |entry| {
-            entry.doubted_until = if amount < 0.0 { now + 2 * DEBT_FORGIVEN_IN } else { now };
+            entry.doubt.note(now, amount);
+            entry.account.spare(standstills);
             let counted = entry.account.post(now, amount);
             (counted, entry.account.within_allowance(counted))
         });
@@ -141,6 +168,7 @@ impl Ledger {
             if is_alone {
                 entry.lone_debtor = Some(payer);
             }
+            entry.account.spare(standstills);
             entry.account.post(now, if is_alone { allowed } else { counted })
         });
     }
@@ -261,9 +289,8 @@ impl Ledger {
     /// nothing but waste are in doubt, and their connections get a small part between them. Even
     /// closing one is dear, so one who finds that part used up has to wait before it tries again.
     fn decide_without_debt(&mut self, now: Time, payer: Payer) -> Admission {
-        let is_in_doubt = self.entries.get_mut(&payer).is_some_and(|mut entry| {
-            now < entry.doubted_until && entry.account.standing(now) != Standing::Good
-        });
+        let is_in_doubt = self.entries.get(&payer).is_some_and(|it| it.doubt.during.contains(&now))
+            && self.standing(now, payer) != Standing::Good;
         if let Payer::Prefix(network, prefix_len) = payer
             && is_in_doubt
         {
@@ -287,7 +314,9 @@ impl Ledger {
     }
 
     fn standing(&mut self, now: Time, payer: Payer) -> Standing {
-        self.entries.get_mut(&payer).map_or(Standing::Unknown, |mut it| it.account.standing(now))
+        let Some(mut entry) = self.entries.get_mut(&payer) else { return Standing::Unknown };
+        entry.account.spare(self.standstills.total(now));
+        entry.account.standing(now)
     }
 
     fn with<T>(&mut self, payer: Payer, change: impl FnOnce(&mut Entry) -> T) -> T {

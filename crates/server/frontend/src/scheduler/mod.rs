@@ -17,6 +17,7 @@ mod conduct;
 mod ledger;
 mod line;
 mod payer;
+mod standstill;
 #[cfg(test)]
 mod tests;
 

@@ -362,7 +362,6 @@ fn launchers_beside_a_cache_stay_out_of_debt_beside_bots_in_many_networks() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edge that has stalled shuts its players out")]
 fn players_get_in_again_after_their_edge_has_stood_still_for_three_seconds() {
     let mut ledger = Ledger::default();
     for player in players(5000) {
@@ -377,7 +376,60 @@ fn players_get_in_again_after_their_edge_has_stood_still_for_three_seconds() {
     players(5000).for_each(|player| waste(&mut ledger, now, player, 2));
     let refused =
         players(5000).filter(|player| !ledger.admit(now, player.payer).is_admitted).count();
-    assert!(refused == 0, "known issue: an edge that has stalled shuts its players out: {refused}");
+    assert!(refused == 0, "an edge that has stalled shuts its players out: {refused}");
+}
+
+/// Posts a second of a slow download.
+fn download(ledger: &mut Ledger, now: Time, terms: Terms) {
+    let mut conduct = Conduct::default();
+    conduct.note_cost(2 * CONNECTION_COST, 0);
+    ledger.post(now, terms.payer, conduct.settle(now, Progress::Taken));
+}
+
+#[test]
+fn a_standstill_of_any_length_puts_no_shared_address_or_network_in_debt() {
+    for (seconds, hosts) in [(3, 1), (3, 50), (15, 50), (60, 1)] {
+        let crowd = || (0..5000).map(|number| at(number / 50, (number % hosts) as u8));
+        let mut ledger = Ledger::default();
+        crowd().for_each(|player| download(&mut ledger, Time::ZERO, player));
+        let now = Time::ZERO + Duration::from_secs(seconds);
+        download(&mut ledger, now, at(999, 1));
+        crowd().for_each(|player| waste(&mut ledger, now, player, 5));
+        for player in crowd() {
+            assert!(!is_debtor(&mut ledger, now, player), "{seconds} s, {hosts} hosts");
+        }
+    }
+}
+
+#[test]
+fn credit_fades_on_an_edge_that_serves_a_crowd_or_had_none() {
+    for crowd in [0, 1000] {
+        let (mut ledger, mut now) = (Ledger::default(), Time::ZERO);
+        (0..100).for_each(|_| download(&mut ledger, now, at(0, 1)));
+        while now < Time::ZERO + 10 * LAP_TIME {
+            now += SWEEP_EVERY;
+            players(crowd).for_each(|player| download(&mut ledger, now, player));
+        }
+        waste(&mut ledger, now, at(0, 1), 25);
+        assert!(is_debtor(&mut ledger, now, at(0, 1)), "beside {crowd}");
+    }
+}
+
+#[test]
+fn players_who_were_cut_off_are_doubted_only_once_they_have_kept_wasting() {
+    let (mut ledger, mut now) = (Ledger::default(), Time::ZERO);
+    players(5000).for_each(|player| download(&mut ledger, now, player));
+    // Another is served all the while, so the edge does not stand still.
+    while now < Time::ZERO + 30 * LAP_TIME {
+        now += SWEEP_EVERY;
+        download(&mut ledger, now, at(0, 1));
+    }
+    let refused = [0, 15, 21].map(|seconds| {
+        let now = now + Duration::from_secs(seconds);
+        players(5000).for_each(|player| waste(&mut ledger, now, player, 2));
+        players(5000).filter(|player| !ledger.admit(now, player.payer).is_admitted).count()
+    });
+    assert!(matches!(refused, [0, 0, 3500..]), "{refused:?}");
 }
 
 #[test]
