@@ -5,6 +5,7 @@ mod certificates;
 #[cfg(feature = "program-tests")]
 mod namespaces;
 mod paths;
+mod returning;
 mod tickets;
 
 use std::fs;

@@ -267,6 +267,13 @@ pub const DIALS_MAX: usize = 8;
 /// How long a hello may go unanswered before a connection is tried too.
 pub const DATAGRAMS_FIRST_FOR: Duration = Duration::from_millis(100);
 
+/// How long a link keeps to a connection before it says hello again, where the edge may only have been
+/// away. Up to as much again is added at random, so that a crowd does not return at once.
+pub const DATAGRAMS_AGAIN_AFTER: Duration = Duration::from_secs(4);
+
+/// Each further such wait is this many times as long.
+pub const DATAGRAMS_AGAIN_GROWTH: u32 = 4;
+
 /// The sessions of datagrams that a link may lose in quick succession. Then it keeps to a connection.
 pub const SESSIONS_LOST_MAX: u32 = 4;
 

@@ -173,6 +173,7 @@ impl Caches {
             edge: place,
             pause: Duration::ZERO,
             datagram_ports: Vec::new(),
+            datagrams_after: None,
             ways: vec![way],
             datagrams: Arc::default(),
             dialler: Dialler { source: self.config.source, round_trip: None },

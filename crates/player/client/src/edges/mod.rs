@@ -178,9 +178,13 @@ impl Edges {
         let (first, late) = traffic[0];
         let is_stalled = state.choice.condition(now, first, &late) == Condition::Stalled;
         state.note(now, first, if is_stalled { Fault::Withheld } else { Fault::Silent });
-        if edge == first {
+        // Each ask on a dead link comes here, and they share the one that replaces it.
+        let is_new = |held: &Held| {
+            held.link.edge == edge && !trying.iter().any(|link| Arc::ptr_eq(link, &held.link))
+        };
+        if edge == first && !state.links.iter().any(is_new) {
             state.links.retain(|held| held.link.edge != edge);
-            state.roster.note_death(edge);
+            state.roster.note_death(edge, Fault::Silent);
         }
         let link = state.link(now, edge);
         state.survey(now, want);
@@ -331,6 +335,7 @@ impl State {
             edge,
             pause: self.choice.redial_pause(now, edge),
             datagram_ports: self.roster.datagram_ports(edge),
+            datagrams_after: self.roster.datagrams_after(edge),
             ways,
             datagrams: self.datagrams.clone(),
             dialler: Dialler {
@@ -378,7 +383,7 @@ impl State {
                 return;
             }
             if link.transport().is_some() && !matches!(fault, Fault::TurnedAway(_)) {
-                self.roster.note_death(link.edge);
+                self.roster.note_death(link.edge, fault);
             }
         }
         self.choice.blame(now, link.edge, setback);

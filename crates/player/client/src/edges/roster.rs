@@ -3,13 +3,18 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_config::{Edge, Host};
 use ridgeline_proof::{Label, Time};
 
 use crate::choice::{Candidate, FIRST_REGION, FORMER, HOSTS};
-use crate::limits::{AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, REDIAL_FIRST, TLS_AFTER};
-use crate::link::{Proxies, Tally, Transport, Way};
+use crate::error::Fault;
+use crate::limits::{
+    AROUND_PROXY_AFTER, DETOUR_FOR, FALL_BACK_AFTER, REDIAL_FIRST, STRIKES_CLEARED_BY_BYTES,
+    TLS_AFTER,
+};
+use crate::link::{Proxies, Tally, Transport, Way, rest_from_datagrams};
 use crate::{Config, Error, Report, Via};
 
 /// An entry keeps its place for the life of the client, and is named by that. So does a region.
@@ -32,6 +37,10 @@ struct Entry {
     current: bool,
     /// Links that opened and then died, as those to the data port do behind some firewalls.
     deaths: u32,
+    /// What datagrams had brought by the latest of them.
+    datagram_bytes_at_death: u64,
+    /// Whether one was for false bytes, as on a path that damages datagrams.
+    has_lied: bool,
     tally: Arc<Tally>,
 }
 
@@ -43,12 +52,25 @@ enum Place {
 
 impl Entry {
     fn new(place: Place, current: bool) -> Self {
-        Self { place, current, deaths: 0, tally: Arc::default() }
+        Self {
+            place,
+            current,
+            deaths: 0,
+            datagram_bytes_at_death: 0,
+            has_lied: false,
+            tally: Arc::default(),
+        }
+    }
+
+    /// Its deaths, unless datagrams have worked since.
+    fn deaths(&self) -> u32 {
+        let since = self.tally.payload_by(Transport::Datagrams) - self.datagram_bytes_at_death;
+        if since >= STRIKES_CLEARED_BY_BYTES && !self.has_lied { 0 } else { self.deaths }
     }
 
     /// After two deaths, the next link tries the other ports first.
     fn shuns_data_port(&self) -> bool {
-        self.deaths % 3 == 2
+        self.deaths() % 3 == 2
     }
 }
 
@@ -140,8 +162,18 @@ impl Roster {
         }
     }
 
-    pub fn note_death(&mut self, edge: usize) {
-        self.entries[edge].deaths += 1;
+    pub fn note_death(&mut self, edge: usize, fault: Fault) {
+        let entry = &mut self.entries[edge];
+        entry.deaths = entry.deaths() + 1;
+        entry.datagram_bytes_at_death = entry.tally.payload_by(Transport::Datagrams);
+        entry.has_lied |= matches!(fault, Fault::Lied(_));
+    }
+
+    /// How long a new link is to keep off datagrams. An edge that stands still kills links too, so the
+    /// data port is not shunned for good.
+    pub fn datagrams_after(&self, edge: usize) -> Option<Duration> {
+        let entry = &self.entries[edge];
+        entry.shuns_data_port().then(|| rest_from_datagrams(entry.deaths() / 3))
     }
 
     /// Takes note that `transport` got through, though another was tried first.
@@ -157,7 +189,7 @@ impl Roster {
         };
         let is_allowed = |entry: &&Edge| {
             matches!(self.via, None | Some(Via::Direct))
-                && !self.entries[edge].shuns_data_port()
+                && !(self.entries[edge].shuns_data_port() && self.entries[edge].has_lied)
                 && !has_proxy(entry.http, false)
                 && !entry.https.is_some_and(|port| has_proxy(port, true))
         };

@@ -27,8 +27,9 @@ use super::exchange::Exchange;
 use super::opening::Opening;
 use super::{Plan, Transport};
 use crate::limits::{
-    DATAGRAMS_FIRST_FOR, DETOUR_FOR, NUDGE_AFTER, RATE_ROUND_TRIPS, REDIAL_FIRST,
-    REPLACEMENT_WITHIN, SESSIONS_LOST_MAX, STRIKES_CLEARED_BY_BYTES, TICK, TRIAL_START, TRIAL_TIME,
+    DATAGRAMS_AGAIN_AFTER, DATAGRAMS_AGAIN_GROWTH, DATAGRAMS_FIRST_FOR, DETOUR_FOR, NUDGE_AFTER,
+    RATE_ROUND_TRIPS, REDIAL_FIRST, REPLACEMENT_WITHIN, SESSIONS_LOST_MAX,
+    STRIKES_CLEARED_BY_BYTES, TICK, TRIAL_START, TRIAL_TIME,
 };
 
 /// What all of a client's links know about datagrams.
@@ -65,10 +66,12 @@ impl Journey<'_> {
         let is_allowed = !self.plan.datagram_ports.is_empty()
             && self.exchange.lock().ticket.len() <= CREDENTIAL_BYTES_MAX;
         let mut trial = self.plan.datagrams.are_outgrown().then_some(0.0);
+        let mut rest = self.plan.datagrams_after;
         while is_allowed && sessions_lost < SESSIONS_LOST_MAX {
-            let greeted = match trial.take() {
-                Some(bar) => Box::pin(self.try_connection(bar)).await?,
-                None => Box::pin(self.race()).await?,
+            let greeted = match (rest.take(), trial.take()) {
+                (Some(rest), _) => Box::pin(self.connect_for(rest)).await?,
+                (None, Some(bar)) => Box::pin(self.try_connection(bar)).await?,
+                (None, None) => Box::pin(self.race()).await?,
             };
             let Some(greeted) = greeted else { return Ok(()) };
             let before = self.begin_session(&greeted);
@@ -110,13 +113,36 @@ impl Journey<'_> {
         let is_blocked = Time::now() < *blocked_until.lock();
         let head_start = if is_blocked { Duration::ZERO } else { DATAGRAMS_FIRST_FOR };
         let connection = pin!(self.connect_and_carry());
+        let again = || Box::pin(self.greet_after(rest_from_datagrams(0)));
         match timeout(head_start, &mut greeting).await {
             Ok(Some(greeted)) => Ok(Some(greeted)),
-            Ok(None) => connection.await.map(|()| None),
+            Ok(None) => until_greeted(connection, again()).await,
             Err(_) => {
                 *blocked_until.lock() = Time::now() + DETOUR_FOR;
+                let greeting = async {
+                    match greeting.await {
+                        None => again().await,
+                        greeted => greeted,
+                    }
+                };
                 until_greeted(connection, greeting).await
             }
+        }
+    }
+
+    /// Like [`Self::race`], but no hello leaves before the `rest` is over.
+    async fn connect_for(&self, rest: Duration) -> io::Result<Option<Greeted>> {
+        until_greeted(pin!(self.connect_and_carry()), self.greet_after(rest)).await
+    }
+
+    /// Says hello after a `rest`, and then ever more rarely until it is answered.
+    async fn greet_after(&self, mut rest: Duration) -> Option<Greeted> {
+        loop {
+            sleep(rest).await;
+            if let greeted @ Some(_) = self.greet_any().await {
+                return greeted;
+            }
+            rest = rest.checked_mul(DATAGRAMS_AGAIN_GROWTH)?;
         }
     }
 
@@ -252,6 +278,12 @@ impl Journey<'_> {
         }
         pending().await
     }
+}
+
+/// How long to keep to a connection, if returns to datagrams have come to nothing `failures` times.
+pub(crate) fn rest_from_datagrams(failures: u32) -> Duration {
+    DATAGRAMS_AGAIN_AFTER.mul_f64(1.0 + fastrand::f64())
+        * DATAGRAMS_AGAIN_GROWTH.saturating_pow(failures)
 }
 
 /// Uses a connection until a hello is answered. `None` if the exchange has ended meanwhile.

@@ -31,8 +31,8 @@ use tokio::task::AbortHandle;
 
 pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
-pub(crate) use self::journey::Datagrams;
 use self::journey::Journey;
+pub(crate) use self::journey::{Datagrams, rest_from_datagrams};
 pub(crate) use self::opening::{Transport, Way};
 pub(crate) use self::proxy::Proxies;
 pub(crate) use self::tally::Tally;
@@ -49,6 +49,8 @@ pub(crate) struct Plan {
     /// Where datagrams may be sent, the best first, and the ways that remain if none gets through.
     pub datagram_ports: Vec<SocketAddr>,
     pub ways: Vec<Way>,
+    /// If a connection is to be used first, for how long.
+    pub datagrams_after: Option<Duration>,
     pub datagrams: Arc<Datagrams>,
     pub dialler: Dialler,
     pub throttle: Option<Arc<Throttle>>,

@@ -23,7 +23,7 @@ impl Tally {
         self.wire.fetch_add(bytes as u64, Ordering::Relaxed);
     }
 
-    fn payload_by(&self, transport: Transport) -> u64 {
+    pub fn payload_by(&self, transport: Transport) -> u64 {
         self.payload[transport as usize].load(Ordering::Relaxed)
     }
 
