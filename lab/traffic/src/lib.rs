@@ -18,6 +18,7 @@ pub mod options;
 pub mod pipelined;
 pub mod publish;
 pub mod real_players;
+mod reserve;
 pub mod rig;
 pub mod scratch;
 pub mod stage;

@@ -62,3 +62,6 @@ pub const TREES_PER_PUBLISH: usize = 2000;
 
 /// Such publishes under way at once. The rest wait.
 pub const PUBLISHES_AT_ONCE: usize = 8;
+
+/// The memory that a real player may come to take, with its sockets and its place at the server.
+pub const REAL_PLAYER_BYTES: u64 = 1 << 20;

@@ -11,10 +11,11 @@ use serde::Serialize;
 use crate::attack::{self, Flood};
 use crate::cores::{self, Layout};
 use crate::library::Library;
-use crate::limits::WARMING_PLAYERS_MAX;
+use crate::limits::{REAL_PLAYER_BYTES, WARMING_PLAYERS_MAX};
 use crate::load::{Load, Order, Player, Players, Tally, percentile};
 use crate::meter::{self, Meter};
 use crate::real_players::LineFigures;
+use crate::reserve::Reserve;
 use crate::rig::{Arrivals, Carried, Departures, LastMile, Lines, Rig};
 use crate::verdict::{Strain, Verdict};
 
@@ -158,13 +159,14 @@ impl Trial {
         let aimed = self.aim(attack)?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
         let last_mile = self.last_mile()?;
+        let reserve = Reserve::touch(self.growth_bytes(), &self.layout.players)?;
         let (players, sharing) = (players.clone(), self.lines.map_or(1, |it| it.line_players));
         let players: &Players<P> = &(Arc::new(move |number| players(number / sharing)) as _);
         let meter = self.meter()?;
         let load = self.load(order, players, &arrivals)?;
         sleep(STAGGER);
         let (flood, flooded_from) = (self.flood(aimed)?, Instant::now());
-        sleep(STAGGER + self.ramp);
+        reserve.free_during(STAGGER + self.ramp);
         let before = self.read(&meter, Some(&load), flood.as_ref())?;
         last_mile.as_ref().map(LastMile::take_carried);
         sleep(self.window);
@@ -220,6 +222,12 @@ impl Trial {
         let rig = self.rig.as_deref().context("real players need --rig nic")?;
         LastMile::open(rig, lines, self.players.div_ceil(lines.line_players), &self.layout.players)
             .map(Some)
+    }
+
+    /// The memory that real players need as they arrive. An edge frames the files for them, and its
+    /// parents may have to fetch some.
+    fn growth_bytes(&self) -> u64 {
+        self.lines.map_or(0, |_| 2 * self.library.bytes() + self.players as u64 * REAL_PLAYER_BYTES)
     }
 
     /// A meter of the cores that the server is charged for.

@@ -1,7 +1,7 @@
 //! One thread's lines: it holds what the server has sent, and delivers each packet when it is due.
 //!
-//! Once it has grown to its load it allocates nothing. The players share this process, and their
-//! changes to its memory would otherwise hold the lines up.
+//! It has its blocks before the first packet. The first touch of a page would otherwise hold the lines
+//! up, and so would the players' changes to the memory of this process, which they share.
 
 use std::collections::HashMap;
 use std::io::IoSlice;
@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use memmap2::{Advice, MmapMut};
+use memmap2::MmapMut;
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use tun_rs::SyncDevice;
@@ -19,6 +19,7 @@ use super::calendar::Calendar;
 use super::segments::Send;
 use super::{Carried, Lines, player_number};
 use crate::line::Line;
+use crate::reserve::touched;
 
 /// How often it looks at its device. The server never has to wake it. Each sleep costs up to 30 µs
 /// in a virtual machine, and a packet is half of this late on average.
@@ -39,6 +40,9 @@ const SEND_BYTES_MAX: usize = 65 << 10;
 
 /// One huge page.
 const BLOCK_BYTES: usize = 2 << 20;
+
+/// The most blocks that a thread begins with. It cannot carry more than fills these.
+const FIRST_BLOCKS_MAX: usize = 128;
 
 pub(super) struct Carrier {
     kinds: Lines,
@@ -81,16 +85,20 @@ impl Part {
 
 impl Block {
     fn new() -> Self {
-        let bytes = MmapMut::map_anon(BLOCK_BYTES).expect("the lines need memory");
-        // With small pages the lines only cost more.
-        let _ = bytes.advise(Advice::HugePage);
+        let bytes = touched(BLOCK_BYTES).expect("the lines need memory");
         Self { bytes, filled: 0, parts: 0 }
+    }
+
+    /// The oldest and the newest are only partly in use.
+    fn enough_for(bytes: usize) -> Vec<Self> {
+        let blocks = (bytes / BLOCK_BYTES + 2).min(FIRST_BLOCKS_MAX);
+        std::iter::repeat_with(Self::new).take(blocks).collect()
     }
 }
 
 impl Carrier {
-    /// Players whose numbers are `players` apart get lines that are alike.
-    pub fn new(kinds: Lines, players: usize, device: SyncDevice) -> Self {
+    /// Players whose numbers are `players` apart get lines that are alike. So many `threads` share them.
+    pub fn new(kinds: Lines, players: usize, threads: usize, device: SyncDevice) -> Self {
         let tick = (kinds.shortest_packet_time() / 2).clamp(TICK_MIN, TICK_MAX);
         Self {
             kinds,
@@ -99,7 +107,7 @@ impl Carrier {
             random: fastrand::Rng::new(),
             lines: HashMap::new(),
             on_the_way: Calendar::new(Time::now(), tick),
-            blocks: vec![Block::new()],
+            blocks: Block::enough_for(kinds.bytes_on_the_way(players) / threads),
             open: 0,
         }
     }
@@ -191,5 +199,26 @@ impl Carrier {
             // A packet that the kernel will not take is one more loss.
             let _ = self.device.send_vectored(&[IoSlice::new(headers), IoSlice::new(rest)]);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// This thread's minor page faults, which are the tenth field.
+    fn faults() -> usize {
+        let text = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        text.rsplit_once(')').unwrap().1.split_whitespace().nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn filling_the_first_blocks_touches_no_new_page() {
+        let mut blocks = Block::enough_for(200 << 20);
+        let before = faults();
+        blocks.iter_mut().for_each(|block| block.bytes.fill(2));
+        // An untouched block takes one at least.
+        let taken = faults() - before;
+        assert!(blocks.len() >= 100 && taken < blocks.len(), "{taken} faults");
     }
 }

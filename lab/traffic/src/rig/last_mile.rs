@@ -84,8 +84,9 @@ impl<'a> LastMile<'a> {
             let (sender, started) = std::sync::mpsc::channel();
             let thread = thread::Builder::new().name("lines".into());
             let carry = move || {
+                let carrier = Carrier::new(lines, players, shared.carried.len(), device);
                 let _ = sender.send(rustix::thread::gettid().as_raw_pid());
-                Carrier::new(lines, players, device).run(&shared.carried[index], &shared.stop);
+                carrier.run(&shared.carried[index], &shared.stop);
             };
             last_mile.threads.push(cores::on(&[core], || thread.spawn(carry))??);
             rig.home.run(&format!("chrt --fifo -p 1 {}", started.recv()?))?;

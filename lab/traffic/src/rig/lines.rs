@@ -52,6 +52,14 @@ impl Lines {
         time_on_line(1500, self.line_rate.most)
     }
 
+    /// What all lines of so many `players` carry in the longest time that a packet spends on one.
+    pub(super) fn bytes_on_the_way(&self, players: usize) -> usize {
+        let queue = Duration::from_millis(self.line_queue as u64);
+        let queue = queue.max(time_on_line(QUEUE_BYTES_MIN, self.line_rate.least));
+        let rate: f64 = (0..players).map(|player| self.megabits(player) * 1e6 / 8.0).sum();
+        (rate * (queue.as_secs_f64() + self.line_round_trip.most / 1e3)) as usize
+    }
+
     /// The most content that a player's line can carry, in bytes a second.
     pub fn capacity(&self, player: usize) -> f64 {
         self.megabits(player) * 1e6 / 8.0 * CONTENT_SHARE

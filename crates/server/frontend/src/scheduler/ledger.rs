@@ -11,8 +11,8 @@ use super::account::{Account, Standing};
 use super::standstill::Standstills;
 use super::{Payer, Terms};
 use crate::limits::{
-    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, DOUBTED_FOR, EDGE_LOOK_UPS, LAP_TIME, NETWORK_LOOK_UPS,
-    QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
+    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, DOUBTED_FOR, EDGE_LOOK_UPS, LAP_TIME,
+    NETWORK_LOOK_UPS, QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
 };
 
 /// Data, HTTP and HTTPS.
