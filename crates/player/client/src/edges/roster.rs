@@ -187,9 +187,10 @@ impl Roster {
         let has_proxy = |port: SocketAddr, is_https| {
             self.proxies.find(edge, &port.to_string(), is_https).is_some()
         };
+        let are_damaged = self.entries[edge].shuns_data_port() && self.entries[edge].has_lied;
         let is_allowed = |entry: &&Edge| {
             matches!(self.via, None | Some(Via::Direct))
-                && !(self.entries[edge].shuns_data_port() && self.entries[edge].has_lied)
+                && !are_damaged
                 && !has_proxy(entry.http, false)
                 && !entry.https.is_some_and(|port| has_proxy(port, true))
         };

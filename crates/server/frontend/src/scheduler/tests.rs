@@ -429,7 +429,7 @@ fn players_who_were_cut_off_are_doubted_only_once_they_have_kept_wasting() {
         players(5000).for_each(|player| waste(&mut ledger, now, player, 2));
         players(5000).filter(|player| !ledger.admit(now, player.payer).is_admitted).count()
     });
-    assert!(matches!(refused, [0, 0, 3500..]), "{refused:?}");
+    assert!(matches!(refused, [0, 0, 3500..=5000]), "{refused:?}");
 }
 
 #[test]
