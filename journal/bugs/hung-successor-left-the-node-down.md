@@ -10,7 +10,9 @@ later, the supervisor ends with an error, so that it is restarted.
 
 **Test.** `a_next_process_that_hangs_is_ended_and_the_node_serves_on`.
 
-**Cost.** A successor that only waits for a very slow disk is killed too, and the node then needs a plain restart to change its program. One
-that spins for ever is still waited for.
+**Cost.** A successor that only waits for a very slow disk is killed too, and the node then needs a plain restart to change its program.
+
+Processor time alone kept a successor that spun. It must now also read, write or newly touch 1 MiB each minute, where the kernel shows that
+(`a_next_process_that_spins_is_ended`). One that reads in an endless loop cannot be told from one that gets on.
 
 Found by: the audit of 0.3.0.

@@ -243,7 +243,6 @@ fn a_next_process_that_hangs_is_ended_and_the_node_serves_on() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a successor that spins is waited for")]
 fn a_next_process_that_spins_is_ended() {
     const SPIN: &str = r#"use Socket; socket(S, AF_UNIX, SOCK_STREAM, 0);
         connect(S, pack_sockaddr_un("\0$ARGV[0]")) or die; syswrite(S, "\0" x 8);
@@ -254,7 +253,7 @@ fn a_next_process_that_spins_is_ended() {
         Supervisor(Command::new("perl").args(["-e", SPIN, &door.unwrap()]).spawn().unwrap());
     std::thread::sleep(ridgeline_node::TAKE_OVER_TIME_MAX + Duration::from_secs(10));
     let has_ended = next.0.try_wait().unwrap().is_some();
-    assert!(has_ended, "known issue: a successor that spins is waited for");
+    assert!(has_ended, "a successor that spins is waited for");
 }
 
 #[test]

@@ -23,6 +23,7 @@ mod server;
 mod succession;
 mod supply;
 mod trial;
+mod work;
 
 use std::pin::pin;
 use std::thread;

@@ -35,6 +35,9 @@ pub const TAKE_OVER_TIME_MAX: Duration = Duration::from_secs(60);
 /// A successor that has used less processor time than this in that time hangs, and is killed.
 pub const START_WORK_MIN: Duration = Duration::from_secs(1);
 
+/// So is one that has read, written and newly touched less memory than this, since it only spins.
+pub const START_BYTES_MIN: u64 = 1 << 20;
+
 /// How long a process that has let go of the data folder, or has died, may still have parts of it open.
 pub const FOLDER_RELEASE_TIME_MAX: Duration = Duration::from_secs(5);
 

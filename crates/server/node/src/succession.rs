@@ -15,11 +15,9 @@ use std::os::linux::net::SocketAddrExt;
 use std::os::unix::fs::FileExt;
 use std::os::unix::net::{self, UnixStream};
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
-use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use ridgeline_filter::descriptors;
 use ridgeline_proof::SecretKey;
@@ -28,9 +26,8 @@ use tokio::net::UnixListener;
 use tokio::time::{sleep, timeout};
 
 use crate::data_dir::open_private;
-use crate::limits::{
-    FOLDER_RELEASE_TIME_MAX, START_WORK_MIN, SUCCESSOR_GREETING_TIME_MAX, TAKE_OVER_TIME_MAX,
-};
+use crate::limits::{FOLDER_RELEASE_TIME_MAX, SUCCESSOR_GREETING_TIME_MAX, TAKE_OVER_TIME_MAX};
+use crate::work::Work;
 
 /// The right to start, which one process of a node has at a time. It is a lock on the data folder's
 /// file `door`, which holds the name of the running process's door.
@@ -133,14 +130,14 @@ impl Successor {
         descriptors::send(&self.link, &Vec::from_iter(listeners.iter().map(AsFd::as_fd)))?;
         // There is none for a process in another namespace. While the link is open, no other has it.
         let process = self.link.peer_cred()?.pid().filter(|&id| id > 0).map(Pid::from_raw);
-        let worked = || Some(Duration::from(clock_getcpuclockid(process?).ok()?.now().ok()?));
+        let worked = || Work::of(process?);
         // Opening a large store may take any time.
         loop {
             let before = worked();
             if let Ok(answer) = timeout(TAKE_OVER_TIME_MAX, self.link.read_u8()).await {
                 return answer.map(drop);
             }
-            if worked().zip(before).is_none_or(|(after, before)| after < before + START_WORK_MIN) {
+            if worked().zip(before).is_none_or(|(after, before)| !after.has_got_on_since(before)) {
                 break;
             }
         }
