@@ -14,6 +14,10 @@ pub const COMMAND_PATIENCE: Duration = Duration::from_secs(6);
 /// The same when regions are far apart. A command gives the registry 15 s for each request.
 pub const FAR_COMMAND_PATIENCE: Duration = Duration::from_secs(25);
 
+/// A command has so many round trips between regions beside its near time, if that is longer. With no
+/// fault at all, the publish of a patch makes about 110, one after another.
+pub const COMMAND_ROUND_TRIPS: u32 = 130;
+
 /// How long a raw ask, or its connection, is waited for.
 pub const ASK_PATIENCE: Duration = Duration::from_millis(750);
 

@@ -39,7 +39,9 @@ use crate::clients::witness::Witness;
 use crate::faults::{Fault, Step, Ways};
 use crate::history::{Micros, What};
 use crate::judge::Promise;
-use crate::limits::{FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, LAUNCHER_ROUND_TRIPS};
+use crate::limits::{
+    COMMAND_ROUND_TRIPS, FAR_ASK_PATIENCE, FAR_COMMAND_PATIENCE, LAUNCHER_ROUND_TRIPS,
+};
 use crate::scene::Scene;
 use crate::{Aim, Options};
 
@@ -84,7 +86,8 @@ impl Rig {
         let mut scene = Scene::new(config, options.binary.clone(), dir.to_owned(), planted)?;
         scene.launcher = options.launcher.clone().unwrap_or(scene.launcher);
         if let Some(apart) = options.apart {
-            (scene.patience, scene.ask_patience) = (FAR_COMMAND_PATIENCE, FAR_ASK_PATIENCE);
+            scene.patience = FAR_COMMAND_PATIENCE.max(scene.patience + COMMAND_ROUND_TRIPS * apart);
+            scene.ask_patience = FAR_ASK_PATIENCE;
             scene.launcher_patience = scene.launcher_patience.max(LAUNCHER_ROUND_TRIPS * apart);
         }
         let (scene, aim) = (Arc::new(scene), options.aim(seed));
