@@ -1,15 +1,14 @@
 //! One operator's step is held up between two of its requests, while another operator takes a step.
 
+use std::future::poll_fn;
 use std::num::NonZeroUsize;
-use std::pin::pin;
-use std::sync::Arc;
-use std::sync::mpsc::{Sender, channel};
-use std::task::{Context, Wake, Waker};
+use std::pin::{Pin, pin};
+use std::task::Poll;
 
 use ridgeline_publisher::Publisher;
 use ridgeline_publisher::rollout::{Rollout, RolloutError, State};
 use serde_json::Value;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 
 use super::{channels, publish, start, versions};
 use crate::common::Overlay;
@@ -18,12 +17,18 @@ const CHANNEL: &str = "/studio/stable";
 const SIDE: &str = "/studio/stable.ridgeline-rollout";
 const START_ANEW: &str = "rollout start /studio/stable /studio/2 --attempt 1000 --no-estimate";
 
-struct Signal(Sender<()>);
+/// It learns of a reply only between two polls, so no poll gets past two requests.
+fn stepwise() -> Runtime {
+    Builder::new_current_thread().enable_all().build().unwrap()
+}
 
-impl Wake for Signal {
-    fn wake(self: Arc<Self>) {
-        let _ = self.0.send(());
-    }
+/// Polls `step` once, and waits until it could go on. Says whether it has ended instead.
+fn has_ended(runtime: &Runtime, mut step: Pin<&mut impl Future>) -> bool {
+    let mut is_polled = false;
+    runtime.block_on(poll_fn(|context| match std::mem::replace(&mut is_polled, true) {
+        false => step.as_mut().poll(context).map(|_| true),
+        true => Poll::Ready(false),
+    }))
 }
 
 /// Runs `step` until it has pointed `written` to `target`, then `meanwhile`, and then the rest of `step`.
@@ -33,7 +38,7 @@ fn interrupt(
     (written, target): (&str, &str),
     meanwhile: impl FnOnce(),
 ) -> Result<State, RolloutError> {
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let studio = "studio".parse().unwrap();
     let connect = || runtime.block_on(Publisher::connect(overlay.config(), &studio)).unwrap();
     let observer = connect();
@@ -44,13 +49,8 @@ fn interrupt(
     let publisher = connect();
     let rollout = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
     let mut step = pin!(step(&rollout));
-    let (signal, woken) = channel();
-    let waker = Waker::from(Arc::new(Signal(signal)));
     while !is_written() {
-        let _inside = runtime.enter();
-        woken.try_iter().for_each(drop);
-        assert!(step.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
-        woken.recv().unwrap();
+        assert!(!has_ended(&runtime, step.as_mut()));
     }
     meanwhile();
     runtime.block_on(step)
@@ -63,15 +63,9 @@ fn hold_up<T>(
     polls: usize,
     meanwhile: impl FnOnce(),
 ) -> Option<T> {
-    let _inside = runtime.enter();
     let mut step = pin!(step);
-    let (signal, woken) = channel();
-    let waker = Waker::from(Arc::new(Signal(signal)));
-    for _ in 0..polls {
-        if step.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-            return None;
-        }
-        woken.recv().unwrap();
+    if (0..polls).any(|_| has_ended(runtime, step.as_mut())) {
+        return None;
     }
     meanwhile();
     Some(runtime.block_on(step))
@@ -82,6 +76,11 @@ fn connect(runtime: &Runtime, overlay: &Overlay) -> Rollout {
     let publisher = runtime.block_on(overlay.studio());
     let rollout = Rollout::of(publisher.registry(), &CHANNEL.parse().unwrap()).unwrap();
     rollout.with_attempt(NonZeroUsize::MAX)
+}
+
+/// The same for a finish, which must say that it means the second release.
+fn connect_to_finish(runtime: &Runtime, overlay: &Overlay) -> Rollout {
+    connect(runtime, overlay).with_release(Some("/studio/2".parse().unwrap()))
 }
 
 async fn start_for_all(rollout: &Rollout, release: &str) -> Result<State, RolloutError> {
@@ -96,7 +95,7 @@ fn percent(overlay: &Overlay) -> Value {
 fn a_start_that_loses_to_another_leaves_the_winners_share() {
     let overlay = start();
     publish(&overlay, 3, "");
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let held = connect(&runtime, &overlay);
     let mut has_lost = false;
     for polls in 1.. {
@@ -120,7 +119,7 @@ fn a_start_that_loses_to_another_leaves_the_winners_share() {
 #[test]
 fn no_start_ends_a_halt_whether_it_is_under_way_or_is_run_again() {
     let overlay = start();
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let held = connect(&runtime, &overlay);
     let start_and_halt = || {
         overlay.line(&format!("{START_ANEW} --percent 100")).succeeds();
@@ -165,7 +164,7 @@ fn an_abort_during_a_start_lets_no_secret_release_into_a_public_channel() {
     let overlay = start();
     overlay.line("secret new secret").succeeds();
     publish(&overlay, 3, " --secret secret");
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let held = connect(&runtime, &overlay);
     let abort = || {
         let said = overlay.line("rollout abort /studio/stable").fails_with(3);
@@ -211,7 +210,7 @@ fn a_finish_that_is_held_up_leaves_the_next_rollout() {
 fn an_abort_or_a_halt_that_is_held_up_anywhere_changes_only_the_rollout_that_it_reports() {
     let overlay = start();
     publish(&overlay, 3, "");
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let other = connect(&runtime, &overlay);
     let held = connect(&runtime, &overlay);
     let start_anew = |release: &str| {
@@ -265,9 +264,9 @@ fn a_finish_or_an_abort_that_is_run_again_says_how_the_rollout_ended() {
 fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_that_it_reports() {
     let overlay = start();
     publish(&overlay, 3, "");
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let other = connect(&runtime, &overlay);
-    let held = connect(&runtime, &overlay);
+    let [held, rival] = [(); 2].map(|()| connect_to_finish(&runtime, &overlay));
     for has_next in [false, true] {
         for polls in 1.. {
             let _ = runtime.block_on(other.abort());
@@ -275,7 +274,7 @@ fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_t
             runtime.block_on(start_for_all(&other, "/studio/2")).unwrap();
             let mut next = None;
             let outcome = hold_up(&runtime, held.finish(), polls, || {
-                runtime.block_on(other.finish()).unwrap();
+                runtime.block_on(rival.finish()).unwrap();
                 if has_next {
                     next = Some(runtime.block_on(start_for_all(&other, "/studio/3")).unwrap());
                 }
@@ -295,8 +294,8 @@ fn a_finish_that_another_overtakes_anywhere_succeeds_and_ends_only_the_rollout_t
 #[test]
 fn an_abort_that_was_killed_and_is_run_again_stops_a_finish_that_has_looked() {
     let overlay = start();
-    let runtime = Runtime::new().unwrap();
-    let held = connect(&runtime, &overlay);
+    let runtime = stepwise();
+    let held = connect_to_finish(&runtime, &overlay);
     for polls in 1.. {
         overlay.line("channel set /studio/stable /studio/1 --no-estimate").succeeds();
         overlay.line(&format!("{START_ANEW} --percent 10")).succeeds();
@@ -317,7 +316,7 @@ fn a_full_history_stops_no_halt_or_abort_and_lets_no_finish_that_has_looked_thro
     overlay.line("rollout start /studio/stable /studio/2 --percent 10").succeeds();
     overlay.line("overlay export publisher studio builder").succeeds();
     overlay.line("publisher set studio --quota-bytes 1MB").succeeds();
-    let runtime = Runtime::new().unwrap();
+    let runtime = stepwise();
     let publisher = runtime.block_on(overlay.studio());
     let client = publisher.registry();
     let seen = runtime.block_on(client.see_channel(&CHANNEL.parse().unwrap())).unwrap();
