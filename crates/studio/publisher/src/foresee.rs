@@ -77,11 +77,13 @@ impl Publisher {
     /// A used name passes the check of secrecy, as a rerun must. So this asks about one that is made up.
     async fn may_have_forgotten_a_secret(&self, channel: &Option<Name>) -> Result<bool, Error> {
         let Some(statement) = &self.terms.statement else { return Ok(false) };
-        let unused = format!("/{}/{}", self.label(), hex::encode(random_bytes::<8>()));
-        let name = unused.parse().expect("a label and digits make a name");
+        // It is beside the real one, where a key for one folder may ask.
+        let folder = statement.name.as_str().trim_end_matches(|letter| letter != '/');
+        let unused = format!("{folder}{}", hex::encode(random_bytes::<8>()));
+        let Ok(name) = unused.parse() else { return Ok(true) };
         let declared = Declaration { name, channel: channel.clone(), ..statement.into() };
         match self.registry().check_secrecy(&declared, true).await.map_err(Error::from) {
-            Err(error) if matches!(error.refusal(), Some(Refusal::FollowsSecret(_))) => Ok(true),
+            Err(error) if error.refusal().is_some() => Ok(true),
             checked => checked.map(|()| false),
         }
     }
