@@ -156,8 +156,8 @@ fn a_file_that_shared_its_lost_tree_is_mended_only_with_its_neighbour() {
     assert!(overlay.get("/studio/0", &[]).unwrap() == files[0]);
 }
 
-#[test]
-fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
+/// Has eight files of `out` in one tree, and gives the bytes of the one that has rotted on every origin.
+fn with_a_rotten_replay() -> (Overlay, Vec<u8>) {
     let overlay = start(&[]);
     let files = Vec::from_iter((0..8).map(|number| noise(number, 110_000)));
     let mut items = Vec::new();
@@ -167,8 +167,25 @@ fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
     }
     block_on(async { studio(&overlay).await.publish(items).await.unwrap() });
     overlay.rot_everywhere(&files[3]);
+    (overlay, files[3].clone())
+}
+
+#[test]
+#[should_panic(expected = "known issue: a tree is made again only from all of its files")]
+fn a_rerun_of_each_mends_a_file_whose_neighbour_has_left_the_folder() {
+    let (overlay, _) = with_a_rotten_replay();
+    fs::remove_file(overlay.path("out/7")).unwrap();
+    let rerun = overlay.line("publish --each out /studio/replays --unchanged-for 0");
+    let is_lost = rerun.stderr.contains("a good copy of");
+    assert!(!is_lost, "known issue: a tree is made again only from all of its files");
+    rerun.succeeds();
+}
+
+#[test]
+fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
+    let (overlay, rotten) = with_a_rotten_replay();
     // They part the files of that tree by more than one batch can hold.
     (0..600).for_each(|number| overlay.write(&format!("out/4-{number}"), "new"));
     overlay.line("publish --each out /studio/replays --unchanged-for 0").succeeds();
-    assert!(overlay.get("/studio/replays/3", &[]).unwrap() == files[3]);
+    assert!(overlay.get("/studio/replays/3", &[]).unwrap() == rotten);
 }

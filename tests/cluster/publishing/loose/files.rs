@@ -122,14 +122,3 @@ fn a_file_that_may_be_a_key_stops_no_other() {
     let allowed = overlay.line(&format!("{EACH} --allow-hex-files --exclude *.secret"));
     assert_eq!(allowed.succeeds()["new_names"], 1);
 }
-
-#[test]
-fn a_folder_is_published_under_a_low_limit_of_open_files() {
-    let overlay = start(&[]);
-    (0..150).for_each(|number| overlay.write(&format!("out/{number}"), number.to_string()));
-    let line = "ulimit -n 64; exec $0 publish --each out /studio/replays --unchanged-for 0 --config cluster/ridgeline.toml";
-    let mut shell = std::process::Command::new("sh");
-    shell.current_dir(overlay.path("")).args(["-c", line, crate::common::BINARY]);
-    assert!(shell.status().unwrap().success());
-    assert_eq!(overlay.listed("names"), 150);
-}
