@@ -56,16 +56,23 @@ impl Desk {
         &self,
         action: &Action,
         issued_ms: Option<u64>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), Unanswered> {
         let Action::Dated(_, Step::Commit(stored) | Step::Publish(stored, _)) = action else {
             return Ok(());
         };
         let ledger = self.node.state.ledger();
         let Ok(account) = ledger.account(&stored.publisher) else { return Ok(()) };
-        if account.paywall.as_ref().is_none_or(|paywall| paywall.folders.is_empty())
-            || stored.bindings.iter().all(|binding| release_of_delta(&binding.name).is_none())
-        {
+        let Some(paywall) = account.paywall.clone().filter(|it| !it.folders.is_empty()) else {
             return Ok(());
+        };
+        let names = stored.bindings.iter().map(|binding| &binding.name);
+        let deltas = Vec::from_iter(names.filter(|name| release_of_delta(name).is_some()).cloned());
+        if deltas.is_empty() {
+            return Ok(());
+        }
+        // Only a command of 0.3.1 commits like this, and that is shown no paywall.
+        if matches!(action, Action::Dated(_, Step::Commit(_))) {
+            return self.search_deltas(Search::among(deltas, paywall)).await;
         }
         let seen_ms = {
             let now = (account.serial, self.stopwatch.challenge(Time::now(), &ledger).issued_ms);
@@ -81,6 +88,6 @@ impl Desk {
         }
         // The next challenge must be from a later millisecond.
         tokio::time::sleep(Duration::from_millis(1)).await;
-        Err(Refusal::StaleReceipts)
+        Err(Refusal::StaleReceipts.into())
     }
 }

@@ -2,11 +2,13 @@
 
 mod fences;
 
-use ridgeline_proof::{Binding, Challenge, Kind};
+use ridgeline_proof::testing::operator;
+use ridgeline_proof::{Binding, Challenge, Kind, Paywall};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Refusal, commit_batches};
+use ridgeline_release::delta_name;
 
-use crate::group::{Group, UPLOAD, file, files, receipt, refusal};
+use crate::group::{Group, UPLOAD, account, file, files, receipt, refusal};
 
 fn manifest(group: &Group, name: &str) -> [Binding; 1] {
     [Binding { kind: Kind::Release, ..file(&group.key, name, b"manifest") }]
@@ -86,4 +88,27 @@ async fn a_release_is_not_bound_however_many_entries_follow_the_retire() {
         let outcome = client.commit(UPLOAD, manifest.to_vec(), receipts.into()).await;
         assert_eq!(outcome.is_err().then(|| refusal(outcome)), expected, "{release}");
     }
+}
+
+/// Such a command can have read the base just before the sale, and never learns of that.
+#[tokio::test]
+async fn a_command_of_0_3_1_commits_no_delta_from_a_paid_release() {
+    let group = Group::start(1).await;
+    let [paid, free, demo] =
+        ["dlc/1", "free", "demo"].map(|it| manifest(&group, &format!("/studio/{it}")));
+    for release in [&paid, &free, &demo] {
+        group.commit(&group.key, release).await.unwrap();
+    }
+    let mut sale = account("studio", 1000, 1 << 30).peek_unverified().unwrap();
+    sale.paywall =
+        Some(Paywall { folders: vec!["/studio/dlc".into()], ..Paywall::default() }.into());
+    group.operator().set_publisher(operator().sign(&sale)).await.unwrap();
+
+    let delta = |base: &[Binding]| {
+        let name = delta_name(&demo[0].name, Some(&base[0].name)).unwrap();
+        [file(&group.key, name.as_str(), b"delta")]
+    };
+    let refused = Refusal::DeltasShowPaid(vec![delta(&paid)[0].name.clone()]);
+    assert_eq!(refusal(group.commit(&group.key, &delta(&paid)).await), refused);
+    group.commit(&group.key, &delta(&free)).await.unwrap();
 }

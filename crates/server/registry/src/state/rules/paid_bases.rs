@@ -1,14 +1,14 @@
 //! No folder becomes paid while a delta would show parts of it. The leader applies this as it does
 //! [`super::vetting`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
 use ridgeline_proof::{Name, Paywall, Publisher};
 use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Life, Refusal, Span};
-use ridgeline_release::release_of_delta;
+use ridgeline_release::{delta_name, release_of_delta};
 
 use crate::limits::REFUSED_DELTAS_MAX;
 use crate::state::{Ledger, Names};
@@ -21,6 +21,8 @@ pub(crate) struct Search {
     /// The new paid folders that are left. The last is being read, past `after`.
     folders: Vec<String>,
     after: Option<Name>,
+    /// The deltas to look among, by the last parts of their names, if not those of the catalogue.
+    offered: Option<HashMap<String, Name>>,
     found: BTreeSet<Name>,
 }
 
@@ -37,7 +39,22 @@ impl Search {
         }
         // Nobody should delete deltas for an account that is refused anyway.
         ledger.clone().set_publisher(account.clone())?;
-        Ok(Some(Self { old, new, folders, after: None, found: BTreeSet::new() }))
+        Ok(Some(Self { old, new, folders, after: None, offered: None, found: BTreeSet::new() }))
+    }
+
+    /// A search among deltas whose maker took every release for free.
+    pub(crate) fn among(offered: Vec<Name>, paywall: Arc<Paywall>) -> Self {
+        let folders = paywall.folders.clone();
+        let offered =
+            offered.into_iter().map(|delta| (last_part(&delta).to_owned(), delta)).collect();
+        Self {
+            old: Arc::default(),
+            new: paywall,
+            folders,
+            after: None,
+            offered: Some(offered),
+            found: BTreeSet::new(),
+        }
     }
 
     /// `None` until it is over.
@@ -73,6 +90,17 @@ impl Search {
     }
 
     fn add_deltas_from(&mut self, names: &Names, base: &Name) -> io::Result<()> {
+        if let Some(offered) = &self.offered {
+            // The last part of a delta's name depends only on its base.
+            let Ok(sample) = format!("/{}/r", base.publisher())
+                .parse()
+                .and_then(|release| delta_name(&release, Some(base)))
+            else {
+                return Ok(());
+            };
+            self.found.extend(offered.get(last_part(&sample)).cloned());
+            return Ok(());
+        }
         let mut after = None;
         while self.found.len() < REFUSED_DELTAS_MAX {
             let page = names.deltas_from(base, after)?;
@@ -89,4 +117,8 @@ impl Search {
         }
         Ok(())
     }
+}
+
+fn last_part(name: &Name) -> &str {
+    name.as_str().rsplit('/').next().unwrap_or_default()
 }
