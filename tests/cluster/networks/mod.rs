@@ -15,7 +15,7 @@ use ridgeline_overlay::local::Plan;
 
 use crate::common::{Overlay, eventually};
 
-fn smallest(plan: &mut Plan) {
+pub fn smallest(plan: &mut Plan) {
     (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
 }
 

@@ -235,18 +235,14 @@ fn get_without(packets: &str, joined: u32, length: usize) -> i32 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a narrow path fails downloads")]
 fn a_path_that_drops_large_packets_fails_no_download_from_a_near_edge() {
     let code = get_without("meta length > 1280", 1, 6_000_000);
-    assert_ne!(code, 5, "known issue: a narrow path fails downloads");
     assert_eq!(code, 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: lost bursts fail downloads")]
 fn a_path_that_drops_bursts_of_datagrams_is_left_for_tcp() {
     let code = get_without("meta l4proto udp meta length > 1500", 65_535, 300_000);
-    assert_ne!(code, 5, "known issue: lost bursts fail downloads");
     assert_eq!(code, 0);
 }
 

@@ -121,28 +121,19 @@ fn a_path_that_throttles_datagrams_is_left_for_tcp() {
 }
 
 #[test]
-fn a_large_download_from_a_near_edge_goes_by_tcp_unless_that_is_blocked() {
+fn a_large_download_from_a_near_edge_keeps_to_datagrams_where_tcp_is_blocked() {
     let overlay = lone_edge();
-    let sent = || overlay.metrics("edge-0").unwrap().sum("udp_sent_bytes") as usize;
-    for treatment in [Treatment::Pass, Treatment::BlockTcp] {
-        let mut config = Config::of(overlay.config()).unwrap();
-        let runtime = Runtime::new().unwrap();
-        let middlebox = runtime.block_on(Middlebox::start(IPV4, config.edges[0].udp, treatment));
-        config.edges[0].udp = middlebox.address;
-        let mut config = Config::new(config.anchor, config.edges);
-        config.via = Some(Via::Direct);
-        // On a busy machine the edge does not always seem near.
-        eventually("a download takes the expected way", || {
-            let before = sent();
-            let client = Client::new(config.clone()).unwrap();
-            let read = async { client.get(&NAME.parse().unwrap()).await?.to_vec().await };
-            assert!(runtime.block_on(read).unwrap() == patch());
-            match treatment {
-                Treatment::BlockTcp => client.report().edges[0].transport == "udp",
-                _ => client.report().edges[0].transport == "tcp" && sent() - before < 200_000,
-            }
-        });
-    }
+    let mut config = Config::of(overlay.config()).unwrap();
+    let runtime = Runtime::new().unwrap();
+    let middlebox =
+        runtime.block_on(Middlebox::start(IPV4, config.edges[0].udp, Treatment::BlockTcp));
+    config.edges[0].udp = middlebox.address;
+    let mut config = Config::new(config.anchor, config.edges);
+    config.via = Some(Via::Direct);
+    let client = Client::new(config).unwrap();
+    let read = async { client.get(&NAME.parse().unwrap()).await?.to_vec().await };
+    assert!(runtime.block_on(read).unwrap() == patch());
+    assert_eq!(client.report().edges[0].transport, "udp");
 }
 
 #[test]

@@ -91,7 +91,9 @@ pub(crate) enum Fault {
     Left,
     #[error("it does not answer")]
     Silent,
-    #[error("it is alive but does not deliver, as when the registry or the origins are down")]
+    #[error(
+        "it is alive but its answers do not come: this network drops them, or the registry or the origins are down"
+    )]
     Withheld,
     #[error("another edge is faster")]
     Slow,

@@ -190,6 +190,7 @@ pub const BYTES_BEFORE_RECORD_MAX: usize = 512 << 10;
 pub const SILENCE_ROUND_TRIPS: u32 = 3;
 
 /// How long a silent link's own edge is spared a second connection, in case it is only overloaded.
+/// Once in [`DETOUR_FOR`], a silent connection is replaced without that wait.
 pub const RECONNECT_AFTER: Duration = Duration::from_secs(2);
 
 /// Links that are opened because others are late, before each further one doubles those waits. It
@@ -294,6 +295,9 @@ pub const POLICED_TRIAL_BAR: f64 = 0.8;
 /// The pause after such a trial that fails.
 pub const POLICED_TRIAL_EVERY: Duration = Duration::from_secs(120);
 
+/// The bytes a second below which datagrams make way for a connection at once: 320 kbit/s.
+pub const TRICKLE_RATE: f64 = 40_000.0;
+
 /// How many times faster a connection must be on any other line.
 pub const ROUTINE_TRIAL_BAR: f64 = 1.5;
 
@@ -338,6 +342,13 @@ pub const DETOUR_FOR: Duration = Duration::from_secs(60);
 
 /// How long one way to an edge may take to connect.
 pub const CONNECT_WITHIN: Duration = Duration::from_secs(4);
+
+/// The same for ordinary requests, whose greeting a scanner may hold.
+pub const PLAIN_CONNECT_WITHIN: Duration = Duration::from_secs(10);
+
+/// The TCP segments that are asked for once a connection has fallen silent, in case its path drops large
+/// packets. Their packets have at most 1,280 bytes.
+pub const NARROW_SEGMENT_BYTES: u32 = 1220;
 
 /// The least time between two writes of what has been measured. The last is made at the end.
 pub const REMEMBER_EVERY: Duration = Duration::from_secs(5);

@@ -135,5 +135,5 @@ pub(crate) async fn prove(link: &Arc<EdgeLink>, loan: Option<Loan>) -> Result<()
             }
         }
     };
-    timeout(PROOF_WAIT_MAX, exchange).await.unwrap_or(Err(Fault::Withheld))
+    timeout(PROOF_WAIT_MAX + 2 * link.held_for(), exchange).await.unwrap_or(Err(Fault::Withheld))
 }

@@ -176,7 +176,7 @@ impl Caches {
             datagrams_after: None,
             ways: vec![way],
             datagrams: Arc::default(),
-            dialler: Dialler { source: self.config.source, round_trip: None },
+            dialler: Dialler { source: self.config.source, round_trip: None, is_narrow: false },
             throttle: self.throttle.clone(),
             tally: cache.tally.clone(),
             news: Arc::default(),

@@ -19,6 +19,8 @@ pub struct Traffic {
     pub handshake: Option<Duration>,
     /// Whether the edge has sent anything. A frozen edge's kernel still completes handshakes.
     pub is_greeted: bool,
+    /// Since when it hangs on one TCP connection, which cannot mend itself if its path changes.
+    pub connected_at: Option<Time>,
     /// The HTTP requests of its opening that await a response. Each has a time limit of its own.
     pub requests_open: u32,
     /// The asks that are open, and the bytes of segments that they may still bring.
@@ -170,6 +172,14 @@ impl Choice {
         } else {
             Condition::Fine
         }
+    }
+
+    /// Whether the link has a connection, and is silent even by the time since that was made.
+    pub fn is_connection_silent(&self, now: Time, edge: usize, link: &Traffic) -> bool {
+        link.connected_at.is_some_and(|connected_at| {
+            let since = Traffic { silent: link.silent.min(now - connected_at), ..*link };
+            self.condition(now, edge, &since) == Condition::Silent
+        })
     }
 
     /// Rests an edge that begins to falter, and ends its rest if it recovers.

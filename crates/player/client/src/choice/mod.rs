@@ -34,7 +34,7 @@ use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
-    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, EDGES_AT_ONCE_MAX,
+    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, DETOUR_FOR, EDGES_AT_ONCE_MAX,
     HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, NEAR, OUTRUN_GAIN, PATIENCE_DOUBLINGS_MAX,
     RACE_SEGMENTS, RECONNECT_AFTER, REDIAL_PAUSE, REST_DOUBLINGS_MAX, REST_FIRST, ROUND_TRIP_GUESS,
     ROUND_TRIP_MAX, SMALL_DIAL_EVERY, STRIKES_FORGOTTEN, SURVEYED_EDGES, TWICE_FREE_BYTES,
@@ -120,6 +120,8 @@ struct Edge {
     rests_until: Time,
     /// Until then other edges are preferred for records.
     tardy_until: Time,
+    /// Until then a silent connection to it is replaced only after [`RECONNECT_AFTER`].
+    spared_until: Time,
 }
 
 type Walk = ((usize, Stripe), Vec<usize>);
@@ -179,6 +181,7 @@ impl Choice {
                     struck,
                     rests_until,
                     tardy_until,
+                    spared_until: Time::ZERO,
                 }),
             }
         }
@@ -269,18 +272,23 @@ impl Choice {
         }
         let (first, tried) = (trying[0].0, Vec::from_iter(trying.iter().map(|(edge, _)| *edge)));
         let reconnect_after = self.patience(now, RECONNECT_AFTER);
+        let may_hurry = now >= self.edges[first].spared_until
+            && trying.iter().all(|(edge, link)| self.is_connection_silent(now, *edge, link));
         let edge = match self.choose(now, want, &tried) {
             Some(edge) if self.region(edge) == self.region(first) => edge,
             Some(edge) => (worst > Condition::Late).then_some(edge)?,
             None if best == Condition::Late => return None,
             None => self.least_rested(&tried).or_else(|| {
                 // Something on the way may be slow over each request, and a new link would start over.
-                let is_dead =
-                    |link: &Traffic| link.silent >= reconnect_after && link.requests_open == 0;
+                let is_dead = |link: &Traffic| {
+                    let is_due = link.silent >= reconnect_after || may_hurry;
+                    is_due && link.requests_open == 0
+                };
                 trying.iter().all(|(_, link)| is_dead(link)).then_some(first)
             })?,
         };
         if edge == first {
+            self.edges[edge].spared_until = now + DETOUR_FOR;
             self.forget_link(edge);
         }
         if self.link(edge).is_none() {

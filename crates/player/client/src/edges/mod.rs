@@ -18,7 +18,7 @@ use tokio::time::timeout;
 pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
 use self::roster::Roster;
-use crate::choice::{Choice, Claim, Condition, Piece, ReadAhead, Setback, Want};
+use crate::choice::{Choice, Claim, Condition, Piece, ReadAhead, Setback, Traffic, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
 use crate::link::{Datagrams, Dialler, EdgeLink, Plan, Throttle, Transport};
@@ -42,6 +42,8 @@ struct State {
     news: Arc<Notify>,
     observed: Time,
     connections: u64,
+    /// Whether a connection has fallen silent, as on a path that drops large packets.
+    may_be_narrow: bool,
     /// When an edge last said "busy" or sent segments.
     attended: Time,
     /// Whether there are measurements to write down, and when that may next be done.
@@ -77,6 +79,7 @@ impl Edges {
             news: news.clone(),
             observed: Time::ZERO,
             connections: 0,
+            may_be_narrow: false,
             attended: Time::ZERO,
             has_news: false,
             next_save: Time::now() + REMEMBER_EVERY,
@@ -174,7 +177,17 @@ impl Edges {
     ) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
         let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
-        let edge = state.choice.relieve(now, want, &traffic)?;
+        let is_dead =
+            |(edge, link): &(usize, Traffic)| state.choice.is_connection_silent(now, *edge, link);
+        let are_all_dead = traffic.iter().all(is_dead);
+        state.may_be_narrow |= traffic.iter().any(is_dead);
+        let Some(edge) = state.choice.relieve(now, want, &traffic) else {
+            // Another ask may have had such a connection replaced.
+            let mut links = state.links.iter().map(|held| &held.link);
+            let link = links.find(|link| are_all_dead && link.edge == traffic[0].0)?;
+            return Some(link.clone())
+                .filter(|link| !trying.iter().any(|tried| Arc::ptr_eq(tried, link)));
+        };
         let (first, late) = traffic[0];
         let is_stalled = state.choice.condition(now, first, &late) == Condition::Stalled;
         state.note(now, first, if is_stalled { Fault::Withheld } else { Fault::Silent });
@@ -257,7 +270,9 @@ impl Edges {
         let trouble = state.trouble.as_ref().filter(|&&(at, _)| at >= since);
         // An edge holds an ask for a bulletin for seconds before it says that none has come.
         let silence = match state.links.iter().any(|it| it.link.traffic(Time::now()).is_greeted) {
-            true => "an edge is reached, but may be waiting for the registry or its parents",
+            true => {
+                "an edge is reached, but this network drops its answers, or it waits for the registry or its parents"
+            }
             false => "no edge answered",
         };
         let trouble = trouble.map_or(silence, |(_, text)| text);
@@ -341,6 +356,7 @@ impl State {
             dialler: Dialler {
                 source: self.config.source,
                 round_trip: self.choice.round_trip(edge),
+                is_narrow: self.may_be_narrow,
             },
             throttle: self.throttle.clone(),
             tally: self.roster.tally(edge),

@@ -40,6 +40,9 @@ pub(crate) struct Dialler {
     pub source: Option<IpAddr>,
     /// The round trip to expect, if one is known.
     pub round_trip: Option<Duration>,
+    /// Whether to ask for small segments. Windows has no such option.
+    #[cfg_attr(not(unix), expect(dead_code))]
+    pub is_narrow: bool,
 }
 
 impl Dialler {
@@ -63,6 +66,11 @@ impl Dialler {
                 socket.bind((source, 0).into())?;
             }
             socket.set_nodelay(true)?;
+            #[cfg(unix)]
+            if self.is_narrow {
+                let _ = socket2::SockRef::from(&socket)
+                    .set_tcp_mss(crate::limits::NARROW_SEGMENT_BYTES);
+            }
             #[cfg(target_os = "linux")]
             ridgeline_tcp::retransmit_promptly(&socket);
             let began = Instant::now();
@@ -208,7 +216,10 @@ mod tests {
             Ok(())
         };
         let addresses = in_turn(addresses.iter().map(|text| text.parse().unwrap()).collect());
-        Dialler { source: None, round_trip }.race(addresses, attempt).await.unwrap();
+        Dialler { source: None, round_trip, is_narrow: false }
+            .race(addresses, attempt)
+            .await
+            .unwrap();
         sent.into_inner()
     }
 

@@ -18,6 +18,7 @@ use ridgeline_wire::frame::{
 use ridgeline_wire::{Ask, Voucher};
 use tokio::sync::watch;
 
+use super::trickle::Trickle;
 use super::{Tally, Transport};
 use crate::choice::Traffic;
 use crate::error::Fault;
@@ -48,6 +49,7 @@ pub(super) struct Exchange {
     pub trial: Option<f64>,
     /// Whether they have done so in vain.
     pub has_tried_connection: bool,
+    pub trickle: Trickle,
     tally: Arc<Tally>,
     /// The last tick before which data had come.
     pub flowed: Time,
@@ -108,6 +110,11 @@ impl super::EdgeLink {
         self.exchange.lock().level
     }
 
+    /// How long a scanner on the way may hold each answer.
+    pub fn held_for(&self) -> Duration {
+        self.exchange.lock().held_for
+    }
+
     /// Counts the connections and sessions that have carried it. The edge takes each for a new player.
     pub fn sessions(&self) -> watch::Receiver<u32> {
         self.exchange.lock().sessions.subscribe()
@@ -135,6 +142,7 @@ impl Exchange {
             suspects_forgery: false,
             trial: None,
             has_tried_connection: false,
+            trickle: Trickle::default(),
             writer: None,
             traffic: Traffic::default(),
             tally,

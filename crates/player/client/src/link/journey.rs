@@ -96,7 +96,7 @@ impl Journey<'_> {
                     exchange.end(fault);
                     return Ok(());
                 }
-                Ending::Outgrown => trial = bar.or(Some(0.0)),
+                Ending::Outgrown | Ending::Starved => trial = bar.or(Some(0.0)),
                 Ending::Flooded if exchange.traffic.received > before => {}
                 Ending::Silent if exchange.traffic.received == before => sessions_lost += 2,
                 Ending::Silent | Ending::Flooded | Ending::Forgotten => sessions_lost += 1,
@@ -171,6 +171,10 @@ impl Journey<'_> {
     async fn disappointment(&self, bar: f64) {
         let traffic = || (Time::now(), self.exchange.lock().traffic);
         let round_trip = traffic().1.handshake.or(self.plan.dialler.round_trip).unwrap_or_default();
+        let trickle = self.exchange.lock().trickle.rate.take();
+        if let Some(rate) = trickle {
+            return self.disappointment_after_trickle(rate, round_trip).await;
+        }
         let mut ways = self.exchange.lock().sessions.subscribe();
         if timeout(REPLACEMENT_WITHIN + 3 * round_trip, ways.changed()).await.is_err() {
             return;
@@ -199,6 +203,19 @@ impl Journey<'_> {
             return;
         }
         pending().await
+    }
+
+    /// The same where datagrams brought only `rate` bytes a second, so that a late connection loses little.
+    async fn disappointment_after_trickle(&self, rate: f64, round_trip: Duration) {
+        let time = TRIAL_START + TRIAL_TIME + RATE_ROUND_TRIPS * round_trip;
+        let before = self.exchange.lock().traffic.received;
+        sleep(time).await;
+        let after = self.exchange.lock().traffic;
+        let bar = if after.asks == 0 { 0.0 } else { crate::limits::ROUTINE_TRIAL_BAR * rate };
+        if (after.received - before) as f64 > bar * time.as_secs_f64() {
+            *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
+            pending().await
+        }
     }
 
     /// Tells the session when a connection is to have a trial.

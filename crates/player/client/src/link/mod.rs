@@ -14,6 +14,7 @@ mod proxy;
 mod tally;
 mod throttle;
 mod tls;
+mod trickle;
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures_util::FutureExt;
 use parking_lot::Mutex;
+use ridgeline_proof::Time;
 use ridgeline_wire::frame::{HEADER_BYTES, Header};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::sync::Notify;
@@ -19,7 +20,7 @@ use super::exchange::Exchange;
 use super::proxy::Proxy;
 use super::{plain, tls};
 use crate::error::Fault;
-use crate::limits::{CONNECT_WITHIN, PLAIN_HELD_MAX, RECONNECT_AFTER};
+use crate::limits::{CONNECT_WITHIN, PLAIN_CONNECT_WITHIN, PLAIN_HELD_MAX, RECONNECT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Transport {
@@ -126,8 +127,10 @@ impl Opening<'_> {
     async fn attempt(&self, way: &Way) -> io::Result<Opened> {
         let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
         let mut held_for = Duration::ZERO;
+        let patience =
+            if way.transport == Transport::Plain { PLAIN_CONNECT_WITHIN } else { CONNECT_WITHIN };
         let connected =
-            timeout(CONNECT_WITHIN, self.connect(way, &mut held_for)).await.map_err(unanswered)?;
+            timeout(patience, self.connect(way, &mut held_for)).await.map_err(unanswered)?;
         let (mut stream, mut input) = connected?;
         let mut written = 0;
         poll_fn(|context| {
@@ -164,8 +167,11 @@ impl Opening<'_> {
             (Box::new(dialled.stream), dialled.input)
         }
         let (target, proxy) = (&way.target, way.proxy.as_ref());
-        let connect =
-            async || Ok::<_, io::Error>(self.timed(self.dialler.connect(target, proxy).await?));
+        let connect = async || {
+            let dialled = self.dialler.connect(target, proxy).await?;
+            self.exchange.lock().traffic.connected_at = Some(Time::now());
+            Ok::<_, io::Error>(self.timed(dialled))
+        };
         Ok(match way.transport {
             Transport::Datagrams | Transport::Direct => boxed(connect().await?),
             Transport::Http => {

@@ -145,7 +145,6 @@ async fn a_challenge_for_one_edge_does_not_keep_the_password_from_the_next() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a slow scanner lets nothing through")]
 async fn a_greeting_is_awaited_while_a_scanner_holds_it_for_six_seconds() {
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
@@ -163,5 +162,5 @@ async fn a_greeting_is_awaited_while_a_scanner_holds_it_for_six_seconds() {
         }
     };
     let has_hung_up = timeout(Duration::from_secs(6), held.fill_buf()).await.is_ok();
-    assert!(!has_hung_up, "known issue: a slow scanner lets nothing through");
+    assert!(!has_hung_up);
 }

@@ -101,7 +101,6 @@ async fn a_cache_that_withholds_one_run_and_sends_the_others_is_left() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a dead connection is replaced late")]
 async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
@@ -111,5 +110,19 @@ async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
     let began = Instant::now();
     assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), bytes);
     let taken = began.elapsed();
-    assert!(taken.as_secs() < 1, "known issue: a dead connection is replaced late: {taken:?}");
+    assert!(taken.as_secs() < 1, "{taken:?}");
+}
+
+#[tokio::test]
+async fn a_launcher_stays_with_a_cache_that_waits_for_the_origin_as_edges_do() {
+    let overlay = Overlay::default();
+    let [edge, cache] = ["a", "cache"].map(|id| TestEdge::start(&overlay, id));
+    let (name, bytes) = overlay.publish("/studio/f", 100);
+    edge.behave(|overlay, ask| honestly(overlay, ask).filter(|_| ask.as_run().is_none()));
+    cache.state().pause = Duration::from_millis(1500);
+    let mut config = config(&[&edge]);
+    config.timeout = ridgeline_client::limits::TIMEOUT;
+    config.caches = vec![cache.edge.udp.to_string().parse().unwrap()];
+    assert_eq!(fetch(&Client::new(config).unwrap(), &name).await.unwrap(), bytes);
+    assert_eq!(cache.take_segments(), [0]);
 }

@@ -25,6 +25,7 @@ use super::pace::{BURST_MAX, Pace, Share, Turn};
 use super::wanted::{Wanted, secret_label};
 use crate::error::Fault;
 use crate::link::exchange::Exchange;
+use crate::link::trickle::Awaiting;
 
 /// Why a session is over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,8 @@ pub(in crate::link) enum Ending {
     Flooded,
     /// The path is one on which a connection does better. Nothing is left on its way.
     Outgrown,
+    /// Hardly anything comes, and the edge gives no reason.
+    Starved,
     /// The link is over too.
     Failed(Fault),
 }
@@ -105,6 +108,19 @@ impl Session {
             && at.exchange.has_to_bring(OUTGROWN_BYTES);
         let is_on_trial = at.exchange.trial.is_some() && !at.pace.is_crowded(at.now);
         self.is_leaving |= (is_outgrown || is_on_trial) && !self.outbox.copies.are_needed();
+    }
+
+    /// Whether the path passes so little that a connection should be tried. Call it at least each tick.
+    pub fn is_starved(&self, at: &mut Surroundings<'_>) -> bool {
+        let is_explained = at.pace.is_crowded(at.now)
+            || at.pace.is_limited_to_a_trickle()
+            || self.flight.requests.iter().any(Sent::is_held);
+        let awaiting = match self.wanted.iter().find(|(_, wanted)| !wanted.awaits_length()) {
+            None => Awaiting::Nothing,
+            Some(_) if is_explained => Awaiting::Explained,
+            Some((&id, _)) => Awaiting::Frames(id),
+        };
+        at.exchange.trickle.look(awaiting, at.pace.flow(at.now), self.flight.least)
     }
 
     /// Whether it is only the pace that keeps its asks waiting, and not the edge.

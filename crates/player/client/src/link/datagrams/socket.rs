@@ -405,6 +405,9 @@ impl Carrier<'_> {
         let at = &mut Surroundings { now, exchange, pace: &mut self.pace.lock() };
         self.session.leave_if_outgrown(at, rate_max);
         let next = self.session.poll(at)?;
+        if self.session.is_starved(at) {
+            return Err(Ending::Starved);
+        }
         Ok(self.tick.map_or(next, |tick| tick.min(next)))
     }
 }

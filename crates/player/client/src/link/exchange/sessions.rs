@@ -16,6 +16,9 @@ impl Exchange {
     /// Takes note that a way to the edge has opened.
     pub fn begin(&mut self, transport: Transport) {
         self.transport = Some(transport);
+        if matches!(transport, Transport::Datagrams | Transport::Plain) {
+            self.traffic.connected_at = None;
+        }
         self.sessions.send_modify(|count| *count += 1);
     }
 

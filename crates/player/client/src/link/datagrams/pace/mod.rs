@@ -23,6 +23,7 @@ use self::limits::{
     BURST_SLOW, DOZE_FRAMES, DOZE_MAX, FULL_SHARE, IDLE_PAUSE_MAX, LINE_KNOWN_FOR, ROUND_TRIP_MIN,
     TIMER_LATENESS_MAX, TURN_KEPT_FOR,
 };
+use crate::limits::TRICKLE_RATE;
 use crate::link::doubt::Flow;
 
 #[derive(Debug)]
@@ -230,6 +231,11 @@ impl Pace {
     /// Whether about that much comes.
     pub(in crate::link) fn has_reached_limit(&self) -> bool {
         self.control.path.rate() >= FULL_SHARE * self.limit
+    }
+
+    /// Whether the program's rate alone could explain a trickle.
+    pub(super) fn is_limited_to_a_trickle(&self) -> bool {
+        self.limit < 2.0 * TRICKLE_RATE / FRAME_PAYLOAD_BYTES as f64
     }
 
     pub(in crate::link) fn flow(&self, now: Time) -> Flow {

@@ -5,6 +5,7 @@ mod held;
 mod holding;
 mod hostile;
 mod line;
+mod near;
 mod rival;
 mod turns;
 mod world;
@@ -196,9 +197,8 @@ fn a_lost_packet_holds_up_only_its_own_small_file() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a trickle of datagrams is kept")]
 fn datagrams_that_are_held_to_a_trickle_soon_make_way_for_a_connection() {
     let queued = Shape { megabits: 0.128, queue_ms: 200, ..HOME };
     assert!(alone(Shape { policer_bytes: 16_000, ..queued }).is_doubted_within(1, 20));
-    assert!(alone(queued).is_doubted_within(1, 20), "known issue: a trickle of datagrams is kept");
+    assert!(alone(queued).is_doubted_within(1, 20));
 }

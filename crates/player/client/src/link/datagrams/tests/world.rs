@@ -108,6 +108,7 @@ struct World {
     /// Whether the path has begun to drop long datagrams, and when a session then ended.
     is_narrow: bool,
     ended: Option<Time>,
+    is_starved: bool,
     progressed: Time,
     longest_stall: Duration,
 }
@@ -120,6 +121,7 @@ impl Scene {
         world.line.waits.clear();
         world.line.overflowed = 0;
         world.run_until(self.warm_up + self.seconds);
+        assert!(!world.is_starved, "a false alarm in {self:?}");
         let World { counts, longest_stall, line: Line { mut waits, overflowed, .. }, .. } = world;
         let percent = |bytes: f64| bytes * 8e-4 / self.line.megabits / self.seconds as f64;
         waits.sort();
@@ -160,7 +162,7 @@ impl Scene {
             let now = before.at + TRIAL_TIME;
             world.run_to(now);
             let flow = world.pace.flow(now);
-            if doubt.weigh(before, flow).is_some() {
+            if doubt.weigh(before, flow).is_some() || world.is_starved {
                 return true;
             }
             before = flow;
@@ -205,6 +207,7 @@ impl World {
             counts: Counts::default(),
             is_narrow: false,
             ended: None,
+            is_starved: false,
             progressed: now,
             longest_stall: Duration::ZERO,
         };
@@ -313,6 +316,8 @@ impl World {
         let now = self.now;
         let Link { exchange, session, timer, .. } = &mut self.links[link];
         let next = session.poll(&mut Surroundings { now, exchange, pace: &mut self.pace });
+        self.is_starved |=
+            session.is_starved(&mut Surroundings { now, exchange, pace: &mut self.pace });
         if self.is_narrow && next.is_err() {
             self.ended.get_or_insert(now);
             return;
