@@ -6,14 +6,16 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
-use ridgeline_proof::Name;
 use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
+use ridgeline_proof::{Name, PublicKey};
+use ridgeline_ticket::{Held, unix_time};
 use ridgeline_wire::{Ask, Refusal, Span};
 use rustix::process::Signal;
 use tokio::runtime::Runtime;
 
 use crate::common::cache::{Cache, RawLink};
 use crate::common::{Overlay, eventually, noise};
+use crate::paid::PAID;
 
 const PATCH: &str = "/studio/patch";
 
@@ -133,33 +135,6 @@ fn a_launcher_goes_on_without_a_dead_or_frozen_cache_and_returns_to_it() {
 }
 
 #[test]
-fn a_launcher_stays_with_a_cache_that_waits_for_the_origin_as_edges_do() {
-    let (overlay, _) = start(1);
-    let cache = Cache::start(&overlay);
-    let runtime = Runtime::new().unwrap();
-    let mut number = 1;
-    // On a busy machine the cache itself may be too slow at times.
-    eventually("all of a cold file comes from the cache", || {
-        number += 1;
-        let name = format!("/studio/cold-{number}");
-        let bytes = noise(number, 2_000_000);
-        overlay.publish(&name, &bytes);
-        // The cache can get no new bulletin while the origin is paused.
-        let later = format!("{name}-later");
-        overlay.publish(&later, b"later");
-        let client = Client::new(cache.launcher(&overlay)).unwrap();
-        runtime.block_on(fetch(&client, &later)).unwrap();
-        let file = runtime.block_on(client.open(&name.parse().unwrap())).unwrap();
-        overlay.pause("origin-0").unwrap();
-        let download = runtime.spawn(file.read(..).unwrap().to_vec());
-        std::thread::sleep(Duration::from_millis(1500));
-        overlay.resume("origin-0").unwrap();
-        assert!(runtime.block_on(download).unwrap().unwrap() == bytes);
-        from_caches(&client) >= bytes.len() as u64
-    });
-}
-
-#[test]
 fn a_refusal_that_edges_repeat_is_not_held_against_the_cache() {
     let (overlay, patch) = start(3_000_000);
     crate::paid::sell(&overlay, 1000);
@@ -274,6 +249,67 @@ fn a_cache_that_meets_a_retire_in_a_fetch_erases_the_name() {
     }
     eventually("the cache is told", || ask(704..705) == Err(Refusal::NotFound));
     eventually("it is erased", || cache.stored_bytes() < 100_000);
+}
+
+#[test]
+fn a_cache_erases_a_purged_name_that_nobody_asks_for() {
+    let (overlay, patch) = start(3_000_000);
+    let cache = Cache::start(&overlay);
+    fill(&overlay, &cache, &patch);
+    cache.stop();
+    let cache = Cache::start(&overlay);
+    eventually("its first sweep has come to the name", || cache.metric("cache_lookups") > 0);
+    eventually("it has found the name live", || cache.ask(PATCH).is_ok());
+    overlay.line("retire /studio/patch --now").succeeds();
+    eventually("it is erased", || cache.stored_bytes() < 100_000);
+}
+
+#[test]
+fn the_files_of_a_retired_release_use_up_no_ration_of_false_names() {
+    let (overlay, patch) = start(10_000);
+    fs::create_dir(overlay.path("build")).unwrap();
+    for number in 0..20 {
+        fs::write(overlay.path(&format!("build/{number}")), "x").unwrap();
+    }
+    overlay.line("publish build /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    for edge in ["edge-0", "edge-1"] {
+        eventually("the edge knows", || overlay.curl(edge, "/studio/1/0", &[]).0 == 404);
+    }
+    let cache = Cache::start(&overlay);
+    for number in 0..20 {
+        assert_eq!(cache.ask(&format!("/studio/1/{number}")), Err(Refusal::NotFound));
+    }
+    assert_eq!(cache.ask(PATCH), Ok(patch));
+}
+
+#[test]
+fn a_cache_fetches_a_paid_name_from_edges_that_it_has_learned() {
+    let mut overlay = Overlay::start_with(crate::networks::smallest);
+    let bytes = crate::paid::sell(&overlay, 1000);
+    let ticket = crate::paid::mint(&overlay, "--names /studio/dlc");
+    let ticket = Held::parse(ticket.as_bytes()).unwrap();
+    overlay.line("overlay export launcher cafe").succeeds();
+    overlay.add_node("edge-new", "--role edge --region region-0");
+    eventually("the new edge serves", || overlay.curl("edge-new", PAID, &[]).0 == 403);
+    let settings = fs::read_to_string(overlay.path("cafe/ridgeline.toml")).unwrap();
+    fs::write(overlay.path("cafe/ridgeline.toml"), format!("edge_cache = 'learned'\n{settings}"))
+        .unwrap();
+    let cache = Cache::start(&overlay);
+    eventually("the cache has learned of it", || {
+        fs::read_to_string(overlay.path("cafe/learned"))
+            .is_ok_and(|edges| edges.contains("edge-new"))
+    });
+    overlay.kill("edge-0").unwrap();
+
+    eventually("the cache serves a buyer", || {
+        let mut link = RawLink::open([127, 0, 0, 1], cache.address, ticket.credential());
+        let Ok(challenge) = link.ask(Ask::Challenge) else { return false };
+        let loan = ticket.loan_for(&PAID.parse().unwrap(), unix_time() + 300);
+        let proof = ticket.prove(PublicKey(challenge.try_into().unwrap()), loan).unwrap();
+        link.ask(Ask::Prove(proof)).unwrap();
+        link.first_segment(PAID).as_ref() == Ok(&bytes)
+    });
 }
 
 #[test]

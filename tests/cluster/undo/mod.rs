@@ -2,6 +2,7 @@
 
 mod expiry;
 mod forgotten_secrets;
+mod freed;
 mod guesses;
 mod history;
 mod interruptions;

@@ -3,17 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ridgeline_proof::catalogue::withdrawals::ShortId;
 use ridgeline_proof::catalogue::{Entry, EntryProof};
 use ridgeline_proof::{
     BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, PublicAccount, Publisher,
     RowProof, Time, codec,
 };
 use ridgeline_ticket::Held;
+use ridgeline_wire::{Ask, WITHDRAWN_PER_PAGE};
 
 use crate::choice::{Claim, Stripe, Want};
-use crate::effort::Effort;
+use crate::effort::{Effort, Timing};
 use crate::inquiry::{Question, lease_clock};
 use crate::limits::RENEW_AFTER;
+use crate::link::EdgeLink;
 use crate::{Client, Error, File, Reader};
 
 /// What the registry says of a key.
@@ -71,6 +74,37 @@ pub async fn account(client: &Client, key: &GrantedKey) -> Result<(PublicAccount
         Ok((whole.check(key.publisher(), head)?.public(), head.root))
     });
     found.await
+}
+
+/// The names that one edge says it has lately seen withdrawn. `None` if it does not tell.
+pub async fn lately_withdrawn(client: &Client) -> Option<Vec<ShortId>> {
+    let effort = Effort::new(&client.0);
+    let mut names = Vec::new();
+    for page in 0..=u8::MAX {
+        let ask =
+            |link: Arc<EdgeLink>| async move { link.ask(Ask::Withdrawn { page }).part().await };
+        let (_, answer) = effort.race(Timing::ByLink, ask).await.ok()?;
+        let listed: Vec<ShortId> = codec::decode(&answer.ok()?).ok()?;
+        names.extend(&listed);
+        if listed.len() < WITHDRAWN_PER_PAGE {
+            break;
+        }
+    }
+    Some(names)
+}
+
+/// Whether an edge has lately proved that the name was published and then withdrawn.
+pub fn was_withdrawn(client: &Client, name: NameId) -> bool {
+    client.0.withdrawals.contains(&name)
+}
+
+/// Gives `client` the edges that `teacher` has learned.
+pub fn share_edges(teacher: &Client, client: &Client) {
+    if let Ok(table) = teacher.0.members.try_lock()
+        && table.head().rows > 0
+    {
+        client.0.use_edges(&table);
+    }
 }
 
 /// Has `client` fetch with a ticket that a player has lent.

@@ -34,6 +34,10 @@ impl Withdrawals {
         *latest = place.max(*latest);
     }
 
+    pub fn contains(&self, name: &NameId) -> bool {
+        self.0.lock().contains_key(name)
+    }
+
     /// Whether the name was withdrawn after its binding at `place`.
     pub fn overtake(&self, name: &NameId, (era, position): Place) -> bool {
         self.0.lock().get(name).is_some_and(|&(at_era, at)| at_era == era && at > position)

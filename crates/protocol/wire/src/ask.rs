@@ -1,6 +1,7 @@
 //! The questions of the data path, and the ways to refuse them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
@@ -16,6 +17,12 @@ pub const BINDING_PAGE_BYTES: usize = RECORD_BYTES_MAX;
 
 /// The rows in every page of the table of members but the last. The longest ones fit a record.
 pub const MEMBERS_PER_PAGE: usize = 16;
+
+/// The names in every page of [`Ask::Withdrawn`] but the last.
+pub const WITHDRAWN_PER_PAGE: usize = 2000;
+
+/// How long an edge lists a name there.
+pub const WITHDRAWN_LISTED_FOR: Duration = Duration::from_secs(30);
 
 /// The runs in a stripe: 16 MiB. Players of level 1 ask the same edges for all of one stripe of a
 /// file, and other edges for the next, so an edge fetches nothing past a stripe's end unasked.
@@ -221,6 +228,12 @@ pub enum Ask {
         /// The root of the table of publishers in the asker's bulletin.
         table: Hash,
     },
+    /// A `Vec<ShortId>` of the names that the edge has lately seen withdrawn. It proves nothing, and only
+    /// tells a cache which of its names to look up.
+    Withdrawn {
+        /// See [`WITHDRAWN_PER_PAGE`].
+        page: u8,
+    },
 }
 
 /// A ticket holder's answer to a challenge.
@@ -252,9 +265,10 @@ impl Ask {
     const PROVE: u8 = 12;
     const ACCOUNT: u8 = 13;
     const VOUCHED_RUN: u8 = 14;
+    const WITHDRAWN: u8 = 15;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 15;
+    pub(crate) const KINDS: u8 = 16;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 80;
@@ -341,6 +355,7 @@ impl Ask {
             Self::Account { key, table } | Self::PublicAccount { key, table } => {
                 put(Self::ACCOUNT, &[&[48], &key.0, &table.0])
             }
+            Self::Withdrawn { page } => put(Self::WITHDRAWN, &[&[1, *page]]),
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
             Self::Certified { nonce, may_be_local } => {
                 put(Self::CERTIFIED, &[&[33], &nonce.0, &[u8::from(*may_be_local)]]);
@@ -391,6 +406,9 @@ impl Ask {
             }
             [Self::ACCOUNT] if take(from)? == [48] => {
                 Self::Account { key: KeyId(take(from)?), table: Hash(take(from)?) }
+            }
+            [Self::WITHDRAWN] if take(from)? == [1] => {
+                Self::Withdrawn { page: u8::from_be_bytes(take(from)?) }
             }
             [Self::DOWNLOADED] if take(from)? == [32] => {
                 Self::Downloaded { release: NameId(take(from)?) }

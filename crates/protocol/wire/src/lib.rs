@@ -15,7 +15,7 @@ mod voucher;
 
 pub use ask::{
     Ask, BINDING_PAGE_BYTES, BindingTag, Loan, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
-    STRIPE_RUNS, Span, TicketProof,
+    STRIPE_RUNS, Span, TicketProof, WITHDRAWN_LISTED_FOR, WITHDRAWN_PER_PAGE,
 };
 pub use asker::{Answer, Priority, Waiter};
 pub use path::{

@@ -88,9 +88,9 @@ impl Cache {
         let leases = Leases::start(client.clone(), purges.clone());
         let source = Source {
             runtime: Handle::current(),
-            names: Arc::new(Names::new(client, leases.clone(), purges, metrics.clone())),
+            names: Arc::new(Names::new(client.clone(), leases.clone(), purges, metrics.clone())),
             leases,
-            loans: Arc::new(Loans::new(config)),
+            loans: Arc::new(Loans::new(config, client.clone())),
             waiting: Arc::new(Semaphore::new(WAITING_MAX)),
             metrics,
         };
@@ -99,6 +99,7 @@ impl Cache {
             source.leases.watch(key);
         }
         tokio::spawn(purging::carry_out(due_purges, relay.clone()));
+        tokio::spawn(source.clone().follow_withdrawals(client, relay.clone()));
         tokio::spawn(source.sweep(relay.clone()));
 
         let audience = Audience(settings.allow.clone());

@@ -14,7 +14,13 @@ pub const NAME_LEASE: Duration = LEASE;
 /// A name that is asked for is confirmed again after this long, so that no asker waits for that.
 pub const CONFIRM_AFTER: Duration = Duration::from_secs(4);
 
-/// How often the stored names that nobody asks for are confirmed, so that retired ones are erased.
+/// How often an edge is asked which names have been withdrawn.
+pub const WITHDRAWALS_EVERY: Duration = Duration::from_secs(5);
+
+/// The retired and revoked names whose refusal is remembered, each for [`CONFIRM_AFTER`].
+pub const ENDED_NAMES_MAX: usize = 65_536;
+
+/// How often the stored names that nobody asks for are confirmed, in case a retire was not heard of.
 pub const SWEEP_EVERY: Duration = Duration::from_secs(600);
 
 /// The first such sweep waits this long for the disk to be read.

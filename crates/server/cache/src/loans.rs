@@ -12,6 +12,8 @@ use crate::limits::{LOAN_RENEWAL_SECONDS, LOANS_MAX};
 /// A client for each folder, since a link to an edge shows one ticket.
 pub(crate) struct Loans {
     config: Config,
+    /// The cache's own client, which keeps up with the overlay's edges.
+    own: Client,
     by_folder: Mutex<HashMap<String, Borrower>>,
 }
 
@@ -22,8 +24,8 @@ struct Borrower {
 }
 
 impl Loans {
-    pub fn new(config: Config) -> Self {
-        Self { config, by_folder: Mutex::default() }
+    pub fn new(config: Config, own: Client) -> Self {
+        Self { config, own, by_folder: Mutex::default() }
     }
 
     /// Uses the ticket from now on, unless the one for its folder will do for a while yet.
@@ -54,6 +56,7 @@ impl Loans {
         let by_folder = self.by_folder.lock();
         let covering = by_folder.iter().filter(|(folder, _)| name.is_within(folder));
         let (folder, borrower) = covering.max_by_key(|(_, borrower)| borrower.expires)?;
+        mirror::share_edges(&self.own, &borrower.client);
         Some((folder.clone(), borrower.client.clone()))
     }
 

@@ -17,7 +17,10 @@ use tokio::sync::OnceCell;
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::leases::Leases;
-use crate::limits::{ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, NAMES_IN_ALL, NAMES_PER_ASKER};
+use crate::limits::{
+    ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, CONFIRM_AFTER, ENDED_NAMES_MAX, NAMES_IN_ALL,
+    NAMES_PER_ASKER,
+};
 use crate::metrics::Metrics;
 use crate::purging::Purge;
 use crate::ration::Ration;
@@ -52,6 +55,9 @@ pub(crate) struct Names {
     known: Cache<NameId, Arc<Known>, ByBytes>,
     /// The names that edges are being asked about, so that all who want one share the answer.
     open: Mutex<HashMap<NameId, Arc<OnceCell<Found>>>>,
+    /// Names that are proved to be retired or revoked, each with when that was asked. Honest launchers
+    /// want these, so they are not rationed.
+    ended: Cache<NameId, (Time, Refusal)>,
     askers: Cache<IpAddr, Ration>,
     all_askers: Ration,
     /// Rises whenever a name is found to be withdrawn.
@@ -90,6 +96,7 @@ impl Names {
             metrics,
             known: Cache::with_options(options, ByBytes, Default::default(), Default::default()),
             open: Mutex::default(),
+            ended: Cache::new(ENDED_NAMES_MAX),
             askers: Cache::new(ASKERS_MAX),
             all_askers: Ration::new(NAMES_IN_ALL),
             edition: AtomicU64::new(0),
@@ -119,6 +126,12 @@ impl Names {
         if self.known.contains_key(&name) {
             return self.confirm(name).await;
         }
+        if let Some((asked, why)) = self.ended.get(&name)
+            && Time::now() - asked < CONFIRM_AFTER
+        {
+            return Err(why);
+        }
+        let was_true = || self.ended.contains_key(&name);
         let new = || Ok::<_, Refusal>(Ration::new(NAMES_PER_ASKER));
         let ration = self.askers.get_or_insert_with(&asker, new)?;
         let lookup = async {
@@ -126,11 +139,15 @@ impl Names {
                 // It was found while this ask waited for its turn.
                 Some(known) => Ok(known),
                 None => {
-                    self.once(name, self.all_askers.spend_on(self.ask(name, Search::Quick))).await
+                    self.once(
+                        name,
+                        self.all_askers.spend_on(self.ask(name, Search::Quick), was_true),
+                    )
+                    .await
                 }
             }
         };
-        let found = ration.spend_on(lookup).await;
+        let found = ration.spend_on(lookup, was_true).await;
         if matches!(found, Err(Refusal::Busy)) {
             self.metrics.rationed.inc();
         }
@@ -158,6 +175,12 @@ impl Names {
         let asked = Time::now();
         let catalogue = self.catalogue(asked);
         let found = Box::pin(mirror::open(&self.client, name, search)).await.map_err(refusal_for);
+        if let Err(why) = found
+            && (why == Refusal::Revoked
+                || why == Refusal::NotFound && mirror::was_withdrawn(&self.client, name))
+        {
+            self.ended.insert(name, (asked, why));
+        }
         if search == Search::Thorough && matches!(found, Err(Refusal::NotFound | Refusal::Revoked))
         {
             self.known.remove(&name);

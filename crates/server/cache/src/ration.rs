@@ -31,15 +31,17 @@ impl Ration {
         self.usable.load(Relaxed) == 0
     }
 
-    /// Runs `lookup` in a place, or refuses as busy if none comes free in time.
+    /// Runs `lookup` in a place, or refuses as busy if none comes free in time. A name that is denied
+    /// is not false if it `was_true`.
     pub async fn spend_on<T>(
         &self,
         lookup: impl Future<Output = Result<T, Refusal>>,
+        was_true: impl FnOnce() -> bool,
     ) -> Result<T, Refusal> {
         let place = timeout(TURN_WAIT_MAX, self.free.clone().acquire_owned()).await;
         let place = place.or(Err(Refusal::Busy))?;
         let found = lookup.await;
-        if matches!(found, Err(Refusal::NotFound | Refusal::Revoked)) {
+        if matches!(found, Err(Refusal::NotFound | Refusal::Revoked)) && !was_true() {
             let usable = self.usable.clone();
             usable.fetch_sub(1, Relaxed);
             tokio::spawn(async move {
@@ -62,16 +64,16 @@ mod tests {
     async fn only_false_names_use_a_ration_up_and_only_for_a_while() {
         let ration = Ration::new(2);
         for _ in 0..100 {
-            assert_eq!(ration.spend_on(ready(Ok(()))).await, Ok(()));
+            assert_eq!(ration.spend_on(ready(Ok(())), || false).await, Ok(()));
         }
         let absent = Err::<(), _>(Refusal::NotFound);
         for _ in 0..2 {
-            assert_eq!(ration.spend_on(ready(absent)).await, absent);
+            assert_eq!(ration.spend_on(ready(absent), || false).await, absent);
         }
-        assert_eq!(ration.spend_on(ready(Ok(()))).await, Err(Refusal::Busy));
+        assert_eq!(ration.spend_on(ready(Ok(())), || false).await, Err(Refusal::Busy));
         assert!(ration.is_used_up());
         sleep(FALSE_NAME_COUNTS_FOR).await;
         assert!(!ration.is_used_up());
-        assert_eq!(ration.spend_on(ready(Ok(()))).await, Ok(()));
+        assert_eq!(ration.spend_on(ready(Ok(())), || false).await, Ok(()));
     }
 }

@@ -1,5 +1,6 @@
 //! What the relay sees of the overlay: a directory and an upstream, both on a launcher's client.
 
+use std::collections::HashSet;
 use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,18 +9,20 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ridgeline_client::{File, mirror};
+use ridgeline_client::{Client, File, mirror};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
 use ridgeline_relay::{Directory, Fate, Fetched, Listed, Lookup, Relay, Upstream};
 use ridgeline_ticket::Held;
-use ridgeline_wire::{Ask, Priority, Refusal};
+use ridgeline_wire::{Ask, Priority, Refusal, WITHDRAWN_LISTED_FOR};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::leases::Leases;
-use crate::limits::{CONFIRM_AFTER, FIRST_SWEEP_AFTER, NAME_LEASE, SWEEP_EVERY, SWEEP_PAUSE};
+use crate::limits::{
+    CONFIRM_AFTER, FIRST_SWEEP_AFTER, NAME_LEASE, SWEEP_EVERY, SWEEP_PAUSE, WITHDRAWALS_EVERY,
+};
 use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::names::{Known, Names, refusal_for};
@@ -74,6 +77,31 @@ impl Source {
                 }
             }
             sleep(SWEEP_EVERY).await;
+        }
+    }
+
+    /// Confirms at once the stored names that an edge calls withdrawn, for ever.
+    pub async fn follow_withdrawals(self, client: Client, relay: Arc<Relay>) {
+        let mut pause = WITHDRAWALS_EVERY;
+        loop {
+            sleep(pause).await;
+            let Some(listed) = mirror::lately_withdrawn(&client).await else {
+                // An edge of 0.4.0 counts each such ask as waste.
+                pause = (2 * pause).min(WITHDRAWN_LISTED_FOR - WITHDRAWALS_EVERY);
+                continue;
+            };
+            pause = WITHDRAWALS_EVERY;
+            if listed.is_empty() {
+                continue;
+            }
+            let listed: HashSet<_> = listed.into_iter().collect();
+            for name in relay.stored_names() {
+                let is_sure =
+                    || self.names.get(Time::now(), name).is_some_and(|(_, age)| age.is_zero());
+                if listed.contains(&name.into()) && !is_sure() {
+                    let _ = self.names.confirm(name).await;
+                }
+            }
         }
     }
 

@@ -265,7 +265,7 @@ pub const CHILD_REPORTS_PER_SECOND: u32 = 4;
 /// Counts of files that wait for their releases to be looked up.
 pub const COUNTED_FILES_MAX: usize = 1 << 18;
 
-/// The entries for known names that a process keeps after it has left its folder: about 150,000. Past
+/// The withdrawals of known names that a process keeps after it has left its folder: about 500,000. Past
 /// it, it follows the catalogue no further, and so sends no more content.
 pub const TAIL_BYTES_MAX: usize = 32 << 20;
 

@@ -55,7 +55,7 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -
         }
     }
     tracing::warn!(
-        "too many names have changed since the hand-over, so this process sends no more"
+        "too many names have been retired since the hand-over, so this process sends no more"
     );
     None
 }
@@ -89,7 +89,7 @@ fn length(page: &Page) -> usize {
 }
 
 /// Tells the observer of a page that has been checked. Gives the frontier after it, and the length of
-/// its entries for names that the catalogue has. The observer must keep those, and may drop others.
+/// its withdrawals of names that the catalogue has. The observer must keep those, and may drop others.
 fn apply(
     shared: &Shared,
     page: &Page,
@@ -102,7 +102,7 @@ fn apply(
     let mut known = 0;
     for (entry, encoded) in entries.iter().zip(&page.entries) {
         frontier.push(leaf(encoded), |_, _| {});
-        if entry.name().is_some_and(|name| shared.names.catalogue.may_contain(&name.id())) {
+        if entry.withdrawn().is_some_and(|name| shared.names.catalogue.may_contain(&name.id())) {
             known += encoded.len();
         }
     }

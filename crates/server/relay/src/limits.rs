@@ -123,8 +123,8 @@ pub const COPY_BYTES_MAX: usize = 64 << 10;
 /// Memory for decoded bindings: about 130,000 small files. When full, the coldest go.
 pub const BINDINGS_BYTES: u64 = 64 << 20;
 
-/// The memory for new names in a process that has handed over. Past it, the process finishes its
-/// responses, and calls itself busy for any name that it lacks.
+/// The memory for later entries in a process that has handed over. Past it, the process follows only
+/// withdrawals and the names that are in use, and calls itself busy for others that have changed.
 pub const LATER_NAMES_BYTES: u64 = 32 << 20;
 
 /// Memory for the proofs of bindings that players ask for. When full, the coldest go.

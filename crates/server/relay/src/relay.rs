@@ -75,7 +75,7 @@ impl Relay {
         registry: &mut Registry,
     ) -> io::Result<Arc<Self>> {
         let metrics = Metrics::register(registry.sub_registry_with_prefix("relay"));
-        let followed = Arc::new(Followed::new(follower.clone(), &metrics));
+        let followed = Arc::new(Followed::new(follower.clone(), parts.data_dir, &metrics));
         let relay = Self::new(followed.clone(), parts, metrics)?;
         let relay = Self { followed: Some(followed.clone()), ..relay }.run()?;
         for followed in std::iter::repeat_n(followed, LOOKUP_THREADS) {
@@ -330,6 +330,7 @@ impl Observer for Relay {
             Some(disk) => disk.review_names(),
             None => {}
         }
+        followed.note_appended(entries);
     }
 
     /// The disk cache is the next process's to erase.
@@ -337,6 +338,7 @@ impl Observer for Relay {
         let Some(followed) = &self.followed else { return };
         followed.names.note_later(followed.follower.catalogue(), first, entries);
         self.withdraw(followed, entries);
+        followed.freed.note(entries);
     }
 
     /// The entries that it fills with again may leave retires out, so nothing in memory can stay.

@@ -185,6 +185,7 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::Challenge
         | Ask::StrictChallenge
         | Ask::Prove(_)
+        | Ask::Withdrawn { .. }
         | Ask::Account { .. }
         | Ask::PublicAccount { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },

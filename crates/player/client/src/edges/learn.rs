@@ -60,24 +60,28 @@ impl Shared {
         }
     }
 
-    /// Uses and remembers the edges of a table that is new, unless the settings fix the edges.
-    pub(crate) async fn adopt_edges(&self, table: Table<Member>) {
-        let learned = LearnedEdges::new(self.config.anchor, &table);
-        {
-            let state = &mut *self.edges.state.lock();
-            if state.next_lesson.is_none() || state.members == Some(learned.members) {
-                return;
-            }
-            state.members = Some(learned.members);
-            state.roster.update(self.config.pinned(), &learned.edges);
-            state.choice.set_edges(&state.roster.candidates(&self.config));
-            if let Some(region) = state.unknown_region.take() {
-                state.hint(&region);
-                if state.unknown_region.is_some() {
-                    tracing::warn!("no edge is in the region {region}; the nearest are used");
-                }
+    /// Uses the edges of a table that is new, unless the settings fix the edges. Gives them if it does.
+    pub(crate) fn use_edges(&self, table: &Table<Member>) -> Option<LearnedEdges> {
+        let state = &mut *self.edges.state.lock();
+        if state.next_lesson.is_none() || state.members == Some(table.head().root) {
+            return None;
+        }
+        let learned = LearnedEdges::new(self.config.anchor, table);
+        state.members = Some(learned.members);
+        state.roster.update(self.config.pinned(), &learned.edges);
+        state.choice.set_edges(&state.roster.candidates(&self.config));
+        if let Some(region) = state.unknown_region.take() {
+            state.hint(&region);
+            if state.unknown_region.is_some() {
+                tracing::warn!("no edge is in the region {region}; the nearest are used");
             }
         }
+        Some(learned)
+    }
+
+    /// The same, and remembers them.
+    pub(crate) async fn adopt_edges(&self, table: Table<Member>) {
+        let Some(learned) = self.use_edges(&table) else { return };
         let Some(path) = self.config.edge_cache.clone() else { return };
         let save = move || {
             let rows = state_file::encode(FORMAT, &table.changes_since(0));

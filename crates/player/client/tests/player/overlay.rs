@@ -162,6 +162,7 @@ impl Overlay {
             | Ask::Challenge
             | Ask::StrictChallenge
             | Ask::Prove(_)
+            | Ask::Withdrawn { .. }
             | Ask::Account { .. }
             | Ask::PublicAccount { .. } => Vec::new(),
             Ask::Gap { .. }

@@ -87,7 +87,6 @@ async fn tables_that_take_longer_than_a_round_may_still_lead_to_a_lease() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a hand-over stops following")]
 async fn a_process_that_has_handed_over_follows_any_number_of_new_signatures() {
     let registry = Registry::new();
     let cores = two_cores(&registry).await;
@@ -100,6 +99,6 @@ async fn a_process_that_has_handed_over_follows_any_number_of_new_signatures() {
     edge.leave_folder();
     assert!(signs_all().await);
     for round in 2..25 {
-        assert!(signs_all().await, "known issue: a hand-over stops following in round {round}");
+        assert!(signs_all().await, "it stops following in round {round}");
     }
 }

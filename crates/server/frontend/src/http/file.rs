@@ -43,6 +43,11 @@ pub(crate) async fn respond<B>(
     {
         return answer;
     }
+    if resuming::is_blind_resume(request, content_type)
+        && connection.directory().was_freed(file.name_id())
+    {
+        return Err(StatusCode::PRECONDITION_REQUIRED);
+    }
     let unchanged = headers.get(header::IF_RANGE).is_none_or(|validator| *validator == *etag);
     let asked_ranges = text(headers, header::RANGE).filter(|_| is_get && unchanged);
     let ranges = asked_ranges.and_then(|list| range::select(list, file.length));

@@ -2,6 +2,7 @@
 //!
 //! A resume through a channel that names no version may go on from another release, so it is refused.
 //! wget resumes by itself after a failure, so it is first sent to the release's own name.
+//! The same resume of a name that was freed may go on from the content that it had before.
 
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
@@ -20,23 +21,10 @@ pub(super) fn divert<B>(
     file: &Name,
     content_type: &str,
 ) -> Option<Result<Response, StatusCode>> {
-    let headers = request.headers();
-    let agent = text(headers, header::USER_AGENT).unwrap_or_default();
-    // GNU's and BusyBox's append even from a whole file, so `If-Range` would not help them.
-    let is_wget = agent.starts_with("Wget/1.") || agent == "Wget";
-    let names_version = text(headers, header::IF_MATCH).is_some_and(|tags| tags != "*")
-        || (headers.contains_key(header::IF_RANGE) && !is_wget);
-    if names_version || request.method() != Method::GET {
-        return None;
-    }
-    let range = text(headers, header::RANGE).map(str::to_ascii_lowercase);
-    let later_range = range.as_ref().filter(|range| !range.starts_with("bytes=0-"));
-    let is_played =
-        matches!(text(headers, HeaderName::from_static("sec-fetch-dest")), Some("video" | "audio"));
-    if !is_played && later_range.is_some_and(|range| is_resume(range, agent, content_type)) {
+    if is_blind_resume(request, content_type) {
         return Some(Err(StatusCode::PRECONDITION_REQUIRED));
     }
-    if !is_wget {
+    if !is_wget(request) || !is_unconditional_get(request) {
         return None;
     }
     let mut location = utf8_percent_encode(file.as_str(), ESCAPED).to_string();
@@ -50,6 +38,34 @@ pub(super) fn divert<B>(
         response.headers_mut().insert(header::LOCATION, location);
         response
     }))
+}
+
+/// Whether the request goes on from bytes whose version it does not name.
+pub(super) fn is_blind_resume<B>(request: &Request<B>, content_type: &str) -> bool {
+    let headers = request.headers();
+    let Some(range) = text(headers, header::RANGE).map(str::to_ascii_lowercase) else {
+        return false;
+    };
+    let agent = text(headers, header::USER_AGENT).unwrap_or_default();
+    let is_played =
+        matches!(text(headers, HeaderName::from_static("sec-fetch-dest")), Some("video" | "audio"));
+    is_unconditional_get(request)
+        && !is_played
+        && !range.starts_with("bytes=0-")
+        && is_resume(&range, agent, content_type)
+}
+
+fn is_wget<B>(request: &Request<B>) -> bool {
+    text(request.headers(), header::USER_AGENT)
+        .is_some_and(|agent| agent.starts_with("Wget/1.") || agent == "Wget")
+}
+
+fn is_unconditional_get<B>(request: &Request<B>) -> bool {
+    let headers = request.headers();
+    // GNU's and BusyBox's wget append even from a whole file, so `If-Range` would not help them.
+    let names_version = text(headers, header::IF_MATCH).is_some_and(|tags| tags != "*")
+        || (headers.contains_key(header::IF_RANGE) && !is_wget(request));
+    request.method() == Method::GET && !names_version
 }
 
 /// Whether a range past the start is to be appended to a file, and is not a seek or a read of its own.

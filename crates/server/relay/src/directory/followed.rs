@@ -1,6 +1,7 @@
 //! The directory of a real node: its follower, and the catalogue's entries that are in use.
 
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
@@ -10,6 +11,7 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope, Signers};
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{
     BoundFile, GrantedKey, Hash, KeyId, Label, Name, NameId, Paywall, Publisher, Role, Row,
     RowProof, Table, Tables, Time, codec, lab,
@@ -18,9 +20,11 @@ use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
 use tokio::sync::oneshot;
 
+use super::freed::Freed;
 use super::lookups::Lookups;
 use super::names::{Lack, Latest, Names, Reach};
 use super::progress::Progress;
+use super::withdrawn::Withdrawn;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
 
@@ -28,18 +32,22 @@ pub(crate) struct Followed {
     pub follower: Follower,
     pub names: Names,
     pub lookups: Lookups<Self>,
+    pub freed: Freed,
+    withdrawn: Mutex<Withdrawn>,
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
 }
 
 impl Followed {
-    pub fn new(follower: Follower, metrics: &Metrics) -> Self {
+    pub fn new(follower: Follower, data_dir: &Path, metrics: &Metrics) -> Self {
         Self {
             is_edge: follower.identity().member().is_some_and(|me| me.role == Role::Edge),
             follower,
             names: Names::new(metrics.lookups.clone()),
             lookups: Lookups::default(),
+            freed: Freed::load(data_dir),
+            withdrawn: Mutex::default(),
             edition: 0.into(),
             progress: Mutex::default(),
         }
@@ -60,6 +68,16 @@ impl Followed {
     /// Has all that is being served looked up again. Call it once `names` has the news.
     pub fn note_withdrawals(&self) {
         self.edition.fetch_add(1, AcqRel);
+    }
+
+    /// Keeps what players and caches need to know of new entries. It may wait for the disk.
+    pub fn note_appended(&self, entries: &[Entry]) {
+        if self.is_edge {
+            self.withdrawn.lock().note(Time::now(), entries);
+            if self.freed.note(entries) {
+                self.freed.save();
+            }
+        }
     }
 
     /// Whether any name may have been retired too long ago. Nodes above an edge may go on, since
@@ -270,6 +288,10 @@ impl Directory for Followed {
         Ok(self.edition.load(Acquire) + self.follower.withdrawals_foreseen())
     }
 
+    fn was_freed(&self, name: NameId) -> bool {
+        self.freed.contains(name)
+    }
+
     fn will_withdraw(&self, name: NameId) -> bool {
         self.follower.will_withdraw(name)
     }
@@ -339,6 +361,10 @@ impl Directory for Followed {
                     None => codec::encode(&proof).into(),
                 };
                 self.account(key, table).map(encode).into()
+            }
+            Ask::Withdrawn { page } => {
+                let names = self.withdrawn.lock().page(now, page);
+                Ok(codec::encode(&names).into()).into()
             }
             Ask::Members { table, page } => {
                 let view =

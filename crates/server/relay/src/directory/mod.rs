@@ -1,9 +1,12 @@
 //! What a relay knows from the registry: names, keys, channels and members.
 
 mod followed;
+mod freed;
+mod later;
 mod lookups;
 mod names;
 mod progress;
+mod withdrawn;
 
 use std::net::IpAddr;
 use std::ops::Range;
@@ -78,6 +81,11 @@ pub trait Directory: Send + Sync + 'static {
     /// The same, if `name` needs a ticket. A cache can tell that, but its rules list no folders.
     fn paywall_over(&self, name: &Name) -> Option<Arc<Paywall>> {
         self.paywall(&name.publisher()).filter(|rules| rules.covers(name))
+    }
+
+    /// Whether the name is known to have had other content.
+    fn was_freed(&self, _name: NameId) -> bool {
+        false
     }
 
     /// Whether this relay needs a player's ticket in order to fetch paid names, as a cache does.

@@ -1,9 +1,6 @@
 //! The catalogue's entries and proofs that are in use, kept in memory.
 
-use std::collections::HashMap;
 use std::io;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,7 +15,8 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{BoundFile, NameId, codec};
 use ridgeline_wire::Refusal;
 
-use crate::limits::{BINDINGS_BYTES, LATER_NAMES_BYTES, PROOFS_BYTES};
+use super::later::{Later, Need};
+use crate::limits::{BINDINGS_BYTES, PROOFS_BYTES};
 
 /// A name's latest entry.
 #[derive(Clone)]
@@ -33,21 +31,6 @@ impl Latest {
         let Entry::Bind(binding) = entry else { return Ok(Self { position, file: None }) };
         let file = BoundFile::new(binding).or(Err(Refusal::Unavailable))?;
         Ok(Self { position, file: Some(Arc::new(file)) })
-    }
-}
-
-/// The entries that came after the catalogue was left to the node's next process.
-struct Later {
-    from: u64,
-    latest: RwLock<HashMap<NameId, Result<Latest, Refusal>>>,
-    /// The memory taken by names that the catalogue lacks.
-    new_bytes: AtomicU64,
-}
-
-impl Later {
-    /// Whether it may have left out new names.
-    fn is_full(&self) -> bool {
-        self.new_bytes.load(SeqCst) >= LATER_NAMES_BYTES
     }
 }
 
@@ -98,7 +81,8 @@ type ProofId = (u64, u64);
 pub struct Names {
     latest: Cache<NameId, Latest, Footprint, RandomState>,
     proofs: Cache<ProofId, Bytes, Footprint, RandomState>,
-    later: OnceLock<Later>,
+    /// With the position of its first entry.
+    later: OnceLock<(u64, RwLock<Later>)>,
     lookups: Counter,
 }
 
@@ -119,14 +103,17 @@ impl Names {
         name: &NameId,
         reach: Reach,
     ) -> Result<Latest, Lack> {
-        if let Some(later) = self.later.get().and_then(|it| it.latest.read().get(name).cloned()) {
+        if let Some(later) = self.later.get().and_then(|(_, later)| later.read().get(name)) {
             return Ok(later?);
         }
+        let is_unsure = || self.later.get().is_some_and(|(_, later)| later.read().may_lack(name));
         if !catalogue.may_contain(name) {
-            let is_unsure = self.later.get().is_some_and(Later::is_full);
-            return Err(if is_unsure { Refusal::Busy } else { Refusal::NotFound }.into());
+            return Err(if is_unsure() { Refusal::Busy } else { Refusal::NotFound }.into());
         }
         remembered(&self.latest, name, reach, |wait| {
+            if is_unsure() {
+                return Err(Refusal::Busy.into());
+            }
             self.lookups.inc();
             let (position, entry) = catalogue.latest(name, wait)?.ok_or(Refusal::NotFound)?;
             Ok(Latest::of(position, entry)?)
@@ -151,31 +138,30 @@ impl Names {
         })
     }
 
-    /// Keeps entries from `first` on, which the catalogue will never have. Those of a name that may be
-    /// in use are always kept, and those of new names while there is room.
+    /// Takes entries from `first` on, which the catalogue will never have.
     pub fn note_later(&self, catalogue: &CatalogueCopy, first: u64, entries: &[Entry]) {
-        let empty = || Later { from: first, latest: RwLock::default(), new_bytes: 0.into() };
-        let later = self.later.get_or_init(empty);
-        let named = (first..).zip(entries).filter_map(|(position, entry)| {
-            Some((entry.name()?.id(), Latest::of(position, entry.clone())))
-        });
-        let named = Vec::from_iter(named);
-        let mut kept = later.latest.write();
-        for (name, latest) in named {
-            if !kept.contains_key(&name) && !catalogue.may_contain(&name) {
-                if later.is_full() {
-                    continue;
-                }
-                let bytes = latest.as_ref().map_or(0, |latest| Footprint.weight(&name, latest));
-                later.new_bytes.fetch_add(bytes, SeqCst);
+        let (_, later) = self.later.get_or_init(|| (first, RwLock::default()));
+        for (position, entry) in (first..).zip(entries) {
+            let Some(name) = entry.name().map(|name| name.id()) else { continue };
+            let may_end_response = entry.withdrawn().is_some() && catalogue.may_contain(&name);
+            let need = if may_end_response || self.latest.contains_key(&name) {
+                Need::Essential
+            } else {
+                Need::Optional
+            };
+            let latest = Latest::of(position, entry.clone());
+            let bytes = latest.as_ref().map_or(0, |latest| Footprint.weight(&name, latest));
+            let is_kept = later.write().note(name, latest, bytes, need);
+            if !is_kept {
+                // It may just be being read.
+                self.forget(&name);
             }
-            kept.insert(name, latest);
         }
     }
 
     /// Whether the first `size` entries include such a one.
     pub fn is_beyond_catalogue(&self, size: u64) -> bool {
-        self.later.get().is_some_and(|later| size > later.from)
+        self.later.get().is_some_and(|(first, _)| size > *first)
     }
 
     pub fn forget(&self, name: &NameId) {

@@ -1,0 +1,54 @@
+//! The names that have been freed for other content. The catalogue shows only a name's latest entry, and
+//! drops the others when it is compacted, so an edge keeps these in a file.
+
+use std::collections::HashSet;
+use std::path::{Path, PathBuf};
+
+use parking_lot::RwLock;
+use ridgeline_durable::state_file;
+use ridgeline_proof::NameId;
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::withdrawals::ShortId;
+
+const FILE: &str = "freed";
+const FORMAT: u8 = 1;
+
+/// Only the root key can add to it.
+pub struct Freed {
+    path: PathBuf,
+    names: RwLock<HashSet<ShortId>>,
+}
+
+impl Freed {
+    pub fn load(data_dir: &Path) -> Self {
+        let path = data_dir.join(FILE);
+        let names = state_file::read(&path, FORMAT).unwrap_or_else(|error| {
+            tracing::warn!("resumes of names that were freed will not be refused: {error}");
+            None
+        });
+        Self { path, names: RwLock::new(names.unwrap_or_default()) }
+    }
+
+    pub fn contains(&self, name: NameId) -> bool {
+        self.names.read().contains(&name.into())
+    }
+
+    /// Says whether `entries` free any further name.
+    pub fn note(&self, entries: &[Entry]) -> bool {
+        let mut has_news = false;
+        for entry in entries {
+            if let Entry::Free(name) = entry {
+                has_news |= self.names.write().insert(name.id().into());
+            }
+        }
+        has_news
+    }
+
+    /// It waits for the disk.
+    pub fn save(&self) {
+        let names = self.names.read().clone();
+        if let Err(error) = state_file::write(&self.path, FORMAT, &names) {
+            tracing::warn!("cannot write {}: {error}", self.path.display());
+        }
+    }
+}

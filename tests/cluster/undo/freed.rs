@@ -1,0 +1,65 @@
+//! Plain HTTP clients that resume a name which has been freed for other content.
+
+use std::fs;
+
+use crate::common::{Overlay, eventually};
+
+const FREED: &str = "/studio/patch";
+const KEPT: &str = "/studio/other";
+
+fn free_and_publish_again() -> Overlay {
+    let overlay = Overlay::start_with(|plan| {
+        plan.registries = 1;
+        plan.origins = 1;
+        plan.cores = 1;
+        plan.edges = 1;
+    });
+    overlay.publish(FREED, b"the thief's");
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line(&format!("retire {FREED} --now --free")).succeeds();
+    for name in [FREED, KEPT] {
+        overlay.publish(name, b"the owner's");
+    }
+    overlay
+}
+
+/// The status of a request for the rest of `name`, once the edge serves that.
+fn resume(overlay: &Overlay, name: &str, header: &str) -> u16 {
+    let mut status = 0;
+    eventually("the edge serves it", || {
+        status = overlay.curl("edge-0", name, &["-H", "Range: bytes=4-", "-H", header]).0;
+        matches!(status, 206 | 428)
+    });
+    status
+}
+
+#[test]
+fn a_freed_name_is_resumed_only_by_a_client_that_names_its_version() {
+    let mut overlay = free_and_publish_again();
+    let version = format!("If-Range: \"{}\"", ridgeline_proof::Hash::of(b"the owner's"));
+    assert_eq!(resume(&overlay, FREED, ""), 428);
+    assert_eq!(resume(&overlay, FREED, &version), 206);
+    assert_eq!(resume(&overlay, KEPT, ""), 206);
+    overlay.revive("edge-0");
+    assert_eq!(resume(&overlay, FREED, ""), 428);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a compaction hides that a name was freed")]
+fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
+    let mut overlay = free_and_publish_again();
+    fs::create_dir(overlay.path("many")).unwrap();
+    for number in 0..700 {
+        fs::write(overlay.path(&format!("many/{number}")), "x").unwrap();
+    }
+    overlay.line("publish many /studio/many").succeeds();
+    overlay.line("retire /studio/many --now").succeeds();
+    eventually("the core compacts", || {
+        overlay.metrics("core-0").unwrap().sum("follower_compactions") > 0.0
+    });
+    overlay.wipe("edge-0");
+    overlay.revive("edge-0");
+    let status = resume(&overlay, FREED, "");
+    assert_eq!(status, 428, "known issue: a compaction hides that a name was freed");
+}
