@@ -10,5 +10,6 @@ Withdrawals cannot share that table: a response goes on while its name's fate is
 **Cost.** A request that was accepted but not yet looked up can get 503. So can a long response stall, if its binding has left the cache by then.
 
 **Tests.** `a_process_that_has_handed_over_follows_any_number_of_new_signatures`, `once_it_is_full_it_follows_what_is_in_use_and_marks_the_rest_as_changed`.
+`a_process_that_has_handed_over_follows_any_number_of_retires` is expected to fail.
 
 Found by: a review.

@@ -557,4 +557,24 @@ mod tests {
         choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
         assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a second dead connection is replaced late")]
+    fn each_of_two_new_addresses_in_a_minute_costs_half_a_second() {
+        let mut choice = Choice::new(0, Capacity::default());
+        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
+        let link = Traffic {
+            handshake: Some(Duration::ZERO),
+            is_greeted: true,
+            connected_at: Some(Time::ZERO),
+            silent: Duration::from_millis(500),
+            ..Traffic::default()
+        };
+        let mut is_replaced_at = |second| {
+            let now = Time::ZERO + Duration::from_secs(second);
+            choice.relieve(now, Want::Record(None), &[(0, link)]).is_some()
+        };
+        assert!(is_replaced_at(10) && is_replaced_at(100));
+        assert!(is_replaced_at(130), "known issue: a second dead connection is replaced late");
+    }
 }

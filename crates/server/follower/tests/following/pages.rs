@@ -102,3 +102,20 @@ async fn a_process_that_has_handed_over_follows_any_number_of_new_signatures() {
         assert!(signs_all().await, "it stops following in round {round}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: a hand-over stops following")]
+async fn a_process_that_has_handed_over_follows_any_number_of_retires() {
+    const NAMES: u64 = 40_000;
+    let folder = format!("/fern{}", format!("/{:0190}", 0).repeat(5));
+    let registry = Registry::new();
+    let cores = two_cores(&registry).await;
+    let edge = Child::edge(&cores);
+    let size = registry.publish_under(&folder, 0..NAMES);
+    assert!(within(120, || edge.applied() == size).await);
+    edge.leave_folder();
+    registry.retire_under(&folder, 0..NAMES);
+    assert!(within(120, || edge.applied() >= size + 30_000).await);
+    let has_followed = within(10, || edge.applied() == size + NAMES).await;
+    assert!(has_followed, "known issue: a hand-over stops following");
+}

@@ -102,9 +102,13 @@ impl Registry {
 
     /// Binds the names with these numbers, at about 200 bytes each. Gives the catalogue's size.
     pub fn publish(&self, numbers: Range<u64>) -> u64 {
+        self.publish_under("/fern", numbers)
+    }
+
+    pub fn publish_under(&self, folder: &str, numbers: Range<u64>) -> u64 {
         let model = key().sign_file("/fern/model", b"bytes").file;
         let bind =
-            |n| Entry::Bind(Binding { name: name(&format!("/fern/{n}")), ..(*model).clone() });
+            |n| Entry::Bind(Binding { name: name(&format!("{folder}/{n}")), ..(*model).clone() });
         let entries = Vec::from_iter(numbers.map(|number| codec::encode(&bind(number)).into()));
         let state = self.change();
         state.catalogue.append(&entries).unwrap();
@@ -113,7 +117,11 @@ impl Registry {
 
     /// Retires the names with these numbers.
     pub fn retire(&self, numbers: Range<u64>) {
-        let retire = |n| codec::encode(&Entry::Retire(name(&format!("/fern/{n}")))).into();
+        self.retire_under("/fern", numbers);
+    }
+
+    pub fn retire_under(&self, folder: &str, numbers: Range<u64>) {
+        let retire = |n| codec::encode(&Entry::Retire(name(&format!("{folder}/{n}")))).into();
         self.change().catalogue.append(&Vec::from_iter(numbers.map(retire))).unwrap();
     }
 
