@@ -21,6 +21,7 @@ It is a file of its own, since a launcher of 0.4.0 that comes back with a rollba
 **What that broke.** A player cannot tell a thief's release from an honest one that was retired before its key was revoked, so unchanged files of that
 got today's defaults too. Now a release's list of ancestors ends with the digests of the earlier ones that the studio vouches for. Launchers of 0.4.0 pass over those bytes.
 Trusting every ancestor was not taken: a nightly build follows a thief's release before anyone knows. So the signing record must have the base.
+It must have the base's list too: a tester had a thief add one to the studio's release, by `channel set --delta`.
 
 **Cost.** Up to 8 KiB more for an update of a game with such files. A release that the next one's machine has no record of still counts as a thief's, since nothing
 tells them apart (`a_change_of_keys_leaves_what_an_unrecorded_release_has_shipped_once`). A `once` file of a thief's stays if it has been changed since: it may be a save.

@@ -12,7 +12,7 @@ expiry of an earlier key that reaches no further.
 
 | Showed | Cause | Fix |
 |---|---|---|
-| A later key took over an expiry, and then shortened it | The handover made it the only owner | The registry remembers the earlier keys, and counts them as owners until they are revoked |
+| A later key took over an expiry, and then shortened it | The handover made it the only owner | The registry remembers the earlier keys, and counts them as owners until they are revoked. Only `key resign` hands one over |
 | `--all` exited 0 with a wider key's names left | Any other key for the folder, even a revoked one, was taken for the one to replace | Only a valid earlier one is. With no key named, any name that is left in the folder fails the run |
 | `--all` beside the old, wider key signed with that key | A key for one folder is tried last | The run is refused, and names the later key |
 | A paused expiry was passed over in silence | Taking it over would start it | It is listed. It retires nothing before or after the revocation, until it is set again |

@@ -11,7 +11,7 @@ The same loss came when the successor was marked `once`, and so left the install
 
 **Test.** `a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it`.
 
-**Cost.** That download, which a dry run does not count. It needs its room twice for a moment.
+**Cost.** That download, which a dry run does not count. It needs its room twice for a moment. At first a lack of that room failed the update. Now it is a warning.
 
 **What is left.** The file is still lost if that release is retired, or needs another secret or ticket
 (`a_replaced_file_outlasts_the_loss_of_its_successor_and_of_that_ones_release`). Its bytes are then nowhere in reach. Only

@@ -11,6 +11,7 @@ A revoked key makes way for any that reaches as far, also for the move of `publi
 
 **What failed:** at first any newer key in the folder was taken up. On the operator's folder that was often another machine's, whose revocation
 then took the gateway's names offline and stopped it. A narrower key was never seen, since the folder lists it last.
+Next, a rerun acknowledged a name that a killed run had left under the replaced key, so it now takes that over.
 Having the registry refuse a replaced key's commits was not built: any later key could then stop another's publishing.
 
 **Tests:** `tests/cluster/publishing/loose/new_keys.rs`, and `a_publisher_leaves_its_key_only_for_one_that_is_meant_for_it`.

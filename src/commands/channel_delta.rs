@@ -234,9 +234,7 @@ async fn add_ancestors(
         let earlier = base.ancestors().await?.into_iter().take_while(|it| it != release);
         let names = Vec::from_iter(std::iter::once(base.name().clone()).chain(earlier));
         let mut marks = super::lineage::marks_after(base, manifest).await?;
-        if !marks.is_empty() && !super::lineage::is_own(base, publisher).await {
-            marks.clear();
-        }
+        marks.truncate(super::lineage::count_own(&marks, base, publisher).await?);
         let bytes = ancestors::encode_with_marks(&names, &marks);
         publisher.publish(vec![Item::bytes(list, bytes)]).await?;
     }

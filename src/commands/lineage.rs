@@ -6,8 +6,9 @@
 use anyhow::Result;
 use ridgeline_install::Release;
 use ridgeline_publisher::{Grounds, Publisher};
-use ridgeline_release::Manifest;
+use ridgeline_registry_client::NameState;
 use ridgeline_release::ancestors::{Mark, mark};
+use ridgeline_release::{Manifest, ancestors_name};
 
 use super::update;
 
@@ -21,8 +22,19 @@ pub async fn marks_after(base: &Release, manifest: &Manifest) -> Result<Vec<Mark
     Ok([vec![mark(base.binding().digest)], earlier].concat())
 }
 
-/// Whether this machine published `base`. A valid key shows nothing, since it may be stolen.
-pub async fn is_own(base: &Release, publisher: &Publisher) -> bool {
-    let record = publisher.vouched().await;
-    record.is_ok_and(|record| record.grounds(base.binding()) == Some(Grounds::Own))
+/// How many of the `marks` [after](marks_after) `base` this machine can vouch for. A valid key shows nothing,
+/// since it may be stolen, and a thief can give one of the studio's releases a list.
+pub async fn count_own(marks: &[Mark], base: &Release, publisher: &Publisher) -> Result<usize> {
+    if marks.is_empty() {
+        return Ok(0);
+    }
+    let Ok(record) = publisher.vouched().await else { return Ok(0) };
+    let is_own = |binding| record.grounds(binding) == Some(Grounds::Own);
+    let list = publisher.registry().look_up(&[ancestors_name(base.name())?]).await;
+    let list = list.map_err(crate::registry::failed)?;
+    Ok(match &list[..] {
+        _ if !is_own(base.binding()) => 0,
+        [NameState::Bound(list)] if is_own(list) => marks.len(),
+        _ => 1,
+    })
 }

@@ -68,6 +68,11 @@ pub async fn check_submitted(
                 tracing::warn!(
                     "a relay cannot check {folder}; submit this as an origin or a replica too"
                 );
+            } else if let Some(free) = free_channel(folder, paywall, &tables)
+                && tables.channels.rows().all(|row| row.channel.as_str() != folder)
+            {
+                // Each account repeats the older folders, and a studio may have put this channel in one.
+                tracing::warn!("{free}");
             } else {
                 check(folder, paywall, &tables, registry).await.context(context)?;
             }

@@ -306,17 +306,23 @@ impl Job<'_> {
         manifest: &Manifest,
         names: &[Name],
     ) -> Result<Vec<Mark>> {
-        let marks = lineage::marks_after(base, manifest).await.unwrap_or_default();
+        let mut marks = lineage::marks_after(base, manifest).await.unwrap_or_default();
         if marks.is_empty() {
             return Ok(marks);
         }
-        let plain = Hash::of(&ancestors::encode(names));
-        let has_marks = match &self.states(&[ancestors_name(self.name)?]).await?[..] {
-            [NameState::Bound(old) | NameState::Retired(old)] if old.digest == plain => false,
-            [NameState::Bound(_)] if self.making == Making::Everything => true,
-            _ => lineage::is_own(base, self.publisher).await,
-        };
-        Ok(if has_marks { marks } else { Vec::new() })
+        let own = lineage::count_own(&marks, base, self.publisher).await?;
+        let mut published = None;
+        if let [NameState::Bound(old) | NameState::Retired(old)] =
+            &self.states(&[ancestors_name(self.name)?]).await?[..]
+        {
+            let digest =
+                |count: usize| Hash::of(&ancestors::encode_with_marks(names, &marks[..count]));
+            published = [0, 1, marks.len()].into_iter().find(|count| digest(*count) == old.digest);
+        }
+        let published =
+            published.filter(|count| *count <= own || self.making == Making::Everything);
+        marks.truncate(published.unwrap_or(own));
+        Ok(marks)
     }
 
     /// Refuses a release that has lost the parts of the one before it.

@@ -36,7 +36,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let (mut text, mut total) = (String::new(), Resigned::default());
         for publisher in connect(context.config()?, args.publisher).await? {
-            check_replaces(context.config()?, &publisher, scope, &args.trust).await?;
+            let doubt = check_replaces(context.config()?, &publisher, scope, &args.trust).await?;
             let Resigned {
                 names,
                 unvouched,
@@ -47,6 +47,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 expiries,
                 paused_expiries,
             } = publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
+            if let Some(doubt) = doubt.filter(|_| names == 0) {
+                bail!(doubt);
+            }
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
             text += &excerpt("That key has also taken over the expiries of:", &expiries);
@@ -107,12 +110,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 }
 
 /// A rotation that signs with the very key that is about to be revoked would find nothing to do.
+/// If that is only likely, it gives what to say should the run sign nothing.
 async fn check_replaces(
     config: &Config,
     publisher: &Publisher,
     scope: Scope,
     trusted: &[KeyId],
-) -> Result<()> {
+) -> Result<Option<String>> {
     let (tables, ours) =
         (publisher.registry().tables().await.map_err(registry::failed)?, publisher.key());
     let mut named = trusted.to_vec();
@@ -136,16 +140,19 @@ async fn check_replaces(
         || (scope == Scope::OtherKeys && trusted.is_empty() && !named.iter().any(is_earlier));
     let is_later = |id| !tables.is_revoked(id) && tables.outranks(id, ours);
     let here = config.publisher_keys(publisher.label())?;
+    let mut doubt = None;
     if may_be_the_one_to_go
         && let Some(later) = here.iter().find(|key| key.is_limited() && is_later(key.id()))
     {
-        bail!(
+        let why = format!(
             "this would sign with key {ours}, and so cannot replace it, since the later key {} is \
              only for one folder. To sign with that, put it in RIDGELINE_KEY. Otherwise run `key add \
              {}` first, or name the key to replace with --from",
             later.id(),
             publisher.label(),
         );
+        ensure!(!named.contains(&ours), why);
+        doubt = Some(why);
     }
     for id in named {
         let owner = grant(id).ok_or_else(|| registry::failed(Refusal::UnknownKey(id)))?.publisher;
@@ -156,7 +163,7 @@ async fn check_replaces(
             );
         }
     }
-    Ok(())
+    Ok(doubt)
 }
 
 async fn connect(config: &Config, only: Option<Label>) -> Result<Vec<Publisher>> {

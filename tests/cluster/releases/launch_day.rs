@@ -73,6 +73,21 @@ fn a_secret_preload_brings_a_part_that_joins_the_base_game() {
     assert!(launch(&overlay, " --secret secret") < 50_000, "a part is left for the launch");
 }
 
+#[test]
+fn a_secret_preload_brings_a_part_that_is_patched_as_it_joins_the_base_game() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    publish(&overlay, 1, HD, "--channel /studio/stable");
+    overlay.update();
+    let mut pack = noise(10, MIB);
+    pack.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1);
+    make(&overlay.path("2"), &[("game", file("2")), ("hd/pack", Thing::File(pack))]);
+    let options = "--delta-from /studio/1 --secret secret --allow-kind-change";
+    overlay.line(&format!("publish 2 /studio/2 --channel /studio/next {options}")).succeeds();
+    overlay.line(PRELOAD).succeeds();
+    assert!(launch(&overlay, " --secret secret") < 50_000);
+}
+
 /// The sale covers all but the manifest, as if it had begun once that was read.
 #[test]
 fn a_secret_preload_that_lacks_a_ticket_says_so() {

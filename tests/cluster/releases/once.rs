@@ -399,3 +399,36 @@ fn settings_from_0_4_outlast_two_steps_back_from_a_retired_release() {
     let stays = stays_in_a_rollback_after(&["1", "2", "3"]);
     assert!(stays, "known issue: nothing shows that it is a rollback");
 }
+
+#[test]
+fn a_list_that_a_thief_gave_the_studios_release_vouches_for_nothing() {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    let as_thief =
+        |words: &str| overlay.line(&format!("{words} --config thief/ridgeline.toml")).succeeds();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    make(&overlay.path("evil"), &[("game", file("evil")), ("hook", file("evil"))]);
+    fs::write(overlay.path("parts.toml"), "once = ['hook']").unwrap();
+    as_thief("publish evil /studio/evil --channel /studio/stable --parts parts.toml");
+    overlay.update();
+    as_thief("channel set /studio/stable /studio/1 --delta");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_rollback_updates_a_file_that_a_launcher_of_0_4_has_written_anew() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    let notes = fs::read(overlay.path("game/.ridgeline/once")).unwrap();
+    fs::remove_file(overlay.path("game/settings")).unwrap();
+    overlay.release_in_parts("3", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/once"), notes).unwrap();
+    assert_rolls_back_to_the_first(&overlay);
+}

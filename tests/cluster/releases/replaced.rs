@@ -285,3 +285,18 @@ fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
     fs::write(overlay.path("game/a"), "saved").unwrap();
     assert!(restored(&overlay, "a") == the_mod);
 }
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn an_update_needs_no_room_for_what_the_player_has_deleted() {
+    let overlay = small();
+    let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
+    let pack = noise(1, 8 * MIB);
+    overlay.install_unrecorded(&[("a", Thing::File(pack.clone()))]);
+    overlay.release("2", &[("a", Thing::File([&pack[..], b"more"].concat()))]);
+    overlay.update();
+    fs::remove_file(overlay.path("game/a")).unwrap();
+    overlay.release("3", &[("a", file("3"))]);
+    disk.leave_free(12 * MIB as u64);
+    assert_eq!(overlay.update()["warnings"].as_array().unwrap().len(), 1);
+}

@@ -115,7 +115,11 @@ fn a_folders_key_cannot_shorten_an_expiry_that_it_took_from_a_valid_key() {
     let overlay = start();
     let [first, second, _] = ["first", "second", "third"].map(|machine| {
         let key = equip(&overlay, machine, REPLAYS);
-        overlay.on(machine, "expire /studio/replays --after 30d").succeeds();
+        let set = overlay.on(machine, "expire /studio/replays --after 30d");
+        assert_eq!(set.code, i32::from(machine != "first"));
+        if machine != "first" {
+            overlay.on(machine, "key resign --all").succeeds();
+        }
         key
     });
     for earlier in [second, first] {
@@ -127,4 +131,13 @@ fn a_folders_key_cannot_shorten_an_expiry_that_it_took_from_a_valid_key() {
         overlay.line(&format!("key revoke {earlier}")).succeeds();
     }
     overlay.on("third", "expire /studio/replays --after 1h").succeeds();
+}
+
+#[test]
+fn a_later_key_for_one_folder_does_not_keep_revoked_names_offline() {
+    let overlay = start();
+    overlay.publish("/studio/game", b"game");
+    overlay.revoke_key();
+    ["", REPLAYS].iter().for_each(|options| _ = overlay.add_key(options));
+    assert_eq!(overlay.line("key resign --all").succeeds()["resigned"], 1);
 }

@@ -251,10 +251,21 @@ impl Call {
         if !self.mode.commits() {
             return Ok(outcome);
         }
-        if let Some(name) = installed.filter(|_| !findings.lost.is_empty())
-            && let Some(old) = Release::fetch_if_able(&direct, name, self.secret(), &kept).await?
-        {
-            optional(Box::pin(fetch_lost(&site, &old, std::mem::take(&mut findings.lost))).await)?;
+        if let Some(name) = installed.filter(|_| !findings.lost.is_empty()) {
+            let lost = std::mem::take(&mut findings.lost);
+            let rescue = async {
+                match Release::fetch_if_able(&direct, name, self.secret(), &kept).await? {
+                    Some(old) => fetch_lost(&site, &old, lost, gaps.room + plan.kept_bytes()).await,
+                    None => Ok(()),
+                }
+            };
+            // The player has deleted those bytes, so they must not keep the game from being updated.
+            if let Err(error) = Box::pin(rescue).await {
+                watcher.check().map_err(at(&site.root))?;
+                outcome
+                    .warnings
+                    .push(format!("a replaced file can no longer be restored: {error}"));
+            }
         }
         let spent = match self.mode {
             Mode::Update if lenders.lend_one_in(PRELOAD_SPENT_ONE_IN, &gaps.wanted) => {
@@ -551,10 +562,14 @@ impl Call {
             }
             None => Provenance::of_retired(self.release.clone(), installed),
         };
-        if let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref()) {
+        let is_on_its_way =
+            kept.record.is_unfinished || kept.record.release.as_ref() != Some(&self.release);
+        if is_on_its_way && let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref()) {
+            let root = site.root.clone();
             let (known, wanted) = (origins.clone(), fetched.manifest.clone());
             let paths =
-                blocking(kept, move |it| known.untraced(it.manifest_with_parts(), &wanted)).await;
+                blocking(kept, move |it| known.untraced(&root, it.manifest_with_parts(), &wanted))
+                    .await;
             if !paths.is_empty() {
                 provenance.read_defaults(&fetcher, marker, &paths, self.secret(), kept).await?;
             }
@@ -763,8 +778,9 @@ impl Call {
 }
 
 impl Outcome {
-    fn after(self, Committed { displaced, warnings }: Committed) -> Self {
-        Self { displaced, warnings: warnings.iter().map(Error::to_string).collect(), ..self }
+    fn after(mut self, Committed { displaced, warnings }: Committed) -> Self {
+        self.warnings.extend(warnings.iter().map(Error::to_string));
+        Self { displaced, ..self }
     }
 }
 

@@ -75,14 +75,25 @@ impl Origins {
 
     /// The paths that `wanted` ships as any file, and whose files may be those of any release before `old`.
     /// Version 0.4.0 did not note which had written them.
-    pub fn untraced(&self, old: Option<&Manifest>, wanted: &Manifest) -> BTreeSet<String> {
+    pub fn untraced(
+        &self,
+        root: &Path,
+        old: Option<&Manifest>,
+        wanted: &Manifest,
+    ) -> BTreeSet<String> {
         let marked = self.files.keys().map(String::as_str);
         let mut paths =
             BTreeSet::from_iter(marked.chain(old.into_iter().flat_map(Manifest::shipped_once)));
         for path in wanted.shipped_once() {
             paths.remove(path);
         }
-        paths.retain(|path| !self.was_written(path) && wanted.get(path).is_some());
+        let is_unknown = |path: &str| {
+            let full = root.join(path);
+            let digest = full.symlink_metadata().ok().and_then(|found| digest_of(&full, &found));
+            let mut origins = self.files.get(path).into_iter().flatten();
+            digest.is_some_and(|digest| origins.all(|origin| origin.digest != digest))
+        };
+        paths.retain(|path| wanted.get(path).is_some() && is_unknown(path));
         paths.into_iter().map(String::from).collect()
     }
 

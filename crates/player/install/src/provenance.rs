@@ -157,6 +157,7 @@ impl Provenance {
         kept: &Arc<Kept>,
     ) -> Result<(), Error> {
         let mut releases = BTreeSet::from_iter(marker.ancestors.iter().cloned());
+        releases.insert(marker.source.release.clone());
         releases.remove(&self.wanted.release);
         for name in releases {
             let Some(release) = Release::fetch_if_able(fetcher, &name, secret, kept).await? else {

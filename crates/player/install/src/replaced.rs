@@ -228,11 +228,14 @@ impl Store {
 }
 
 /// Downloads and stores the chunks that are [lost](Store::lost), before an update leaves their `release`.
+/// It leaves so much `room` for that update.
 pub(crate) async fn fetch_lost(
     site: &Arc<Site>,
     release: &Release,
     chunks: Vec<Chunk>,
+    room: u64,
 ) -> Result<(), Error> {
+    site.make_room(&site.root.join(STATE_FOLDER), room + 2 * total_length(&chunks))?;
     let create = |site: &Site| {
         let path = site.first_volume().scratch()?.join("lost");
         create_anew(&path).map(|file| (path, file))
@@ -245,10 +248,11 @@ pub(crate) async fn fetch_lost(
     let keep = move |chunk: &Chunk, bytes: &[u8]| {
         write_at(&file, offsets[&chunk.id()], bytes).map_err(at(&target))
     };
-    release.download_chunks(&chunks, keep).await?;
+    let downloaded = release.download_chunks(&chunks, keep).await;
     blocking(site, move |site| {
-        Store::read(&site.root)?.save(Batch { recipes: Vec::new(), chunks }, &sources)?;
-        fs::remove_file(&path).map_err(at(&path))
+        let batch = Batch { recipes: Vec::new(), chunks };
+        let saved = downloaded.and_then(|()| Store::read(&site.root)?.save(batch, &sources));
+        saved.and(fs::remove_file(&path).map_err(at(&path)))
     })
     .await
 }

@@ -142,6 +142,15 @@ pub(crate) fn write(
         let slots: Vec<_> = new.slots().map(|slot| (slot.chunk, slot.entry as u32)).collect();
         let target = |made: &Made| Vec::from_iter(made.target.iter().map(|&it| slots[it as usize]));
         patches.retain(|made| saves(made.entry.length.into(), cost_singly(&target(made))));
+        if secret.is_some() {
+            // A preload without the secret must also serve those who lack the old file.
+            let is_for_more = |&(_, entry): &(Chunk, u32)| {
+                let path = &new.entries()[entry as usize].path;
+                let was = old.entries().binary_search_by(|it| it.path.cmp(path));
+                was.is_ok_and(|was| old.audience(was) < new.audience(entry as usize))
+            };
+            patches.retain(|made| !target(made).iter().any(is_for_more));
+        }
         index = index.with_patches(patches.iter().map(|made| made.entry.clone()).collect());
         let body = patches.iter().map(|made| u64::from(made.entry.length)).sum();
         // Players refuse patches that borrow the same tiny chunks over and over.

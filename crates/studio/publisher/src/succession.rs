@@ -3,7 +3,7 @@
 //! `key resign` first tells the registry which keys it replaces, and then takes over what was committed
 //! until then. A publish asks after its commit, and signs its own names again if they may have been missed.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -24,6 +24,8 @@ pub(crate) struct Succession {
     keys: Mutex<Keys>,
     /// When the last look at the key folder began. Locked during a look.
     looked: tokio::sync::Mutex<Instant>,
+    /// The answers of [`Succession::is_forerunner`]. Locked while one is asked for.
+    forerunners: tokio::sync::Mutex<HashMap<KeyId, bool>>,
 }
 
 struct Keys {
@@ -45,6 +47,7 @@ impl Publisher {
             sample: name.clone(),
             keys: Mutex::new(keys),
             looked: Instant::now().into(),
+            forerunners: tokio::sync::Mutex::default(),
         }));
         self
     }
@@ -77,23 +80,31 @@ impl Publisher {
         }
     }
 
-    /// The last step before a commit. The next key for a folder may be unable to sign the names again.
+    /// The last step before a commit. A next key that is for one folder may be unable to sign the names again.
     pub(crate) async fn check_not_succeeded(&self) -> Result<(), Error> {
-        let row = self.heard.tables.lock().keys.get(&self.key()).cloned();
+        let next = self.renewed().await;
+        let row = next.heard.tables.lock().keys.get(&next.key()).cloned();
         let folder = row.and_then(|row| row.grant.peek_unverified().ok()?.folder);
-        if folder.is_some() && self.renewed().await.key() != self.key() {
+        if folder.is_some() && next.key() != self.key() {
             return Err(Error::Replaced(self.key()));
         }
         Ok(())
     }
 
-    /// Signs again those names of a publish that are under a key which it has moved on from.
+    /// Signs again those names of a publish that are under a key which is being replaced.
     pub(crate) async fn hand_over(&self, published: &Published) -> Result<(), Error> {
-        let Some(succession) = self.succession.as_ref().filter(|_| published.new_names > 0) else {
-            return Ok(());
-        };
-        let signer = self.renewed().await;
-        let former = succession.keys.lock().former.clone();
+        let Some(succession) = &self.succession else { return Ok(()) };
+        let signer =
+            if published.new_names > 0 { self.renewed().await } else { self.as_last_renewed() };
+        let mut former = succession.keys.lock().former.clone();
+        for key in HashSet::<_>::from_iter(published.bindings.iter().map(|binding| binding.key)) {
+            if key != signer.key()
+                && !former.contains(&key)
+                && succession.is_forerunner(key, &signer).await
+            {
+                former.insert(key);
+            }
+        }
         let late = published.bindings.iter().filter(|binding| former.contains(&binding.key));
         let late = Vec::from_iter(late.cloned());
         let Some(last) = late.last().cloned() else { return Ok(()) };
@@ -107,6 +118,22 @@ impl Publisher {
 }
 
 impl Succession {
+    /// Whether `key` is being replaced, and `signer` can take over from it. A run that signed with it may have
+    /// died just after its commit. A replacement that begins later finds that run's names by itself.
+    async fn is_forerunner(&self, key: KeyId, signer: &Publisher) -> bool {
+        let mut known = self.forerunners.lock().await;
+        if let Some(answer) = known.get(&key) {
+            return *answer;
+        }
+        let both = signer.registry().key_standings(signer.label(), vec![key, signer.key()]).await;
+        let answer = match both.as_deref() {
+            Ok([old, own]) => old.is_replaced && own.rank > old.rank && !own.is_add_only,
+            _ => false,
+        };
+        known.insert(key, answer);
+        answer
+    }
+
     async fn look(&self) -> Result<(), Error> {
         let signer = self.keys.lock().signer.clone();
         let mut candidates = self.candidates(signer.key()).await?;
@@ -127,7 +154,8 @@ impl Succession {
         };
         let revoked = standings.iter().filter(|it| it.rank.is_none()).map(|it| it.key);
         self.keys.lock().unfit.extend(revoked);
-        let Some(next) = successor(signer.key(), &standings) else { return Ok(()) };
+        let former = self.keys.lock().former.clone();
+        let Some(next) = successor(signer.key(), &standings, &former) else { return Ok(()) };
         candidates.retain(|key| key.id() == next);
         if !candidates.is_empty() {
             let successor = connect(candidates).await?;
@@ -162,13 +190,15 @@ fn older_keys(current: KeyId, listed: Vec<PublisherKey>) -> HashSet<KeyId> {
 ///
 /// A key folder that has a key for the whole publisher may also have those of other machines, as the
 /// operator's does. So there a new key is no reason to move by itself.
-fn successor(current: KeyId, standings: &[KeyStanding]) -> Option<KeyId> {
+fn successor(current: KeyId, standings: &[KeyStanding], former: &HashSet<KeyId>) -> Option<KeyId> {
     let own = standings.iter().find(|it| it.key == current)?;
     let is_due = |other: &&KeyStanding| {
         let is_weaker = other.is_add_only && !own.is_add_only;
+        let is_alike = own.is_limited && other.is_limited;
         let is_a_way_out = own.rank.is_none() && !other.is_limited;
+        let is_the_way_back = own.rank.is_none() && former.contains(&other.key);
         other.rank > own.rank
-            && (own.is_replaced || (!is_weaker && (own.is_limited || is_a_way_out)))
+            && (own.is_replaced || is_the_way_back || (!is_weaker && (is_alike || is_a_way_out)))
     };
     standings.iter().filter(is_due).min_by_key(|it| it.is_add_only).map(|it| it.key)
 }
@@ -201,13 +231,24 @@ mod tests {
             ("2 replaced", &["1", "3 revoked"], None),
             ("2 revoked", &["1 replaced"], Some("1")),
             ("1 revoked", &["2 folder"], None),
+            ("2 revoked", &["1 folder adds former"], Some("1")),
+            ("1 folder", &["2"], None),
             ("1 folder", &["2 folder"], Some("2")),
             ("1 folder", &["2 folder adds"], None),
             ("1 folder adds", &["2 folder adds"], Some("2")),
         ] {
             let standings = Vec::from_iter(others.iter().chain([&own]).map(|it| standing(it)));
             let expected = expected.map(|it| standing(it).key);
-            assert_eq!(successor(standing(own).key, &standings), expected, "{own}: {others:?}");
+            let former = others
+                .iter()
+                .filter(|it| it.contains("former"))
+                .map(|it| standing(it).key)
+                .collect();
+            assert_eq!(
+                successor(standing(own).key, &standings, &former),
+                expected,
+                "{own}: {others:?}"
+            );
         }
     }
 }

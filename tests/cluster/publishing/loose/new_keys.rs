@@ -141,3 +141,14 @@ fn a_publish_moves_its_channel_though_its_first_key_has_been_revoked() {
     });
     assert_eq!(overlay.listed("channels"), 1);
 }
+
+#[test]
+fn a_rerun_with_the_new_key_takes_over_a_name_that_the_resign_has_missed() {
+    let overlay = start(&[]);
+    overlay.line("overlay export publisher studio behind").succeeds();
+    overlay.write("file", "late");
+    hand_over(&overlay);
+    overlay.line("publish file /studio/late --config behind/ridgeline.toml").succeeds();
+    overlay.line("publish file /studio/late").succeeds();
+    revoke_with_no_loss(&overlay);
+}

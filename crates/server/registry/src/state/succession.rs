@@ -1,4 +1,4 @@
-//! The keys that are being replaced. No rule depends on them: they only guide running publishers.
+//! The keys that are being replaced. Running publishers leave them, and their expiries can be handed over.
 
 use std::sync::Arc;
 

@@ -45,7 +45,11 @@ impl Draft<'_> {
         let above = folder.folders().find_map(|above| anothers(&above));
         let undercuts = above.zip(seconds).is_some_and(|(above, seconds)| seconds < above.seconds);
         let wanted = seconds.map(|seconds| Expiry { seconds, key: self.by.key });
-        if undercuts || anothers(folder).is_some_and(|was| Some(*was) != wanted) {
+        let is_paused = self.ledger.sections.paused_expiries.contains(folder);
+        let is_repeat =
+            wanted.is_some() && self.ledger.raised.expiries.get(folder) == wanted.as_ref();
+        let changes_nothing = is_repeat && !is_paused && self.ledger.level() >= 3;
+        if (undercuts && !changes_nothing) || (anothers(folder).is_some() && !is_repeat) {
             return Err(Refusal::Forbidden);
         }
         Ok(())
@@ -77,17 +81,21 @@ impl Draft<'_> {
     }
 
     /// Whether a key for one folder takes over a running expiry as it is, from an earlier key that
-    /// reaches no further.
+    /// is being replaced, and reaches no further.
     fn is_handover(&self, folder: &Name, seconds: Option<u64>) -> bool {
         let Some(was) = self.ledger.raised.expiries.get(folder) else { return false };
         let folder_of = |key: Option<KeyId>| {
             self.ledger.tables.keys.get(&key?)?.grant.peek_unverified().ok()?.folder
+        };
+        let is_leaving = |key| {
+            self.ledger.tables.is_revoked(key) || self.ledger.sections.replaced_keys.contains(&key)
         };
         let folders = folder_of(was.key).zip(folder_of(self.by.key));
         self.ledger.level() >= 3
             && seconds == Some(was.seconds)
             && !self.ledger.sections.paused_expiries.contains(folder)
             && self.may_succeed(was.key)
+            && was.key.is_some_and(is_leaving)
             && folders.is_some_and(|(old, new)| old.is_within(new.as_str()))
     }
 
