@@ -22,6 +22,6 @@ None.
 
 ## What failed, and what is left
 
-An order from two restores ago is still not obeyed, an origin that had never indexed the name spares its tree after a restore, and the purge of a name whose hold has ended leaves no order.
+An order from two restores ago is still not obeyed, and an origin that had never indexed the name spares its tree after a restore.
 
 Found by: testers of the core and of the operator's tools.

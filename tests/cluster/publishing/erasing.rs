@@ -409,14 +409,22 @@ fn a_purge_from_before_a_restore_reaches_an_origin_that_was_down() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the purge of an ended name leaves no order")]
 fn a_purge_of_a_name_whose_hold_has_ended_reaches_an_origin_that_was_down() {
     let mut overlay = with_a_slow_origin_down();
     overlay.line("retire /studio/leak").succeeds();
     overlay.settle(&ORIGINS[1..], 0);
     overlay.line("retire /studio/leak --now").succeeds();
     overlay.revive("origin-0");
-    std::thread::sleep(3 * super::evidence::TIME_TO_COLLECT);
-    let is_kept = overlay.stores("origin-0", "/studio/leak");
-    assert!(!is_kept, "known issue: the purge of an ended name leaves no order");
+    eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
+}
+
+#[test]
+fn a_purge_reaches_a_disk_that_is_rolled_back_afterwards() {
+    let mut overlay = with_a_slow_origin_down();
+    let old_disk = overlay.copy_disk("origin-0");
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.settle(&ORIGINS[1..], 0);
+    assert_eq!(overlay.purge_leak(), "");
+    overlay.replace_disk("origin-0", Some(&old_disk));
+    eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
 }

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use ridgeline_control::Peer;
 use ridgeline_follower::View;
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Name, PublicKey, Time};
 use ridgeline_registry_client::{Change, SignedOrder};
 use ridgeline_upload::{Ranges, leaves_of};
@@ -136,15 +137,16 @@ impl Settler {
         let (over, mut open): (Vec<_>, Vec<_>) = disputes.into_iter().partition(is_over);
         remove(replica, over).await?;
         self.without_order.retain(|_, (_, asked)| Time::now() < *asked + ORDER_RETRY_PAUSE);
-        let mut to_ask = Vec::from_iter(open.iter().filter(|dispute| {
-            let known = self.without_order.range(..=dispute.ended_at).next_back();
-            known.is_none_or(|(_, (end, _))| *end <= dispute.ended_at)
-        }));
-        to_ask.sort_by_key(|dispute| dispute.ended_at);
+        let mut to_ask = ends_of(replica, open.clone()).await?;
+        to_ask.retain(|(at, _)| {
+            let known = self.without_order.range(..=at).next_back();
+            known.is_none_or(|(_, (end, _))| end <= at)
+        });
+        to_ask.sort_by_key(|(at, _)| *at);
         let mut rest = &to_ask[..];
         let mut purged_at = HashMap::new();
         let mut lacks_an_order = false;
-        while let Some(first) = rest.first().map(|dispute| dispute.ended_at) {
+        while let Some(first) = rest.first().map(|(at, _)| *at) {
             let (order, end) =
                 replica.registry()?.purge_order(first).await.map_err(io::Error::other)?;
             let end = end.max(first + 1);
@@ -152,11 +154,12 @@ impl Settler {
             let order =
                 order.and_then(|order| Ordered::open_in(&order, anchor, view)).unwrap_or_default();
             let of_one_change;
-            (of_one_change, rest) =
-                rest.split_at(rest.partition_point(|dispute| dispute.ended_at < end));
+            (of_one_change, rest) = rest.split_at(rest.partition_point(|(at, _)| *at < end));
             let mut covered = 0;
-            for dispute in of_one_change.iter().filter(|it| order.covers(&it.name, it.bound_at)) {
-                purged_at.insert(dispute.name.clone(), dispute.ended_at);
+            for (at, dispute) in
+                of_one_change.iter().filter(|(_, it)| order.covers(&it.name, it.bound_at))
+            {
+                purged_at.insert(dispute.name.clone(), *at);
                 covered += 1;
             }
             lacks_an_order |= covered < of_one_change.len();
@@ -178,6 +181,25 @@ impl Settler {
         });
         remove(replica, open).await
     }
+}
+
+/// The places of the entries whose orders could settle each dispute: its own, and its name's last if that
+/// is a later end. The purge of a name whose hold is over makes such an entry.
+async fn ends_of(replica: &Replica, disputes: Vec<Dispute>) -> io::Result<Vec<(u64, Dispute)>> {
+    let find = |replica: &Replica| {
+        let mut ends = Vec::new();
+        for dispute in disputes {
+            if let Some((at, Entry::Retire(_) | Entry::Free(_))) =
+                replica.follower.catalogue().latest(&dispute.name.id(), true)?
+                && at > dispute.ended_at
+            {
+                ends.push((at, dispute.clone()));
+            }
+            ends.push((dispute.ended_at, dispute));
+        }
+        Ok(ends)
+    };
+    replica.blocking(find).await
 }
 
 async fn remove(replica: &Replica, settled: Vec<Dispute>) -> io::Result<()> {

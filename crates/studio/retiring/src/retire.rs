@@ -198,7 +198,27 @@ pub(crate) async fn apply(
         still_there.extend(known.map(|known| known.binding.name));
     }
     client.purge(&still_there).await?;
-    erase(client, tables, inventory, withdrawal).await
+    let remains = erase(client, tables, inventory, withdrawal).await?;
+    if depth == Depth::Purge {
+        leave_order_for_gone(client, withdrawal, &remains).await?;
+    }
+    Ok(remains)
+}
+
+/// Orders the purge of names whose holds had ended, for an origin that is down or gets an old disk. A
+/// folder under an expiry may have millions, and those are ordered only if some origin is known to need it.
+async fn leave_order_for_gone(
+    client: &RegistryClient,
+    withdrawal: &Withdrawal,
+    remains: &Remains,
+) -> Result<(), Error> {
+    let gone = names_of(&withdrawal.gone);
+    let is_due = !remains.origins.is_empty() || name_batches(&gone).nth(1).is_none();
+    // A rerun takes a purged release to have no files in doubt.
+    if is_due && withdrawal.unsure.is_empty() {
+        client.purge(&gone).await?;
+    }
+    Ok(())
 }
 
 /// The deltas that `releases` gained after the inventory was read. They can gain no more.

@@ -56,6 +56,13 @@ impl Draft<'_> {
             }
             match (how, life) {
                 (Withdrawal::Hold, Life::Live) => self.hold(&binding),
+                // An origin that missed the hold keeps the bytes until it finds an order.
+                (Withdrawal::Purge, Life::Gone)
+                    if self.ledger.level() >= 3 && !self.names.is_purged(&name)? =>
+                {
+                    self.entries.push(Entry::Retire(name.clone()));
+                    self.note_purge(&binding, &mut bases)?;
+                }
                 (Withdrawal::Hold, _) | (_, Life::Gone) => {}
                 _ => {
                     self.purge(&binding, life)?;
