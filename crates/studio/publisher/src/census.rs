@@ -18,7 +18,7 @@ use ridgeline_upload::{
 };
 use tokio::time::sleep;
 
-use crate::limits::{CENSUS_PAUSE, RETRY_PAUSE};
+use crate::limits::{CENSUS_PAUSE, QUESTION_TIME_MAX, RETRY_PAUSE};
 use crate::publisher::Mode;
 use crate::{Error, Fault, Origins};
 
@@ -81,7 +81,18 @@ impl Origins {
                 false => listed,
             };
         }
-        Ok(scarce)
+        Ok(self.confirm_loss(scarce).await)
+    }
+
+    /// During a drain, what one group lacks is lost only if every origin of the other says so too.
+    pub(crate) async fn confirm_loss(&self, mut scarce: Scarce) -> Scarce {
+        if scarce.is_lost && !self.partners.is_empty() {
+            let patience = self.patience.min(QUESTION_TIME_MAX);
+            let partners = Self { members: self.partners.clone(), patience, ..self.clone() };
+            let theirs = partners.census(scarce.parts.clone(), Mode::Dry).await;
+            scarce.is_lost = theirs.is_ok_and(|theirs| theirs.is_lost);
+        }
+        scarce
     }
 
     /// Asks every origin of [one group](Self::of_group) once. They read the bytes back, but in a dry run, and to the operator, their

@@ -92,7 +92,7 @@ impl Publisher {
         }
         let scarce = match mode {
             Mode::Real => origins.await_repair(scarce.parts).await?,
-            Mode::Dry => origins.census(scarce.parts, mode).await?,
+            Mode::Dry => origins.confirm_loss(origins.census(scarce.parts, mode).await?).await,
         };
         scarce.check(&kept).map(|()| sent)
     }

@@ -21,6 +21,8 @@ use crate::{Error, Fault, Publisher};
 pub struct Origins {
     pub(crate) account: Account,
     pub(crate) members: Vec<Member>,
+    /// For [one group](Self::of_group), the origins of those that it drains into or inherits from.
+    pub(crate) partners: Vec<Member>,
     pub(crate) identity: Identity,
     /// `None` for the operator.
     pub(crate) key: Option<KeyId>,
@@ -49,6 +51,7 @@ impl Origins {
         Ok(Self {
             account: account.clone(),
             members,
+            partners: Vec::new(),
             identity: identity.clone(),
             key: (key != *identity.anchor()).then(|| key.id()),
             lines: Lines::default(),
@@ -67,7 +70,14 @@ impl Origins {
 
     /// Those of one group: at least one.
     pub(crate) fn of_group(&self, group: &Label) -> Result<Self, Error> {
-        self.of_groups(&[group])
+        let passes = |from, to| self.account.pool.heirs(from).any(|heir| heir == to);
+        let mut origins = self.of_groups(&[group])?;
+        for origin in &self.members {
+            if origin.group.iter().any(|other| passes(group, other) || passes(other, group)) {
+                origins.partners.push(origin.clone());
+            }
+        }
+        Ok(origins)
     }
 
     fn of_groups(&self, groups: &[&Label]) -> Result<Self, Error> {

@@ -53,7 +53,6 @@ fn an_heir_that_missed_a_drain_does_not_look_whole_before_it_has_copied() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: held content is called lost")]
 fn an_undo_during_a_drain_does_not_call_content_lost_whose_group_is_down() {
     let mut overlay = two_groups();
     overlay.line("publisher set studio --group east").succeeds();
@@ -65,7 +64,7 @@ fn an_undo_during_a_drain_does_not_call_content_lost_whose_group_is_down() {
         eventually("the heir lacks it", || overlay.metric(id, "under_replicated_trees") == 1);
     }
     let code = overlay.line("retire /studio/game --undo").code;
-    assert_ne!(code, 3, "known issue: held content is called lost");
+    assert_ne!(code, 3, "held content is called lost");
     assert_eq!(code, 5);
 }
 
