@@ -22,6 +22,6 @@ A purge also aborts an upload that shares bytes with some other ended name of th
 
 ## What failed, and what is left
 
-Dropping every upload that borrows nameless bytes would miss one that lent them. Dropping all unfinished uploads would fail a busy gateway at each purge. Neither was built. An upload that stored its own copy of the chunks, or whose lender ended before this version, is still not found.
+Dropping every upload that borrows nameless bytes would miss one that lent them. Dropping all unfinished uploads would fail a busy gateway at each purge. Neither was built. An upload whose lender ended before this version is still not found. One with [its own copy of the chunks](an-uploads-own-copy-outlived-a-purge.md) now is.
 
 Found by: a tester of purges.

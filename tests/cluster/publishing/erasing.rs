@@ -327,6 +327,26 @@ fn an_unfinished_upload_of_a_longer_file_keeps_no_purged_byte() {
 }
 
 #[test]
+fn an_unfinished_upload_that_could_not_borrow_them_keeps_no_purged_byte() {
+    let mut overlay = start(&[]);
+    overlay.publish_in_one_tree();
+    overlay.settle(&ORIGINS, 1);
+    overlay.revoke_key();
+    overlay.line("key add studio --folder /studio/clips").succeeds();
+    for (trees, file) in [(2, "/studio/leak"), (3, "/studio/left")] {
+        let longer = [bytes_of(file), b"and more".to_vec()].concat();
+        overlay.upload_to_a_minority(&format!("/studio/clips/{trees}"), &longer, trees);
+        ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    }
+    assert_eq!(overlay.metric("origin-0", "origin_bytes_shared"), 0);
+
+    let purged = overlay.line("retire /studio/leak --now").succeeds();
+    assert_eq!(purged["bytes_may_be_on"], json!([]));
+    overlay.assert_only_the_leak_is_gone();
+    overlay.settle(&["origin-0"], 2);
+}
+
+#[test]
 fn a_purge_lists_the_next_secret_build_but_not_one_that_only_shares_its_label() {
     let overlay = start(&[]);
     overlay.line("secret new beta.secret").succeeds();

@@ -1,16 +1,18 @@
-//! Follows the bytes of an ended name into the unfinished uploads that share them.
+//! Follows the bytes of an ended name into the unfinished uploads that share them, or have a copy.
 //!
 //! Such a file has another name and digest, so once the name's tree is gone nothing leads to it. Its
 //! leaves are therefore marked as ended in the same commit. The mark erases nothing by itself, and a
 //! commit of the upload clears it. It tells a [purge](crate::purge) that the upload must go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 
 use ridgeline_proof::Hash;
-use ridgeline_upload::Ranges;
+use ridgeline_upload::{Fingerprint, Ranges};
 
-use crate::store::{Coverage, Edit, Extent, Indexed, Purpose, Store, TreeRow};
+use crate::store::{
+    Coverage, Edit, Extent, Indexed, Located, Placement, Purpose, Store, TreeRow, bounds,
+};
 
 /// A root, with its row before and after.
 type Change = (Hash, TreeRow, Option<TreeRow>);
@@ -24,6 +26,9 @@ impl Remnants {
         let ended = Vec::from_iter(changes.iter().filter(|(_, row, _)| row.leaves.count > 0));
         let nameless = nameless_bytes(store, &ended);
         let mut remnants = Vec::new();
+        for change in &ended {
+            remnants.extend(copies_of(store, change)?);
+        }
         if nameless.iter().next().is_none() {
             return Ok(Self(remnants));
         }
@@ -31,8 +36,7 @@ impl Remnants {
         for publisher in BTreeSet::from_iter(ended.iter().map(|(_, row, _)| &row.publisher)) {
             let roots = store.summary().unbound_after(publisher, None, usize::MAX);
             for root in roots {
-                let row = store.read(|index| index.tree(&root))?;
-                let copy = row.filter(|row| row.leaves.count == 0).and_then(|row| row.stored);
+                let copy = uncommitted_copy(store, &root)?;
                 if let Some(copy) = copy.filter(|copy| copy.extents().any(is_nameless))
                     && let Some(located) = store.header_of(&root, &copy)?
                 {
@@ -54,6 +58,54 @@ impl Remnants {
         }
         Ok(())
     }
+}
+
+/// The leaves of uploads that have stored anew some chunks which this change erases. An upload does that
+/// if its key may not borrow them, or if both arrived at once. It is found as a lender would be, by its hooks.
+fn copies_of(store: &Store, (root, before, after): &Change) -> io::Result<Vec<(Hash, Ranges)>> {
+    let has_uploads = store.summary().usage_of(&before.publisher).unfinished_trees > 0;
+    let Some(copy) = before.stored.as_ref().filter(|_| has_uploads) else { return Ok(Vec::new()) };
+    let Some(Located { header, .. }) = store.header_of(root, copy)? else { return Ok(Vec::new()) };
+    let erased = match after.as_ref().and_then(|row| row.stored.as_ref()) {
+        Some(left) => left.gaps.without(&copy.gaps),
+        None => Ranges::from(0..before.leaves.count).without(&copy.gaps),
+    };
+    let is_erased = Vec::from_iter(header.layout.placed_runs().map(|(_, it)| erased.touch(it)));
+    let pieces = header.sketch.pieces().filter(|it| is_erased[it.run] && !it.range.is_empty());
+    let ids = HashSet::from_iter(pieces.map(|piece| piece.id));
+
+    let mut copies = Vec::new();
+    for root in store.read(|index| index.all_hooked(&before.publisher, &ids))? {
+        if let Some(copy) = uncommitted_copy(store, &root)?
+            && let Some(upload) = store.header_of(&root, &copy)?
+        {
+            copies.push((root, nameless_leaves(store, &upload, &ids)));
+        }
+    }
+    Ok(copies)
+}
+
+fn uncommitted_copy(store: &Store, root: &Hash) -> io::Result<Option<Placement>> {
+    let row = store.read(|index| index.tree(root))?;
+    Ok(row.filter(|row| row.leaves.count == 0).and_then(|row| row.stored))
+}
+
+/// The leaves that have any of these pieces, in bytes that no live or held name uses.
+fn nameless_leaves(store: &Store, tree: &Located, ids: &HashSet<Fingerprint>) -> Ranges {
+    let is_nameless = |(_, extent)| {
+        store
+            .summary()
+            .users_of(extent)
+            .any(|(_, users)| users[Purpose::Live as usize] + users[Purpose::Held as usize] == 0)
+    };
+    let alike = tree.header.sketch.pieces().filter(|piece| ids.contains(&piece.id));
+    let mut bytes = Ranges::default();
+    for piece in alike.filter(|piece| tree.map.locate(piece.range.clone()).any(is_nameless)) {
+        bytes = bytes.union(&piece.range.into());
+    }
+    let bounds = bounds(&tree.header.layout);
+    let leaves = (0..).zip(bounds.windows(2)).filter(|(_, ends)| bytes.touch(ends[0]..ends[1]));
+    leaves.map(|(leaf, _)| leaf..leaf + 1).collect()
 }
 
 /// The bytes that lose their last name by these changes, and that an unfinished upload keeps.
