@@ -154,6 +154,18 @@ fn a_second_copy_that_no_name_was_ever_bound_to_is_erased() {
 }
 
 #[test]
+fn the_loser_of_a_race_for_a_name_keeps_no_copy_beyond_the_hold() {
+    let overlay = start(&[Tweak::settings("origin", "origin.abandon_after_seconds = 6")]);
+    let items = FILES.map(|file| Item::bytes(name(file), bytes_of(file)));
+    let rival = || overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.publish_around(items.into(), rival).unwrap();
+    overlay.settle(&ORIGINS, 2);
+    overlay.line("retire /studio/leak").succeeds();
+    eventually("it is erased", || !ORIGINS.iter().any(|id| overlay.stores(id, "/studio/leak")));
+    overlay.assert_only_the_leak_is_gone();
+}
+
+#[test]
 fn an_erased_file_that_a_restore_holds_again_leaves_its_tree_whole() {
     let mut overlay = start(&[hold_for(3600)]);
     overlay.publish_in_one_tree();

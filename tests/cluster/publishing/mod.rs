@@ -29,12 +29,13 @@ use std::fs;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use crate::common::{Overlay, eventually};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::testing::{label, name};
-use ridgeline_publisher::{Error, Item, Publisher};
+use ridgeline_publisher::{Error, Item, Progress, Publisher, Stage};
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 
 const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
@@ -129,6 +130,30 @@ impl Overlay {
                     && lacks.iter().all(|metric| self.metric(id, metric) == 0)
             });
         }
+    }
+
+    /// Publishes `items`. It calls `meanwhile` once the upload has begun, and before that asks for receipts.
+    fn publish_around(&self, items: Vec<Item>, meanwhile: impl FnOnce()) -> Result<(), Error> {
+        let (tell_begun, begun) = mpsc::channel();
+        let (go_on, pause) = mpsc::channel::<()>();
+        let pause = Mutex::new(pause);
+        let listener = move |progress: Progress| {
+            if matches!(progress.stage, Stage::Uploading) {
+                let _ = tell_begun.send(());
+                let _ = pause.lock().unwrap().recv();
+            }
+        };
+        let config = self.config().clone();
+        let publishing = std::thread::spawn(move || {
+            block_on(async {
+                let publisher = Publisher::connect(&config, &label("studio")).await?;
+                publisher.with_progress(listener).publish(items).await.map(drop)
+            })
+        });
+        begun.recv().unwrap();
+        meanwhile();
+        drop(go_on);
+        publishing.join().unwrap()
     }
 
     /// Leaves an upload of `trees` trees unfinished on origin-0, with the other origins dead.

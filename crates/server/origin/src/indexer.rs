@@ -398,8 +398,11 @@ impl Batch {
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
                 let is_from_a_backup = fates.first().is_some_and(|(.., at)| !era.has_made(*at));
-                if std::mem::replace(&mut row.leaves.count, leaf_count) == 0 && is_from_a_backup {
+                let is_first = std::mem::replace(&mut row.leaves.count, leaf_count) == 0;
+                if is_first && is_from_a_backup {
                     row.leaves.doubt_unbound();
+                } else if is_first && is_own && !(row.spared && may_be_spared) {
+                    row.leaves.end_unclaimed();
                 }
                 for (leaves, fate, at) in fates {
                     let is_in_doubt = fate == Fate::Ended && !era.has_made(at);

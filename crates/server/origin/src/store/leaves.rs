@@ -19,7 +19,7 @@ pub enum Urgency {
 }
 
 /// What the catalogue says of a tree's leaves. A leaf is in at most one of the sets. One that is in
-/// none was never bound, or is an empty file's, and stays for as long as its tree does.
+/// none, such as an empty file's, stays for as long as its tree does.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Leaves {
     /// How many the tree has, or zero until a binding has said so.
@@ -28,7 +28,7 @@ pub struct Leaves {
     pub live: Ranges,
     /// Those of held names.
     pub held: Ranges,
-    /// Those whose name is known to have ended, or whose content the operator has purged.
+    /// Those whose name is known to have ended or never to have begun, or whose content the operator has purged.
     pub ended: Ranges,
     /// How soon those must go.
     pub urgency: Urgency,
@@ -86,6 +86,12 @@ impl Leaves {
     /// Keeps every leaf that no name has, since a restore may have lost a commit that bound it.
     pub fn doubt_unbound(&mut self) {
         self.set(&self.unclaimed(), Fate::Doubted);
+    }
+
+    /// Has the leaves that no name takes erased, once their uploads are abandoned. A rival's commit may have
+    /// bound their names to another tree, and nothing would then lead here when those end.
+    pub fn end_unclaimed(&mut self) {
+        self.ended = self.unclaimed();
     }
 
     /// Ends, on the operator's word, those of `leaves` that no name needs.
