@@ -71,3 +71,44 @@ fn a_tree_that_cannot_be_mended_is_not_read_in_every_pass() {
     overlay.publish("/studio/a", &bytes);
     overlay.settle(&ORIGINS, 1);
 }
+
+#[test]
+fn a_new_origin_is_not_whole_while_a_peer_that_has_the_rest_of_a_tree_is_down() {
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/a", &noise(1, SIZE as usize));
+    overlay.settle(&ORIGINS, 1);
+    overlay.rot_each([1 << 20; 3]);
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.replace_disk("origin-0", None);
+    // It meets the two damaged copies one at a time, so it cannot know that they do not add up.
+    for (tries, peer) in (1..).zip(&ORIGINS[1..]) {
+        overlay.kill(ORIGINS[1]).unwrap();
+        overlay.revive(peer);
+        eventually("it has tried that copy", || {
+            let log = fs::read_to_string(overlay.path("cluster/logs/origin-0.log")).unwrap();
+            log.matches("good on no origin in reach").count() >= tries
+        });
+    }
+    fs::write(overlay.path("new"), "new").unwrap();
+    let refused = overlay.line("publish new /studio/new --timeout 3").fails_with(5);
+    assert!(refused.contains("origin-0 is new"), "{refused}");
+}
+
+#[test]
+fn a_tree_that_is_beyond_repair_keeps_no_new_origin_out() {
+    // In a payload, and in the header.
+    for offset in [1 << 20, 100] {
+        let mut overlay = start(&[]);
+        overlay.publish("/studio/a", &noise(1, SIZE as usize));
+        overlay.settle(&ORIGINS, 1);
+        overlay.rot_each([offset; 3]);
+        // It answers its peers, and takes no upload.
+        overlay.tweak(&Tweak::settings("origin-1", "origin.reserve_mib = 1000000000000")).unwrap();
+        overlay.kill("origin-1").unwrap();
+        overlay.restart("origin-1").unwrap();
+        eventually("it is back", || overlay.metrics("origin-1").is_ok());
+        overlay.replace_disk("origin-0", None);
+        fs::write(overlay.path("new"), "new").unwrap();
+        overlay.line("publish new /studio/new --timeout 50").succeeds();
+    }
+}

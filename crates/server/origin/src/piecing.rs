@@ -18,12 +18,13 @@ use crate::{Replica, transfer};
 /// no copy is left out if one of them has erased it, or if no name needs it.
 ///
 /// Gives the payloads, with zeros in the gaps. `None` if any other leaf is good in no copy, or if
-/// nothing would be gained.
+/// nothing would be gained. Clears `has_heard_all` if a link fails.
 pub async fn gather(
     replica: &Replica,
     links: Vec<Link>,
     root: Hash,
     layout: &Layout,
+    has_heard_all: &mut bool,
 ) -> io::Result<Option<(Vec<u8>, Gaps)>> {
     let look = move |replica: &Replica| {
         let own = replica.good_bytes(&root, &Ranges::default())?.map(|own| own.located);
@@ -37,7 +38,9 @@ pub async fn gather(
     let mut nowhere = own_gaps.clone().unwrap_or(all.clone());
     let mut peers = Vec::new();
     for mut link in links {
-        let Ok(Some(theirs)) = gaps_of(&mut link, root, &mut hashes).await else { continue };
+        let answer = gaps_of(&mut link, root, &mut hashes).await;
+        *has_heard_all &= answer.is_ok();
+        let Ok(Some(theirs)) = answer else { continue };
         erased = erased.union(&theirs).intersection(&all);
         nowhere = nowhere.intersection(&theirs);
         peers.push(link.split());
@@ -56,7 +59,10 @@ pub async fn gather(
     let mut stretches = Vec::from_iter(apart.iter().flat_map(Ranges::iter));
     while let Some(Range { start, end }) = stretches.pop() {
         let bytes = bounds[start as usize]..bounds[end as usize];
-        match from_any(replica, &mut peers, root, bytes.clone()).await? {
+        let asked = peers.len();
+        let found = from_any(replica, &mut peers, root, bytes.clone()).await?;
+        *has_heard_all &= peers.len() == asked;
+        match found {
             Some(good) => payloads[span(bytes)].copy_from_slice(&good),
             None if end - start > 1 => {
                 stretches.extend([start.midpoint(end)..end, start..start.midpoint(end)]);

@@ -9,6 +9,7 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -53,6 +54,8 @@ type Damaged = Mutex<HashMap<(Label, Hash), Time>>;
 struct Shortfall {
     /// The trees that it is sure to have nothing of that we lack.
     absent: Vec<Hash>,
+    /// Those of which it has a copy that it cannot even describe.
+    unreadable: Vec<Hash>,
     /// Those that it described, and then could not send.
     partial: Partial,
 }
@@ -92,18 +95,22 @@ async fn pass(replica: &Replica, damaged: &Damaged) -> bool {
         after = Some(*batch.last()?);
         Some(batch)
     });
+    let may_more_come = AtomicBool::new(false);
     let mend = async |turn, roots: Vec<Hash>| {
         replica.fetching.lock().extend(&roots);
         let left = pass.mend(turn, roots.clone()).await;
         replica.fetching.lock().retain(|root| !roots.contains(root));
+        if roots.iter().any(|root| replica.store.summary().missing.may_come(root)) {
+            may_more_come.store(true, Ordering::Relaxed);
+        }
         left
     };
     let mended = stream::iter(batches.enumerate()).map(|(turn, roots)| mend(turn, roots));
     let left = mended.buffer_unordered(REPAIR_LINKS).fold(0, async |sum, left| sum + left).await;
     let disk_failed = pass.has_failed(&replica.me);
-    // If every peer answered, what is still lacking is lost, and must not keep a new origin out for good.
+    // What every peer has denied is lost, and must not keep a new origin out for good.
     let is_same_index = replica.store.summary().generation == generation;
-    if had_compared && is_same_index && (left == 0 || pass.failed.lock().is_empty()) {
+    if had_compared && is_same_index && !may_more_come.into_inner() {
         replica.note_whole().await;
     }
     replica.metrics.origin_trees_unobtainable.set(if disk_failed { 0 } else { left as i64 });
@@ -127,10 +134,16 @@ impl Pass<'_> {
         let (me, mut partial) = (&self.replica.me, Partial::new());
         let is_missing = |root: &Hash| self.replica.store.summary().missing.is_wanted(root);
         let mut denials = HashMap::<Hash, usize>::new();
+        // The trees of which some peer has good parts that have not been tried with all the others.
+        let mut unpieced = HashSet::new();
+        // The peers that have said what they have of each tree.
+        let mut answers = HashMap::<Hash, usize>::new();
         for peer in self.peers.iter().cycle().skip(turn).take(self.peers.len()) {
             roots.retain(is_missing);
             let is_due = |root: &Hash| !self.damaged.lock().contains_key(&(peer.id.clone(), *root));
-            let due: Vec<_> = roots.iter().copied().filter(is_due).collect();
+            let (due, damaged): (Vec<_>, Vec<_>) = roots.iter().copied().partition(is_due);
+            damaged.iter().for_each(|root| *answers.entry(*root).or_default() += 1);
+            unpieced.extend(damaged);
             if due.is_empty() || self.has_failed(me) || self.has_failed(peer) {
                 continue;
             }
@@ -146,19 +159,35 @@ impl Pass<'_> {
             let tried =
                 shortfall.partial.keys().map(|root| ((peer.id.clone(), *root), Time::now()));
             self.damaged.lock().extend(tried);
+            for root in
+                shortfall.partial.keys().chain(&shortfall.absent).chain(&shortfall.unreadable)
+            {
+                *answers.entry(*root).or_default() += 1;
+            }
+            unpieced.extend(shortfall.partial.keys().copied());
             partial.extend(shortfall.partial);
             shortfall.absent.into_iter().for_each(|root| *denials.entry(root).or_default() += 1);
         }
-        for &root in &roots {
-            if denials.get(&root).copied().unwrap_or(0) == self.peers.len()
-                && self.replica.store.summary().missing.note_peers(root, true)
-            {
-                tracing::warn!(%root, "no origin has this tree, so its retired names cannot come back");
+        for put in roots.iter().filter_map(|root| partial.remove(root)) {
+            let root = put.root;
+            if is_missing(&root) && !self.has_failed(me) {
+                match self.piece_together(put).await {
+                    Ok(true) => _ = unpieced.remove(&root),
+                    Ok(false) => {}
+                    Err(error) => self.give_up(&error),
+                }
             }
         }
-        for put in roots.iter().filter_map(|root| partial.remove(root)) {
-            if is_missing(&put.root) && !self.has_failed(me) {
-                self.piece_together(put).await.unwrap_or_else(|error| self.give_up(&error));
+        for &root in &roots {
+            let has_all = |counts: &HashMap<Hash, usize>| {
+                counts.get(&root).copied().unwrap_or(0) == self.peers.len()
+            };
+            if has_all(&denials) {
+                if self.replica.store.summary().missing.note_peers(root, true) {
+                    tracing::warn!(%root, "no origin has this tree, so its retired names cannot come back");
+                }
+            } else if has_all(&answers) && !unpieced.contains(&root) {
+                self.replica.store.summary().missing.note_beyond_repair(root);
             }
         }
         roots.iter().filter(|root| self.replica.store.summary().missing.is_lacking(root)).count()
@@ -186,16 +215,20 @@ impl Pass<'_> {
         }
     }
 
-    async fn piece_together(&self, put: Put) -> io::Result<()> {
+    /// Returns whether every peer took part to the end.
+    async fn piece_together(&self, put: Put) -> io::Result<bool> {
         // Trees that shared the rot are pieced one after another, so that they share again.
         let mut wave = self.next_wave(&mut vec![Wanted { put, may_borrow: true }]).await?;
         let mut put = wave.puts.remove(0);
         let peers = self.peers.iter().filter(|peer| !self.has_failed(peer));
         let links = join_all(peers.map(|peer| self.dial(peer))).await.into_iter().flatten();
-        let gathered = piecing::gather(self.replica, links.collect(), put.root, &put.layout);
-        let Some((payloads, gaps)) = gathered.await? else {
+        let links = Vec::from_iter(links);
+        let mut has_heard_all = links.len() == self.peers.len();
+        let gathered =
+            piecing::gather(self.replica, links, put.root, &put.layout, &mut has_heard_all).await?;
+        let Some((payloads, gaps)) = gathered else {
             tracing::error!(root = %put.root, "part of a tree is good on no origin in reach");
-            return Ok(());
+            return Ok(has_heard_all);
         };
         let store = move |replica: &Replica| {
             for sent in [put.sent.clone(), Need::whole(put.sketch.bytes())] {
@@ -214,7 +247,7 @@ impl Pass<'_> {
             commit.done().await?;
             self.replica.metrics.origin_trees_repaired.inc();
         }
-        Ok(())
+        Ok(has_heard_all)
     }
 
     fn has_failed(&self, node: &Member) -> bool {
@@ -225,7 +258,7 @@ impl Pass<'_> {
         &self,
         peer: &Member,
         roots: &[Hash],
-        Shortfall { absent, partial }: &mut Shortfall,
+        Shortfall { absent, unreadable, partial }: &mut Shortfall,
     ) -> Result<(), Failure> {
         let mut link = self.dial(peer).await?;
         absent.extend(self.erased_there_too(&mut link, roots).await?);
@@ -245,7 +278,8 @@ impl Pass<'_> {
         if !undescribed.is_empty() {
             let request = Fetch::Absent(undescribed.clone());
             let sure: Vec<Hash> = within(PEER_TIME_MAX, link.call(&request)).await?;
-            absent.extend(undescribed.into_iter().filter(|root| sure.contains(root)));
+            absent.extend(undescribed.extract_if(.., |root| sure.contains(root)));
+            *unreadable = unreadable_among(&mut link, undescribed).await?;
         }
         let mut links_max = FAR_STRIPES_MAX;
         let mut after_first = Vec::new();
@@ -331,6 +365,28 @@ impl Pass<'_> {
         }
         Ok(again)
     }
+}
+
+/// Of the trees that a peer has neither described nor denied, those that it never will describe. One that
+/// is still searching its disk denies nothing, not even a root that no tree has.
+async fn unreadable_among(link: &mut Link, roots: Vec<Hash>) -> Result<Vec<Hash>, LinkError> {
+    let mut unreadable = Vec::new();
+    if roots.is_empty() {
+        return Ok(unreadable);
+    }
+    let denied: Vec<Hash> =
+        within(PEER_TIME_MAX, link.call(&Fetch::Absent(vec![Hash::ZERO]))).await?;
+    if denied.is_empty() {
+        return Ok(unreadable);
+    }
+    // Its search may have ended only just now.
+    link.send(&Fetch::Describe(roots.clone())).await?;
+    for root in roots {
+        if within(PEER_TIME_MAX, link.recv::<Described>()).await?.is_none() {
+            unreadable.push(root);
+        }
+    }
+    Ok(unreadable)
 }
 
 /// A tree that a peer has described.

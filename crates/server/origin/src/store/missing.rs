@@ -7,6 +7,17 @@ use ridgeline_proof::Hash;
 use super::row::TreeRow;
 use super::summary::past;
 
+/// What is known of the other origins' copies of a tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Peers {
+    /// Some peer has not answered, or may be able to give it.
+    MayHaveIt,
+    /// All have answered, and their good parts do not add up.
+    HaveTooLittle,
+    /// Each is sure to have nothing of what is lacking.
+    HaveNothing,
+}
+
 #[derive(Clone, Copy, Debug)]
 struct Lack {
     /// So many entries of the catalogue are known not to need the tree.
@@ -15,6 +26,7 @@ struct Lack {
     is_only_held: bool,
     /// And no other origin has any of it either.
     is_gone: bool,
+    peers: Peers,
 }
 
 /// Those trees. One that is gone is still asked for, but no longer counts as lacking: a restore of
@@ -62,8 +74,25 @@ impl Missing {
     pub fn note_peers(&mut self, root: Hash, none_has_it: bool) -> bool {
         let Some(before) = self.remove(&root) else { return false };
         let is_gone = none_has_it && before.is_only_held;
-        self.insert(root, Lack { is_gone, ..before });
+        let peers = if none_has_it { Peers::HaveNothing } else { Peers::MayHaveIt };
+        self.insert(root, Lack { is_gone, peers, ..before });
         is_gone && !before.is_gone
+    }
+
+    /// Notes that every other origin has answered, and that their copies cannot mend it.
+    pub fn note_beyond_repair(&mut self, root: Hash) {
+        self.trees.entry(root).and_modify(|lack| lack.peers = Peers::HaveTooLittle);
+    }
+
+    /// Whether it is lacking, and some peer may yet give it.
+    pub fn may_come(&self, root: &Hash) -> bool {
+        self.trees.get(root).is_some_and(|lack| lack.peers == Peers::MayHaveIt)
+    }
+
+    /// The trees that the first `entries` may need, and of which some peer may have a part.
+    pub fn uncopied(&self, entries: u64) -> impl Iterator<Item = Hash> {
+        let is_due = move |lack: &Lack| lack.since < entries && lack.peers != Peers::HaveNothing;
+        self.trees.iter().filter(move |(_, lack)| is_due(lack)).map(|(root, _)| *root)
     }
 
     /// Follows a change of a row, in an index that had `indexed` entries before it.
@@ -86,7 +115,8 @@ impl Missing {
             None => row.names == 0,
         };
         let is_gone = is_only_held && known.is_some_and(|lack| lack.is_gone);
-        self.insert(root, Lack { since, is_only_held, is_gone });
+        let peers = if is_gone { Peers::HaveNothing } else { Peers::MayHaveIt };
+        self.insert(root, Lack { since, is_only_held, is_gone, peers });
     }
 
     fn insert(&mut self, root: Hash, lack: Lack) {
