@@ -16,7 +16,7 @@ use ridgeline_upload::{Fetch, Reply, Request, Success};
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::{PEER_TIME_MAX, RETRY_PAUSE};
+use crate::limits::{PEER_TIME_MAX, RETRY_PAUSE, UNCOPIED_ROWS_MAX};
 use crate::session::disk;
 use crate::store::{Edit, Handovers};
 
@@ -97,13 +97,27 @@ pub async fn uncopied(replica: &Replica, publisher: Label, from: Label) -> Reply
     let size = replica.count_commits().await?;
     let known = read(replica).await.map_err(disk)?;
     let has_compared = replica.has_compared();
-    let summary = replica.store.summary();
-    let is_whole = has_compared
-        && summary.generation == generation
+    let lacking = lacking_trees(replica, publisher.clone(), size).await.map_err(disk)?;
+    let is_sure = has_compared
+        && replica.store.summary().generation == generation
         && known.inherited.get(&(publisher.clone(), from)) == Some(&ALL)
-        && !known.given_up.contains(&publisher)
-        && (summary.missing.whole_entries(summary.cursor.size) >= size || copies_nothing());
-    Ok(Success::Uncopied(if is_whole { 0 } else { summary.missing.lacking().max(1) as u64 }))
+        && !known.given_up.contains(&publisher);
+    let is_whole = is_sure && (lacking == 0 || copies_nothing());
+    Ok(Success::Uncopied(if is_whole { 0 } else { lacking.max(1) as u64 }))
+}
+
+/// About how many of a publisher's trees it has yet to copy for the first `entries`. One of which no
+/// origin has any part does not count, since no removal can lose it.
+async fn lacking_trees(replica: &Replica, publisher: Label, entries: u64) -> io::Result<usize> {
+    let count = move |replica: &Replica| {
+        let roots = Vec::from_iter(replica.store.summary().missing.uncopied(entries));
+        if roots.len() > UNCOPIED_ROWS_MAX {
+            return Ok(roots.len());
+        }
+        let rows = replica.store.rows(&roots)?;
+        Ok(rows.iter().flatten().filter(|row| row.publisher == publisher).count())
+    };
+    replica.blocking(count).await
 }
 
 /// Answers the registry's leader, which asks that before it lets a group be removed.
@@ -149,7 +163,7 @@ async fn give_up(
     publisher: &Label,
     heir: &Label,
 ) -> io::Result<()> {
-    if read(replica).await?.given_up.contains(publisher) {
+    if !replica.has_compared() || read(replica).await?.given_up.contains(publisher) {
         return Ok(());
     }
     let answers =
@@ -161,8 +175,7 @@ async fn give_up(
         "{heir} has all the names of {publisher}; indexing the catalogue again without them"
     );
     let publisher = publisher.clone();
-    let note =
-        |edit: &mut Edit| edit.change_handovers(|stored| _ = stored.given_up.insert(publisher));
+    let note = |edit: &mut Edit| edit.give_up(publisher);
     replica.blocking(|replica| replica.store.change(note)).await
 }
 

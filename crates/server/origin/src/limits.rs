@@ -235,3 +235,6 @@ pub const UPGRADE_PAUSE: Duration = Duration::from_secs(1);
 /// For so many bytes that a publisher stores, it must leave one free for the others of its group. The
 /// largest is thus refused first, and while 6% of the disk is left.
 pub const OWN_BYTES_PER_BYTE_KEPT: u64 = 16;
+
+/// An heir that lacks more trees than this does not look up whose they are, since its answer is awaited.
+pub const UNCOPIED_ROWS_MAX: usize = 1 << 16;

@@ -133,3 +133,47 @@ fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
     let got = overlay.get("/studio/replays/new", &[]);
     assert!(got == Ok(noise(2, 1000)), "known issue: old files hold up a new one");
 }
+
+#[test]
+fn trees_that_no_removal_can_lose_hold_up_none() {
+    let mut overlay = two_groups();
+    overlay.line("publisher add other --group east").succeeds();
+    overlay.publish("/other/lost", b"lost");
+    overlay.replace_disk(EAST, None);
+    overlay.publish("/other/kept", b"kept");
+    overlay.publish("/studio/rotten", &noise(1, 1 << 20));
+    overlay.settle(&ORIGINS, 1);
+    ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
+    ORIGINS.iter().for_each(|id| overlay.rot(id, 1 << 19));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    for id in ORIGINS {
+        eventually("it has found the rot", || {
+            overlay.metrics(id).is_ok_and(|page| page.get("under_replicated_trees") == Some(1.0))
+        });
+    }
+    overlay.line("publisher set other --drain-group east=main").succeeds();
+    eventually("it is removed", || {
+        overlay.line("publisher set other --remove-group east").code == 0
+    });
+    overlay.settle(&[EAST], 0);
+    assert_eq!(overlay.get("/other/kept", &[]).unwrap(), b"kept");
+}
+
+#[test]
+fn a_group_that_is_removed_after_a_restore_deletes_its_copies() {
+    let mut overlay = two_groups();
+    overlay.line("publisher set studio --group east").succeeds();
+    overlay.publish("/studio/before", b"before");
+    overlay.line("registry backup backup").succeeds();
+    overlay.publish("/studio/spared", b"spared");
+    overlay.restore_registry();
+    eventually("it delivers", || overlay.get("/studio/before", &[]).is_ok());
+    overlay.publish("/studio/after", b"after");
+    overlay.line("publisher set studio --drain-group east=main").succeeds();
+    eventually("it is removed", || {
+        overlay.line("publisher set studio --remove-group east").code == 0
+    });
+    overlay.settle(&[EAST], 1);
+    overlay.settle(&ORIGINS, 2);
+    assert_eq!(overlay.get("/studio/after", &[]).unwrap(), b"after");
+}

@@ -89,7 +89,7 @@ impl Edit<'_> {
         Ok(self.taken_up.get(&root.0)?.map(|place| place.value()))
     }
 
-    fn roots_where(&self, is_wanted: impl Fn(&TreeRow) -> bool) -> Indexed<Vec<Hash>> {
+    pub(super) fn roots_where(&self, is_wanted: impl Fn(&TreeRow) -> bool) -> Indexed<Vec<Hash>> {
         let mut roots = Vec::new();
         for entry in self.trees.iter()? {
             let (root, row) = entry?;

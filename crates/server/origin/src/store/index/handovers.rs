@@ -40,6 +40,24 @@ impl Edit<'_> {
         get(&self.handovers)
     }
 
+    /// Gives up a publisher's names, all of which the heir has. So their trees need not be spared, as
+    /// trees with no name otherwise are after a restore.
+    pub fn give_up(&mut self, publisher: Label) -> Indexed<()> {
+        let copied = self.roots_where(|row| {
+            row.publisher == publisher && row.is_needed() && !row.has_doubted_leaves()
+        })?;
+        self.change_handovers(|stored| _ = stored.given_up.insert(publisher))?;
+        for root in copied {
+            self.update(root, |row| {
+                if let Some(row) = row.as_mut().filter(|row| !row.is_needed()) {
+                    row.dropped = true;
+                    row.spared = false;
+                }
+            })?;
+        }
+        Ok(())
+    }
+
     /// If that changes anything, the catalogue is read again from its start.
     pub fn change_handovers(&mut self, change: impl FnOnce(&mut Handovers)) -> Indexed<()> {
         let before = self.handovers()?;
