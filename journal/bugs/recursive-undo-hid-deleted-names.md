@@ -8,6 +8,6 @@
 
 **Tests:** `the_undo_of_a_folders_retire_names_what_is_deleted`.
 
-**Cost:** it exits 3 in any folder in which a hold has ever run out, as under an expiry. Nothing says which retire is meant.
+**Cost:** it exited 3 in any folder in which a hold had ever run out, until [a later fix](an-old-hold-failed-every-recursive-undo.md).
 
 Found by: a tester of retires.

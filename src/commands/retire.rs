@@ -225,6 +225,8 @@ fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<R
     let json = json!({
         "name": args.name, "names": total.names, "bytes": total.bytes, "other_names": revival.others,
         "shared_names": 0, "bytes_kept_by": [], "bytes_may_be_on": [], "dry_run": args.dry_run,
+        "deleted_earlier": revival.gone_earlier.len(),
     });
-    Ok(Report::new(format!("{headline}\n{}", others_line(args, revival.others)), json))
+    let earlier = excerpt("These were retired earlier, and are deleted:", &revival.gone_earlier);
+    Ok(Report::new(format!("{headline}\n{earlier}{}", others_line(args, revival.others)), json))
 }

@@ -133,6 +133,26 @@ fn the_undo_of_a_folders_retire_names_what_is_deleted() {
     assert!(left.contains("/studio/game/1"), "{left}");
 }
 
+#[test]
+fn the_undo_of_a_folders_retire_succeeds_though_an_earlier_hold_has_run_out() {
+    let hold_for = |seconds| Tweak::settings("origin", &format!("origin.hold_seconds = {seconds}"));
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+        plan.tweaks = vec![hold_for(1)];
+    });
+    overlay.publish("/studio/replays/old", b"old");
+    overlay.publish("/studio/replays/new", b"new");
+    overlay.line("retire /studio/replays/old").succeeds();
+    eventually("the hold ends", || overlay.names("--held --all").is_empty());
+    overlay.tweak(&hold_for(3600)).unwrap();
+    overlay.revive("origin-0");
+    overlay.line("retire /studio/replays --recursive").succeeds();
+    for names in [1, 0] {
+        let undone = overlay.line("retire /studio/replays --recursive --undo").succeeds();
+        assert_eq!([&undone["names"], &undone["deleted_earlier"]], [names, 1]);
+    }
+}
+
 /// The registry's clock is two hours behind from its start until after the thief's first retire.
 #[cfg(feature = "program-tests")]
 fn check_undo_after_a_slow_clock(meanwhile: impl FnOnce(&mut Overlay), failure: &str) {

@@ -1,12 +1,15 @@
 //! Undoes a retire.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use ridgeline_config::Config;
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Binding, Name, Tables};
 use ridgeline_publisher::{Error as PublishError, Origins, Publisher};
 use ridgeline_registry_client::limits::{PATIENCE, name_batches};
-use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, RegistryClient};
+use ridgeline_registry_client::{
+    Error as RegistryError, Log, NameState, Refusal, RegistryClient, Span,
+};
 
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
@@ -75,6 +78,7 @@ impl Revive {
             }
             None => plan(&|_| false)?,
         };
+        revival.gone_earlier = drop_earlier(client, &self.name, &mut revival.gone).await?;
         drop_purged(client, &mut revival.gone).await?;
         // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
         client.check_names(&names_of(&revival.names)).await?;
@@ -92,6 +96,31 @@ impl Revive {
         }
         Ok(Revived { revival, unstored })
     }
+}
+
+/// Takes out of `gone` the names that were not part of the folder's last retire, and gives them. Otherwise
+/// no undo could succeed where a hold has ever run out.
+async fn drop_earlier(
+    client: &RegistryClient,
+    folder: &Name,
+    gone: &mut Vec<Name>,
+) -> Result<Vec<Name>, Error> {
+    if gone.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut retires = HashMap::new();
+    for span in [Span::One(folder.clone()), Span::Prefix(format!("{folder}/"))] {
+        let note = |position, entry| {
+            if let Entry::Hold { name, by } = entry {
+                retires.insert(name, (position, by));
+            }
+        };
+        client.log(Log::Retires, span, 0, note).await?;
+    }
+    let last = retires.values().max_by_key(|(position, _)| *position).map(|(_, by)| by);
+    Ok(gone
+        .extract_if(.., |name| retires.get(name).is_some_and(|(_, by)| Some(by) != last))
+        .collect())
 }
 
 /// Empties `gone` if the operator has purged them all: those were not meant to come back. It asks no

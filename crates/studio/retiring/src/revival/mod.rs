@@ -23,6 +23,8 @@ pub struct Revival {
     pub broken: Vec<Broken>,
     /// The names under the given one that are deleted. A release stands for its files.
     pub gone: Vec<Name>,
+    /// Those that an earlier retire than the last had taken. They do not fail the undo.
+    pub gone_earlier: Vec<Name>,
     /// How many other names under the given one could come back.
     pub others: usize,
 }
@@ -92,6 +94,7 @@ impl Revival {
             unvouched: unvouched.into_iter().map(|item| item.name().clone()).collect(),
             broken,
             gone,
+            gone_earlier: Vec::new(),
         })
     }
 }
