@@ -85,11 +85,10 @@ fn nor_do_they_if_each_takes_several_commits() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: each upload keeps some history")]
 fn all_history_is_given_back_when_the_last_hold_ends() {
     let overlay = start(&[]);
     overlay.publish("/studio/replay", b"replay");
     overlay.line("retire /studio/replay").succeeds();
     overlay.settle(&super::ORIGINS, 0);
-    assert_eq!(overlay.listed("history_bytes"), 0, "known issue: each upload keeps some history");
+    assert_eq!(overlay.listed("history_bytes"), 0, "each upload keeps some history");
 }

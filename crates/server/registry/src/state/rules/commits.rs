@@ -121,7 +121,7 @@ impl Draft<'_> {
         (valid >= needed).then_some(()).ok_or(Refusal::TooFewReceipts { valid, needed }.into())
     }
 
-    /// Counts against the publisher, if one is named. An origin's abort is never refused.
+    /// A publisher's own abort counts as its history. An origin's is never refused.
     pub(super) fn abort(
         &mut self,
         publisher: Option<Label>,
@@ -130,6 +130,8 @@ impl Draft<'_> {
         publisher
             .as_ref()
             .map_or(Ok(()), |it| self.ledger.account(it).and(self.check_history(it)))?;
+        // Origins abort every upload whose names end, and nothing would give that room back.
+        let publisher = publisher.filter(|_| self.by.key.is_some() || self.ledger.level() < 3);
         let mut seen = HashSet::new();
         for upload in uploads {
             if self.names.rows.is_aborted(upload)? || !seen.insert(upload) {

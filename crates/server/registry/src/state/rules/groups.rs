@@ -66,7 +66,11 @@ impl Draft<'_> {
             *entries += more;
             return;
         }
-        self.append(publisher, Entry::Placed { group: group.cloned(), entries: more });
+        let length = self.append(publisher, Entry::Placed { group: group.cloned(), entries: more });
+        // It is shorter than the binding that it comes with, and no name's end would give it back.
+        if self.ledger.level() >= 3 {
+            self.refund(publisher, length);
+        }
         self.entries[start..].rotate_right(1);
         self.last_placed = Some(start);
     }
