@@ -24,10 +24,20 @@ impl Overlay {
 
     /// Flips a bit of these bytes on every origin.
     fn rot_everywhere(&self, bytes: &[u8]) {
-        let sought = &bytes[100_000..100_064];
+        self.flip_everywhere(&bytes[100_000..100_064]);
+    }
+
+    /// Damages the header of the tree that has the delta between these releases.
+    fn rot_delta(&self, base: &str, release: &str) {
+        let delta = ridgeline_release::delta_name(&name(release), Some(&name(base))).unwrap();
+        self.flip_everywhere(delta.as_str().as_bytes());
+    }
+
+    fn flip_everywhere(&self, sought: &[u8]) {
         for id in ORIGINS {
             let flip = |pack| {
-                let at = fs::read(&pack).unwrap().windows(64).position(|it| it == sought)?;
+                let at =
+                    fs::read(&pack).unwrap().windows(sought.len()).position(|it| it == sought)?;
                 let file = fs::File::options().write(true).open(pack).unwrap();
                 file.write_all_at(&[sought[0] ^ 1], at as u64).ok()
             };
@@ -45,13 +55,14 @@ impl Overlay {
 }
 
 #[test]
-fn the_same_command_mends_a_release_whose_tree_it_shares_with_a_delta() {
+fn the_same_command_mends_a_release_and_its_delta() {
     let overlay = start(&[]);
     let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
     overlay.line("publish v1 /studio/1 --channel /studio/stable").succeeds();
     let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8";
     overlay.line(publish).succeeds();
     overlay.rot_everywhere(&pack);
+    overlay.rot_delta("/studio/1", "/studio/2");
     overlay.line(publish).succeeds();
     overlay.assert_installs("new", &pack);
 }
@@ -69,13 +80,13 @@ fn the_same_command_mends_a_delta_whose_base_has_become_free() {
     let publish = "publish v2 /studio/dlc/2 --channel /studio/stable --timeout 8";
     overlay.line(publish).succeeds();
     overlay.line("publisher set studio --no-ticket /studio/dlc").succeeds();
+    overlay.rot_delta("/studio/dlc/1", "/studio/dlc/2");
     overlay.rot_everywhere(&pack);
     overlay.line(publish).succeeds();
     overlay.assert_installs("new", &pack);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a tree that held a deleted delta cannot be mended")]
 fn the_same_command_mends_a_release_whose_base_has_become_paid() {
     let overlay = start(&[]);
     let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
@@ -89,7 +100,7 @@ fn the_same_command_mends_a_release_whose_base_has_become_paid() {
     overlay.line("publisher set studio --require-ticket /studio/full --delete-deltas").succeeds();
     overlay.rot_everywhere(&pack);
     let code = overlay.line(publish).code;
-    assert_eq!(code, 0, "known issue: a tree that held a deleted delta cannot be mended");
+    assert_eq!(code, 0, "a tree that held a deleted delta cannot be mended");
     let ticket = mint(&overlay, "--names /studio/full");
     assert!(overlay.get("/studio/full/2/pack", &["--ticket", &ticket]).unwrap() == pack);
 }
@@ -131,16 +142,25 @@ fn the_same_commands_mend_secret_releases_after_every_disk_is_lost() {
 #[test]
 fn a_held_release_whose_trees_are_lost_stays_retired_until_they_are_mended() {
     let overlay = start(&[hold_for(3600)]);
-    let [_, pack] = [1, 2].map(|number| overlay.version(number, 300_000));
-    overlay.line("publish v1 /studio/1").succeeds();
-    overlay.line("publish v2 /studio/2 --delta-from /studio/1").succeeds();
+    let pack = overlay.version(2, 300_000);
+    // The pack shares its tree with a file that the release's publish does not have.
+    let publish_with_neighbour = || {
+        let items =
+            ["/studio/2/pack", "/studio/neighbour"].map(|it| Item::bytes(name(it), pack.clone()));
+        block_on(async {
+            studio(&overlay).await.with_revival().publish(items.into()).await.unwrap()
+        });
+    };
+    publish_with_neighbour();
+    overlay.line("publish v2 /studio/2").succeeds();
     overlay.line("retire /studio/2").succeeds();
     overlay.rot_everywhere(&pack);
     let publish = "publish v2 /studio/2 --channel /studio/stable --timeout 8 --revive";
     let refused = overlay.line(publish).fails_with(1);
-    assert!(refused.contains("no origin has a good copy of /studio/2/game"), "{refused}");
+    assert!(refused.contains("no origin has a good copy of /studio/2/pack"), "{refused}");
     overlay.line("ls /studio/2").fails_with(3);
-    overlay.line(&format!("{publish} --delta-from /studio/1")).succeeds();
+    publish_with_neighbour();
+    overlay.line(publish).succeeds();
     overlay.assert_installs("new", &pack);
 }
 

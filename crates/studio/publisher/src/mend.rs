@@ -132,7 +132,7 @@ impl Publisher {
             group.sort_by_key(|binding| binding.first_leaf);
             let own = group.iter().filter_map(|it| sources.get(&it.name).copied().map(Arc::clone));
             let (own, key) = (Vec::from_iter(own), self.identity.secret());
-            trees.extend(plan::build(&own, key, Packing::Shared, &|_| {})?.trees);
+            trees.extend(plan::build(&own, key, Packing::Together, &|_| {})?.trees);
         }
         trees.retain(|tree| wanted.contains(&tree.root));
         Ok(trees)

@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{
-    Binding, Digester, Hash, KeyId, Label, Name, PayloadHash, SecretKey, SignedRoot, payload_bytes,
-    segment_count,
+    Binding, Digester, Hash, KeyId, Kind, Label, Name, PayloadHash, SecretKey, SignedRoot,
+    payload_bytes, segment_count,
 };
+use ridgeline_release::is_short_cut;
 use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_upload::{Layout, Run, Sketch};
 use tempfile::SpooledTempFile;
@@ -91,7 +92,11 @@ pub(crate) fn roots_of(bindings: &[Binding]) -> HashSet<Hash> {
 /// Whether small files share trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Packing {
+    /// They do, but for a release's short cuts. Their base may be out of reach later, and a tree can be
+    /// mended only whole.
     Shared,
+    /// All do, as in a tree that is made again.
+    Together,
     Separate,
 }
 
@@ -125,8 +130,16 @@ fn is_small(source: &Source) -> bool {
 /// Each group, of places in `sources`, is one large file, one copy, or the small files of one tree.
 fn group(sources: &[Arc<Source>], packing: Packing) -> Vec<Vec<usize>> {
     let (mut groups, mut open, mut leaves) = (Vec::new(), Vec::new(), 0);
+    let releases = Vec::from_iter(sources.iter().filter(|it| it.item.kind == Kind::Release));
     for (index, source) in sources.iter().enumerate() {
-        if packing == Packing::Separate || !is_small(source) {
+        let may_share = match packing {
+            Packing::Shared => {
+                !releases.iter().any(|it| is_short_cut(&it.item.name, &source.item.name))
+            }
+            Packing::Together => true,
+            Packing::Separate => false,
+        };
+        if !may_share || !is_small(source) {
             groups.push(vec![index]);
             continue;
         }
@@ -306,6 +319,16 @@ mod tests {
         for PlannedTree { root, layout, .. } in &plan.trees[HASH_WINDOW_TREES as usize - 1..] {
             assert_eq!(layout.tree(&layout.hash_payloads(&zeros[..layout.bytes()])).root(), *root);
         }
+    }
+
+    #[test]
+    fn a_delta_has_its_own_tree_unless_an_older_tree_is_made_again() {
+        let items = || {
+            let file = |path| Item::bytes(name(&format!("/studio/2{path}")), "x");
+            [file("/game"), file("/.ridgeline/delta-1"), file("").of_kind(Kind::Release)]
+        };
+        let trees = |packing| plan(items(), packing).unwrap().trees.len();
+        assert_eq!([Packing::Shared, Packing::Together].map(trees), [2, 1]);
     }
 
     #[test]
