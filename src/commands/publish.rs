@@ -246,18 +246,22 @@ async fn send_or_mend(
         sent = send(Making::WhatIsNew).await?;
     }
     let is_release = checked.build.is_some() || args.release.secret.is_some();
-    // Copies tie a release to the group that has their originals, and that may be full or down.
-    let may_go_elsewhere =
-        matches!(sent, Err(Error::NoMajority { .. })) && publisher.has_choice_of_groups(&args.name);
-    if is_release && (may_go_elsewhere || sent.as_ref().is_err_and(Error::is_for_lack_of_bytes)) {
-        let why = if may_go_elsewhere {
-            "an origin group has failed"
-        } else {
-            "origins lack some stored bytes"
+    for making in [Making::Everything, Making::Afresh].into_iter().filter(|_| is_release) {
+        let why = match (making, &sent) {
+            (Making::Everything, Err(error)) if error.is_for_lack_of_bytes() => {
+                "origins lack some stored bytes"
+            }
+            // Copies tie a release to the group that has their originals, and that may be full or down.
+            (Making::Afresh, Err(Error::NoMajority { .. }))
+                if publisher.has_choice_of_groups(&args.name) =>
+            {
+                "an origin group has failed"
+            }
+            _ => continue,
         };
         tracing::warn!("{why}, so all of the release is made again");
-        match send(Making::Everything).await? {
-            // A delta came out otherwise than the one that has its name.
+        match send(making).await? {
+            // A part came out otherwise than the one that has its name.
             Err(error) if matches!(error.refusal(), Some(Refusal::Conflict(_))) => {}
             again => sent = again,
         }

@@ -73,6 +73,8 @@ pub enum Making {
     WhatIsNew,
     /// All that its first publish made, so that lost trees can be sent again.
     Everything,
+    /// The same with blocks of its own, for an origin group that has nothing to copy them from.
+    Afresh,
 }
 
 /// A release's items. They last as long as the draft.
@@ -204,6 +206,7 @@ impl ReleaseArgs {
         // Blocks are taken on trust, so not from a release that another key, perhaps a thief's, signed.
         let lender =
             previous.iter().chain(&others).find(|it| it.key() == job.publisher.key()).cloned();
+        let lender = lender.filter(|_| job.making != Making::Afresh);
         let (mut bases, previous) = (Vec::new(), previous.filter(|it| it.name() != job.name));
         for base in previous.iter().chain(&others) {
             if job.is_due(delta_name(job.name, Some(base.name()))?).await? {
@@ -391,7 +394,7 @@ impl Job<'_> {
 
     /// Whether to make the part that has this name.
     async fn is_due(&self, name: Name) -> Result<bool> {
-        Ok(self.making == Making::Everything || !is_served(self.publisher, name).await?)
+        Ok(self.making != Making::WhatIsNew || !is_served(self.publisher, name).await?)
     }
 
     /// The short cuts whose names are bound to other bytes. A name never changes, and players do
@@ -478,7 +481,7 @@ impl Bases<'_> {
     async fn of_channel(&mut self, secret: Option<&Secret>) -> Result<Option<Release>> {
         let name = match self.job.making {
             Making::WhatIsNew => self.job.channels_release().await?,
-            Making::Everything => self.job.first_base().await?,
+            Making::Everything | Making::Afresh => self.job.first_base().await?,
         };
         let Some(mut name) = name else { return Ok(None) };
         let mut opened = self.open(&name).await;

@@ -150,6 +150,24 @@ fn a_gateway_and_a_build_go_on_past_groups_that_are_full_or_down() {
 }
 
 #[test]
+fn a_patch_that_borrows_blocks_passes_over_a_full_group() {
+    let mut overlay = three_groups();
+    let pack = Vec::from_iter(noise(1, 6 << 20).into_iter().map(|byte| byte & 15));
+    fs::create_dir(overlay.path("build")).unwrap();
+    fs::write(overlay.path("build/pack"), &pack).unwrap();
+    overlay.line("publish build /studio/game-1 --channel /studio/stable").succeeds();
+    overlay.line("publisher set studio --add-group c").succeeds();
+    overlay.set_full(&ORIGINS, true);
+    fs::write(overlay.path("build/patch"), "patch").unwrap();
+    overlay
+        .line("publish build /studio/game-2 --channel /studio/stable --delta-from /studio/game-1")
+        .succeeds();
+    overlay.line("update /studio/stable game").succeeds();
+    assert!(fs::read(overlay.path("game/pack")).unwrap() == pack);
+    assert!(overlay.path("game/patch").exists());
+}
+
+#[test]
 fn a_group_is_emptied_while_it_serves_and_keeps_all_until_its_heir_has_it() {
     let mut overlay = three_groups();
     overlay.line("publisher add indie --group main").succeeds();

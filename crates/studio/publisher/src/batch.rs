@@ -4,10 +4,12 @@
 //! waits, and whichever caller gets the next free lane takes all who are waiting along. No call waits
 //! for company, and the heavier the load, the more each upload carries.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
 use std::slice::from_ref;
 use std::sync::Arc;
 
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use ridgeline_durable::blocking;
 use ridgeline_registry_client::{NameState, Refusal, Terms, Usage};
@@ -103,9 +105,22 @@ impl Publisher {
         }
     }
 
+    /// Calls for different origin groups succeed and fail apart, so each lot gets its own outcome. The
+    /// future's type is erased, or a caller's would be nested past the compiler's limit.
+    fn carry(&self, calls: Vec<Call>) -> BoxFuture<'_, ()> {
+        let tables = self.heard.tables.lock().clone();
+        let account = self.account(&tables).ok();
+        let mut lots = BTreeMap::<BTreeSet<_>, Vec<Call>>::new();
+        for call in calls {
+            let groups = call.sources.iter().map(|source| account?.spread_group(&source.item.name));
+            lots.entry(groups.collect()).or_default().push(call);
+        }
+        join_all(lots.into_values().map(|calls| self.carry_together(calls))).map(drop).boxed()
+    }
+
     /// Publishes the calls as one. After a failure that may be one call's own, it refuses those that are
     /// bound to fail, or else tries each half.
-    async fn carry(&self, calls: Vec<Call>) {
+    async fn carry_together(&self, calls: Vec<Call>) {
         let mut batches = vec![calls];
         while let Some(mut calls) = batches.pop().filter(|calls| !calls.is_empty()) {
             let sources: Sources = calls.iter().flat_map(|it| it.sources.iter().cloned()).collect();
@@ -116,6 +131,10 @@ impl Publisher {
                 _ if calls.len() == 1 => _ = calls.remove(0).done.send(outcome.map(|it| it.0)),
                 Ok((published, is_new)) => share_out(published, is_new, calls),
                 Err(error) if for_all(&error).is_some() => {
+                    if matches!(error, Error::NoMajority { .. }) {
+                        let new = self.take_new(&mut calls, &sources).await;
+                        batches.extend(Some(new).filter(|calls| !calls.is_empty()));
+                    }
                     let errors = std::iter::from_fn(|| for_all(&error));
                     calls
                         .into_iter()
@@ -132,6 +151,15 @@ impl Publisher {
                 }
             }
         }
+    }
+
+    /// Takes out the calls whose names are all new, if others are not. The group that stores those
+    /// others may be the one that has failed.
+    async fn take_new(&self, calls: &mut Vec<Call>, sources: &Sources) -> Vec<Call> {
+        let names = sources.iter().map(|source| source.item.name.clone()).collect();
+        let tied = self.tied_to_a_group(names).await.unwrap_or_default();
+        let is_new = |call: &mut Call| call.sources.iter().all(|it| !tied.contains(&it.item.name));
+        if tied.is_empty() { Vec::new() } else { calls.extract_if(.., is_new).collect() }
     }
 
     /// Answers the calls for a file whose name is not to be had, and gives the others. `sources` are

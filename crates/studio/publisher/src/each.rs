@@ -32,6 +32,15 @@ impl Publisher {
     /// published. Any other failure ends the call, and a second call then goes on from there.
     pub async fn publish_each(&self, mut items: Vec<Item>) -> Result<Each, Error> {
         let mut each = self.renewed().await.drop_retired(&mut items).await?;
+        let tied = self.tied_to_a_group(items.iter().map(|it| it.name.clone()).collect()).await?;
+        // The new ones come first, since the group of the others may be down.
+        let (old, new) = items.into_iter().partition(|item| tied.contains(&item.name));
+        self.publish_into(&mut each, new).await?;
+        self.publish_into(&mut each, old).await?;
+        Ok(each)
+    }
+
+    async fn publish_into(&self, each: &mut Each, items: Vec<Item>) -> Result<(), Error> {
         let calls = stream::iter(by_tree(items)).map(|items| self.publish_together(items));
         let mut outcomes =
             calls.buffer_unordered(2 * BATCH_NAMES_MAX as usize).flat_map(stream::iter);
@@ -46,7 +55,7 @@ impl Publisher {
                 Err(error) => return Err(error),
             }
         }
-        Ok(each)
+        Ok(())
     }
 
     /// If one of the items is at fault, each is published by itself.

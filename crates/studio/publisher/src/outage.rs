@@ -3,8 +3,9 @@
 use std::collections::HashMap;
 use std::time::Instant;
 
-use ridgeline_proof::Label;
+use ridgeline_proof::{Label, Name};
 
+use crate::limits::GROUP_PASSED_OVER;
 use crate::publisher::{Mode, Sources};
 use crate::{Error, Published, Publisher};
 
@@ -31,13 +32,28 @@ impl Publisher {
         {
             return Err(error);
         }
+        let name = latest.item.name.clone();
         let outcome = self.attempt(sources, mode).await;
+        let failure = outcome.as_ref().err();
+        let failure = failure.filter(|error| !self.leaves_a_group(error, &name));
         let mut outages = self.heard.outages.lock();
-        match outcome.as_ref().err().and_then(copy_of_outage) {
+        match failure.and_then(copy_of_outage) {
             Some(error) => outages.insert(group, (error, Instant::now())),
             None => outages.remove(&group),
         };
         outcome
+    }
+
+    /// Whether the failure is one origin group's, and another that would take `name` has not failed lately.
+    fn leaves_a_group(&self, error: &Error, name: &Name) -> bool {
+        let tables = self.heard.tables.lock().clone();
+        let Error::NoMajority { faults, .. } = error else { return false };
+        let Ok(account) = self.account(&tables) else { return false };
+        let failed = self.heard.failed_groups.lock();
+        account.open_groups(name, None).into_iter().any(|group| {
+            tables.origins(group).all(|origin| faults.iter().all(|(id, _)| *id != origin.id))
+                && failed.get(group).is_none_or(|at| at.elapsed() >= GROUP_PASSED_OVER)
+        })
     }
 }
 

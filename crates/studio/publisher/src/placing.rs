@@ -1,5 +1,6 @@
 //! Chooses the origin group for an upload, and finds the one that stores a name.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -7,11 +8,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Kind, Label, Name, Publisher as Account, Tables};
+use ridgeline_registry_client::NameState;
 use ridgeline_upload::limits::SOUGHT_NAMES_MAX;
 use ridgeline_upload::{Request, Success};
+use tokio::time::timeout;
 
 use crate::groups::by_group;
-use crate::limits::GROUP_PASSED_OVER;
+use crate::limits::{GROUP_PASSED_OVER, QUESTION_TIME_MAX};
 use crate::plan::Plan;
 use crate::publisher::Mode;
 use crate::upload::Upload;
@@ -32,10 +35,33 @@ impl Plan {
 }
 
 impl Publisher {
-    /// Whether more than one origin group would take `name`, as the account last was.
+    /// Whether more than one origin group may store `name`, as the account last was.
     pub fn has_choice_of_groups(&self, name: &Name) -> bool {
         let tables = self.heard.tables.lock();
-        self.account(&tables).is_ok_and(|account| account.open_groups(name, None).len() > 1)
+        self.account(&tables).is_ok_and(|account| account.groups_of(name, None).len() > 1)
+    }
+
+    /// If the account has several groups, those of `names` that are live. Unlike a new name, such a one
+    /// cannot pass over its group.
+    pub(crate) async fn tied_to_a_group(&self, names: Vec<Name>) -> Result<HashSet<Name>, Error> {
+        let tables = self.heard.tables.lock().clone();
+        if self.account(&tables)?.groups().len() == 1 {
+            return Ok(HashSet::new());
+        }
+        let states = self.registry().look_up(&names).await?;
+        let live = names.into_iter().zip(states).filter(|it| matches!(it.1, NameState::Bound(_)));
+        Ok(live.map(|(name, _)| name).collect())
+    }
+
+    /// Whether a plan may go to other groups now than it could by the tables `before`.
+    pub(crate) async fn has_other_groups(&self, plan: &Plan, before: &Tables) -> bool {
+        let Ok(Ok(now)) = timeout(QUESTION_TIME_MAX.min(self.patience), self.own_tables()).await
+        else {
+            return false;
+        };
+        let [before, now] =
+            [before, &now].map(|tables| Some(plan.groups(self.account(tables).ok()?)));
+        before != now
     }
 
     /// Starts an upload in the first group that is up and has room for it, or else in the last.

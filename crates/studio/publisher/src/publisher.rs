@@ -438,7 +438,9 @@ impl Publisher {
             let Err(error) = outcome else { return Ok(sent) };
             // Too few receipts from what was a majority means that the group has changed.
             let is_outdated =
-                matches!(error.refusal(), Some(Refusal::Aborted | Refusal::TooFewReceipts { .. }));
+                matches!(error.refusal(), Some(Refusal::Aborted | Refusal::TooFewReceipts { .. }))
+                    || matches!(error, Error::NoMajority { .. })
+                        && self.has_other_groups(&plan, &tables).await;
             if !is_outdated || attempts == ATTEMPTS_MAX {
                 return Err(self.give_up(upload, error).await);
             }

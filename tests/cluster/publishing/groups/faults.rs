@@ -2,10 +2,13 @@
 
 use std::fs;
 
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+
 use super::add_origin;
 use crate::common::outages::REPLICAS;
 use crate::common::{Overlay, eventually, noise};
-use crate::publishing::{ORIGINS, hold_for, start};
+use crate::publishing::{ORIGINS, block_on, hold_for, start, studio};
 
 const EAST: &str = "origin-3";
 
@@ -118,7 +121,6 @@ fn an_heir_with_a_compacted_catalogue_serves_while_it_reads_that_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: old files hold up a new one")]
 fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
     let mut overlay = two_groups();
     overlay.line("publisher set studio --group east").succeeds();
@@ -131,7 +133,7 @@ fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
     fs::write(overlay.path("replays/new"), noise(2, 1000)).unwrap();
     overlay.line(&format!("{each} --timeout 5"));
     let got = overlay.get("/studio/replays/new", &[]);
-    assert!(got == Ok(noise(2, 1000)), "known issue: old files hold up a new one");
+    assert!(got == Ok(noise(2, 1000)), "old files hold up a new one");
 }
 
 #[test]
@@ -176,4 +178,45 @@ fn a_group_that_is_removed_after_a_restore_deletes_its_copies() {
     overlay.settle(&[EAST], 1);
     overlay.settle(&ORIGINS, 2);
     assert_eq!(overlay.get("/studio/after", &[]).unwrap(), b"after");
+}
+
+#[test]
+fn an_upload_whose_group_is_removed_meanwhile_goes_to_the_heir() {
+    let overlay = two_groups();
+    overlay.line("publisher set studio --group east").succeeds();
+    let remove = || {
+        overlay.line("publisher set studio --drain-group east=main").succeeds();
+        eventually("it is removed", || {
+            overlay.line("publisher set studio --remove-group east").code == 0
+        });
+        eventually("it has heard of that", || {
+            let log = fs::read_to_string(overlay.path(&format!("cluster/logs/{EAST}.log")));
+            log.unwrap().contains("has all the names")
+        });
+    };
+    overlay.publish_around(vec![Item::bytes(name("/studio/replay"), "replay")], remove).unwrap();
+    assert_eq!(overlay.get("/studio/replay", &[]).unwrap(), b"replay");
+}
+
+#[test]
+fn calls_that_share_a_batch_fail_only_with_their_own_group() {
+    let mut overlay = two_groups();
+    overlay.line("publisher set studio --group east").succeeds();
+    overlay.publish("/studio/old", b"x");
+    overlay.line("publisher set studio --add-group main").succeeds();
+    overlay.line("publisher set studio --spread /studio/east=east,east").succeeds();
+    overlay.kill(EAST).unwrap();
+    let mut names = vec!["/studio/old".to_owned()];
+    for number in 0..20 {
+        names.extend(["new", "east"].map(|folder| format!("/studio/{folder}/{number}")));
+    }
+    names.swap(0, 20);
+    let outcomes = block_on(async {
+        let publisher = studio(&overlay).await.with_patience(std::time::Duration::from_secs(8));
+        let calls = names.iter().map(|text| publisher.publish(vec![Item::bytes(name(text), "x")]));
+        futures_util::future::join_all(calls).await
+    });
+    for (name, outcome) in names.iter().zip(outcomes) {
+        assert_eq!(outcome.is_ok(), name.contains("new"), "{name}: {:?}", outcome.err());
+    }
 }
