@@ -149,7 +149,6 @@ fn status_says_that_witnesses_which_cannot_store_acknowledge_nothing() {
 
 #[cfg(feature = "program-tests")]
 #[test]
-#[should_panic(expected = "known issue: full origins stop every change")]
 fn channels_move_while_the_disks_of_the_only_group_are_full() {
     use std::io::Write;
 
@@ -170,10 +169,10 @@ fn channels_move_while_the_disks_of_the_only_group_are_full() {
         for (filler, _) in &mut disks {
             while filler.write_all(&[1; 4096]).is_ok() {}
         }
-        overlay.line(&format!("channel set /studio/after-{number} /studio/a")).code != 5
+        overlay.line(&format!("channel set /studio/after-{number} /studio/a")).code == 0
     });
     ORIGINS.iter().for_each(|id| overlay.kill(id).unwrap());
-    assert!(do_all_move, "known issue: full origins stop every change");
+    assert!(do_all_move, "full origins stop every change");
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -139,3 +139,34 @@ fn a_publisher_that_fills_the_disk_leaves_room_for_another() {
     overlay.publish("/indie/patch", &noise(0, 1 << 20));
     assert!(overlay.get("/indie/patch", &[]).unwrap() == noise(0, 1 << 20));
 }
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn a_purge_frees_a_disk_that_is_wholly_full() {
+    use std::io::Write;
+
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+        plan.tweaks =
+            vec![ridgeline_overlay::local::Tweak::settings("origin", "origin.reserve_mib = 8")];
+    });
+    overlay.wipe("origin-0");
+    let folder = overlay.node("origin-0").unwrap().data_dir.clone();
+    let _disk = crate::common::Mount::tmpfs(folder.clone(), 64);
+    overlay.revive("origin-0");
+    eventually("it has set room aside", || {
+        overlay.metric("origin-0", "origin_free_bytes") <= 60 << 20
+    });
+    overlay.publish("/studio/large", &noise(1, 30 << 20));
+    let mut filler = fs::File::create(folder.join("filler")).unwrap();
+    for number in 0..3 {
+        while filler.write_all(&[1; 4096]).is_ok() {}
+        overlay.line(&format!("channel set /studio/stable-{number} /studio/large")).succeeds();
+        overlay.line(&format!("channel delete /studio/stable-{number}")).succeeds();
+    }
+    while filler.write_all(&[1; 4096]).is_ok() {}
+    overlay.line("retire /studio/large --now").succeeds();
+    eventually("it is erased", || overlay.disk_bytes("origin-0") < 1 << 20);
+    overlay.publish("/studio/next", b"next");
+    overlay.kill("origin-0").unwrap();
+}

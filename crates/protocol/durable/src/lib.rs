@@ -17,6 +17,7 @@ mod reads;
 pub mod seal;
 #[cfg(target_os = "linux")]
 mod space;
+mod spare_room;
 pub mod state_file;
 
 use std::fs::{self, File, TryLockError};
@@ -34,6 +35,7 @@ pub use crate::panics::{catch_panic, panic_is_caught};
 pub use crate::reads::{longest_read, timed_read};
 #[cfg(target_os = "linux")]
 pub use crate::space::{Space, space};
+pub use crate::spare_room::SpareRoom;
 
 /// Makes `file` the one at `path`, which is in the same folder. After a crash, `path` has the old
 /// bytes or the new.

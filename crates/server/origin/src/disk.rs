@@ -3,12 +3,13 @@
 //! Even a read of the index can wait for a sync, since redb syncs under its lock when its file grows.
 
 use std::convert::Infallible;
+use std::io;
 
 use ridgeline_upload::limits::TREE_BYTES_MAX;
 use tokio::time::sleep;
 
 use crate::Replica;
-use crate::limits::INDEX_PAUSE;
+use crate::limits::{INDEX_PAUSE, PURGE_ROOM_BYTES_MAX};
 
 /// What the last look found.
 #[derive(Default)]
@@ -20,11 +21,25 @@ pub struct Disk {
 pub async fn run(replica: &Replica) -> Infallible {
     loop {
         sleep(INDEX_PAUSE).await;
-        replica.blocking(Replica::look_at_disk).await;
+        let look = |replica: &Replica| {
+            replica.look_at_disk();
+            if !replica.disk.lock().is_full {
+                replica.purge_room.lock().top_up();
+            }
+        };
+        replica.blocking(look).await;
     }
 }
 
 impl Replica {
+    /// Erasing takes room itself, for the catalogue's entries and the index's commits. Blocks.
+    pub fn make_room_to_erase(&self) -> io::Result<()> {
+        if self.store.free_bytes()? < PURGE_ROOM_BYTES_MAX {
+            self.purge_room.lock().release(u64::MAX)?;
+        }
+        Ok(())
+    }
+
     /// Blocks. A read that fails also has the index opened again.
     pub fn look_at_disk(&self) {
         self.metrics.origin_free_bytes.set(self.store.free_bytes().unwrap_or(0) as i64);

@@ -48,7 +48,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, Peer, Purpose};
-use ridgeline_durable::blocking;
+use ridgeline_durable::{SpareRoom, blocking};
 use ridgeline_follower::Follower;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::{Hash, Label, Member, Role, Time};
@@ -57,7 +57,7 @@ use ridgeline_registry_client::RegistryClient;
 use crate::disk::Disk;
 use crate::health::Standing;
 use crate::intake::Intake;
-use crate::limits::DISK_HUNG_AFTER;
+use crate::limits::{DISK_HUNG_AFTER, PURGE_ROOM_BYTES_MAX};
 use crate::metrics::Metrics;
 use crate::quota::Unsynced;
 use crate::scrubber::Suspects;
@@ -91,6 +91,7 @@ struct Parts {
     metrics: Metrics,
     standing: Mutex<Standing>,
     disk: Mutex<Disk>,
+    purge_room: Mutex<SpareRoom>,
 }
 
 impl Origin {
@@ -104,7 +105,9 @@ impl Origin {
         let me = follower.identity().member().and_then(|me| Some((me.clone(), me.group.clone()?)));
         let (me, group) = me.ok_or(io::Error::other("the credential names no origin group"))?;
         let folder = data_dir.join("store");
-        let store = Store::open(&folder, settings.reserve_mib.saturating_mul(1 << 20));
+        let reserve_bytes = settings.reserve_mib.saturating_mul(1 << 20);
+        let spare_bytes = PURGE_ROOM_BYTES_MAX.min(reserve_bytes / 2);
+        let store = Store::open(&folder, reserve_bytes - spare_bytes);
         let store = store.map_err(|error| {
             io::Error::new(error.kind(), format!("cannot open {}: {error}", folder.display()))
         })?;
@@ -126,6 +129,7 @@ impl Origin {
             metrics,
             standing,
             disk,
+            purge_room: Mutex::new(SpareRoom::new(folder, spare_bytes)),
         };
         let replica = Replica(Arc::new(parts));
         replica.look_at_disk();

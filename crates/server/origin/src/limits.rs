@@ -238,3 +238,7 @@ pub const OWN_BYTES_PER_BYTE_KEPT: u64 = 16;
 
 /// An heir that lacks more trees than this does not look up whose they are, since its answer is awaited.
 pub const UNCOPIED_ROWS_MAX: usize = 1 << 16;
+
+/// The most of the reserve that is set aside for a purge on a full disk: room for a few commits of the index,
+/// and for about ten thousand entries that the catalogue has yet to store.
+pub const PURGE_ROOM_BYTES_MAX: u64 = 4 << 20;

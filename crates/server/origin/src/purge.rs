@@ -28,6 +28,7 @@ pub async fn page(
         return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
     }
     if after.is_none() {
+        replica.blocking(Replica::make_room_to_erase).await.map_err(disk)?;
         replica.catch_up().await?;
     }
     replica.until_compared().await?;

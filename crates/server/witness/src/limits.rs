@@ -51,3 +51,6 @@ pub const UNLOGGED_BY_KEY_MAX: usize = 4;
 
 const _: () =
     assert!(UNLOGGED_BY_OPERATOR_MAX + 10 * UNLOGGED_BY_KEY_MAX <= UNLOGGED_REVOCATIONS_MAX);
+
+/// The room that a witness sets aside on its disk: enough for a head and over a thousand revocations.
+pub const SPARE_BYTES: u64 = 512 << 10;

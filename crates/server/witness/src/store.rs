@@ -13,12 +13,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ridgeline_durable::seal::{Seal, Stamp};
-use ridgeline_durable::{folder_of, state_file, sync_folder};
+use ridgeline_durable::{SpareRoom, folder_of, state_file, sync_folder};
 use ridgeline_proof::{Hash, Rank, SignedSeating, Tables, TablesChanges, TablesHead, random_bytes};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::head::Head;
+use crate::limits::SPARE_BYTES;
 use crate::memory::{Kept, Revocations, digest};
 
 pub(crate) const FORMAT: u8 = 1;
@@ -45,6 +46,8 @@ impl HeadFile {
 
 pub(crate) struct Store {
     folder: PathBuf,
+    /// No change is acknowledged unless witnesses store it, so a full disk must not stop that.
+    spare: SpareRoom,
     /// With the stamp that it has. `None` until the first write, unless the folder was found sealed.
     seal: Option<(Seal, Stamp)>,
     /// Those in the file, and their digest.
@@ -60,6 +63,7 @@ impl Store {
             read(&folder.join("revocations"), FORMAT)?.unwrap_or_default();
         let mut kept = Kept { revocations: revocations.clone(), ..Kept::default() };
         let mut store = Self {
+            spare: SpareRoom::new(folder.clone(), SPARE_BYTES),
             folder,
             seal: None,
             tables: None,
@@ -89,7 +93,8 @@ impl Store {
             sync_folder(folder_of(&self.folder))?;
         }
         if kept.revocations != self.revocations.0 {
-            state_file::write(&self.folder.join("revocations"), FORMAT, &kept.revocations)?;
+            let bytes = state_file::encode(FORMAT, &kept.revocations);
+            self.spare.replace(&self.folder.join("revocations"), &bytes)?;
             self.revocations = (kept.revocations.clone(), digest(&kept.revocations));
         }
         let stamp = random_bytes();
@@ -99,7 +104,8 @@ impl Store {
             Some((head, tables)) => self.unwritten_rows(head.bulletin.era, tables),
             None => TablesChanges::default(),
         };
-        state_file::write(&self.folder.join("head"), FORMAT_WITH_ROWS, &(&file, rows))?;
+        let bytes = state_file::encode(FORMAT_WITH_ROWS, &(&file, rows));
+        self.spare.replace(&self.folder.join("head"), &bytes)?;
         match &mut self.seal {
             Some((seal, sealed)) => {
                 seal.update(stamp)?;
