@@ -61,7 +61,7 @@ impl Loose<'_> {
     }
 
     fn report(&self, tally: Tally) -> Result<Report> {
-        let Tally { new, new_bytes, standing, retired, unfinished, faults } = tally;
+        let Tally { new, new_bytes, standing, retired, unfinished, faults, outage } = tally;
         let folder = self.folder;
         let mut text =
             format!("published {new} files ({}) under {folder}", DecimalBytes(new_bytes));
@@ -77,6 +77,12 @@ impl Loose<'_> {
             );
         }
         ensure!(faults.is_empty(), "{text}\n{}", excerpt("These failed:", &faults).trim_end());
+        if let Some(error) = outage {
+            return Err(failed(error).context(format!(
+                "{text}
+Older files could not be checked"
+            )));
+        }
         let json = json!({
             "name": folder, "new_names": new, "new_bytes": new_bytes,
             "already_published": standing, "retired": retired, "being_written": unfinished,
@@ -103,6 +109,9 @@ impl Loose<'_> {
                 tracing::warn!("{fault}");
             }
             reported = HashSet::from_iter(tally.faults);
+            if let Some(error) = tally.outage {
+                tracing::warn!("older files could not be checked: {error}");
+            }
             match sent {
                 Ok(_) => tracing::debug!("published {} files", tally.new),
                 Err(error) if Exit::of(&error) == Exit::Unavailable => tracing::warn!("{error:#}"),

@@ -28,6 +28,8 @@ pub struct Tally {
     pub retired: usize,
     pub unfinished: usize,
     pub faults: Vec<String>,
+    /// Why some published files could not be checked. New ones go to another origin group meanwhile.
+    pub outage: Option<Error>,
 }
 
 struct Candidate {
@@ -221,7 +223,12 @@ impl<'a> Sender<'a> {
         tally.new_bytes += each.new_bytes;
         tally.standing += each.standing;
         tally.retired += each.retired;
+        let outage = failures.pop_if(|error| matches!(error, Error::NoMajority { .. }));
         tally.faults.extend(failures.iter().map(with_advice));
+        if outage.is_some() {
+            tally.outage = outage;
+            return Ok(());
+        }
 
         // A file that was busy or unreadable may yet be published.
         failures.retain(|error| matches!(error, Error::Changed(_) | Error::Read { .. }));

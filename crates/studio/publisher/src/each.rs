@@ -23,7 +23,8 @@ pub struct Each {
     pub standing: usize,
     /// The files that it left out, since they were published and have been retired or have expired.
     pub retired: usize,
-    /// Why each of the rest could not be published.
+    /// Why each of the rest could not be published. An [`Error::NoMajority`] stands for all the
+    /// published files that could not be checked, since one of several origin groups is down.
     pub failures: Vec<Error>,
 }
 
@@ -36,7 +37,10 @@ impl Publisher {
         // The new ones come first, since the group of the others may be down.
         let (old, new) = items.into_iter().partition(|item| tied.contains(&item.name));
         self.publish_into(&mut each, new).await?;
-        self.publish_into(&mut each, old).await?;
+        match self.publish_into(&mut each, old).await {
+            Err(error @ Error::NoMajority { .. }) => each.failures.push(error),
+            checked => checked?,
+        }
         Ok(each)
     }
 

@@ -131,7 +131,7 @@ fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
     overlay.line("publisher set studio --add-group main").succeeds();
     overlay.kill(EAST).unwrap();
     fs::write(overlay.path("replays/new"), noise(2, 1000)).unwrap();
-    overlay.line(&format!("{each} --timeout 5"));
+    overlay.line(&format!("{each} --timeout 5")).fails_with(5);
     let got = overlay.get("/studio/replays/new", &[]);
     assert!(got == Ok(noise(2, 1000)), "old files hold up a new one");
 }
