@@ -156,16 +156,6 @@ groups:
           runbook: docs/runbooks/stolen-node.md
           summary: "A parent sent {{ $labels.node }} forgeries. Its log names the parent"
 
-      # A parent of 0.3.1 cannot say that it is behind, so it may be honest.
-      - alert: RidgelineParentDoubted
-        expr: max_over_time(ridgeline_relay_doubted_parents[5m]) > 0
-        labels: { severity: ticket }
-        annotations:
-          runbook: docs/runbooks/stolen-node.md
-          summary: >-
-            A parent sent {{ $labels.node }} proofs of other trees. It forges, unless names have just
-            been signed or published again. The node's log names the parent
-
       - alert: RidgelineFlood
         expr: sum by (node) (rate(ridgeline_filter_drops_total[30s])) > 10000
         for: 30s

@@ -5,19 +5,15 @@ use std::path::PathBuf;
 use anyhow::{Result, anyhow, ensure};
 use ridgeline_draft::Access;
 use ridgeline_proof::limits::PAYWALL_BYTES_MAX;
-use ridgeline_proof::{
-    Label, Member, Name, Paywall, Publisher as Account, Role, SecretKey, Tables, codec,
-};
+use ridgeline_proof::{Label, Name, Paywall, Publisher as Account, SecretKey, Tables, codec};
 use ridgeline_publisher::{DeltaPremise, Publisher};
 use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use ridgeline_release::release_of_delta;
 use ridgeline_ticket::Keys;
-use ridgeline_watch::{in_parallel, probe};
 
 use super::paid_folders;
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::output::excerpt;
 use crate::registry;
 
 #[derive(clap::Args)]
@@ -173,31 +169,4 @@ pub async fn set_deleting_deltas(
         operator.purge(&deltas).await?;
         deleted.extend(deltas);
     }
-}
-
-/// A node of 0.3.1 cannot read an account that has a paywall, and would stop serving.
-pub fn check_nodes_upgraded(tables: &Tables) -> Result<()> {
-    let roles = [Role::Origin, Role::Core, Role::Edge];
-    let nodes = Vec::from_iter(roles.into_iter().flat_map(|role| tables.serving_as(role)));
-    let knows_tickets = |node: &&Member| {
-        Some(probe::metrics(node.addresses.admin).ok()?.get("serve_ticket_proofs").is_some())
-    };
-    let answers = in_parallel(&nodes, knows_tickets);
-    let those = |wanted: Option<bool>| {
-        let alike = nodes.iter().zip(&answers).filter(|(_, answer)| **answer == wanted);
-        Vec::from_iter(alike.map(|(node, _)| &node.id))
-    };
-    let older = those(Some(false));
-    ensure!(
-        older.is_empty(),
-        excerpt("upgrade these nodes first, or they would stop serving", &older)
-    );
-    let silent = those(None);
-    if !silent.is_empty() {
-        tracing::warn!(
-            "{}",
-            excerpt("these nodes did not answer, and stop serving if they run 0.3.1", &silent)
-        );
-    }
-    Ok(())
 }

@@ -12,7 +12,7 @@ use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
-use super::paywall::{PaywallArgs, check_nodes_upgraded, set_all_but_paywall, set_deleting_deltas};
+use super::paywall::{PaywallArgs, set_all_but_paywall, set_deleting_deltas};
 use super::pool::PoolArgs;
 use super::spread::SpreadArgs;
 use crate::context::Context;
@@ -179,9 +179,6 @@ fn set(
         choose_group(context, tables.as_ref(), Some(group))?;
     }
     if let Some((old, tables)) = old.zip(tables.as_ref()) {
-        if old.is_plain() && !account.is_plain() {
-            check_nodes_upgraded(tables)?;
-        }
         pool.check_copied(old, tables, context)?;
         if account.must_follow_redo(old) {
             check_redone(context)?;

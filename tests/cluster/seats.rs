@@ -26,7 +26,7 @@ fn an_overlay_is_upgraded_node_by_node_and_then_switched_once() {
     let mut overlay = Overlay::start_with(|plan| {
         (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
         for role in ["origin", "core", "edge"] {
-            plan.tweaks.push(Tweak::env(role, "RIDGELINE_LAB", "previous-level"));
+            plan.tweaks.push(Tweak::env(role, "RIDGELINE_LAB", "level-3"));
         }
     });
     overlay.publish("/studio/a", b"a");
@@ -66,10 +66,11 @@ fn the_switch_is_refused_while_it_would_stop_delivery() {
     use ridgeline_overlay::local::Tweak;
 
     let mut overlay = Overlay::start_with(|plan| {
-        plan.tweaks.push(Tweak::env("origin-2", "RIDGELINE_LAB", "previous-level"));
+        plan.tweaks.push(Tweak::env("origin-2", "RIDGELINE_LAB", "level-3"));
     });
     overlay.publish("/studio/a", b"a");
     overlay.kill("origin-1").unwrap();
+    overlay.kill("origin-2").unwrap();
     let refusal = overlay.line("overlay seat").fails_with(1);
     assert!(refusal.contains("origin-1") && refusal.contains("origin-2"), "{refusal}");
     assert_eq!(seats_in(&overlay, "cluster/seats-latest.toml"), None);
@@ -89,6 +90,28 @@ fn the_switch_is_refused_while_it_would_stop_delivery() {
     eventually("it delivers under seats", || overlay.get("/studio/a", &[]).is_ok());
     overlay.kill("origin-1").unwrap();
     overlay.line(submit).succeeds();
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_node_of_version_0_3_is_refused_until_it_is_upgraded() {
+    let level = |switch| ridgeline_overlay::local::Tweak::env("origin-0", "RIDGELINE_LAB", switch);
+    let mut overlay = start(3, 1);
+    overlay.tweak(&level("previous-level")).unwrap();
+    overlay.kill("origin-0").unwrap();
+    overlay.restart("origin-0").unwrap();
+    let why = "origin-0 runs version 0.3";
+    eventually("a replica says why", || {
+        let log = |number| overlay.path(&format!("cluster/logs/registry-{number}.log"));
+        (0..3).any(|number| fs::read_to_string(log(number)).unwrap().contains(why))
+    });
+    fs::write(overlay.path("a"), "a").unwrap();
+    let refusal = overlay.line("publish a /studio/a --timeout 8").fails_with(5);
+    assert!(refusal.contains(why), "{refusal}");
+
+    overlay.tweak(&level("")).unwrap();
+    overlay.revive("origin-0");
+    overlay.line("publish a /studio/a").succeeds();
 }
 
 #[test]
@@ -237,7 +260,7 @@ fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
 #[test]
 fn status_shows_an_upgraded_overlay_that_still_lacks_seats() {
     let level = |switch| ridgeline_overlay::local::Tweak::env("edge-0", "RIDGELINE_LAB", switch);
-    let mut overlay = Overlay::start_with(|plan| plan.tweaks.push(level("previous-level")));
+    let mut overlay = Overlay::start_with(|plan| plan.tweaks.push(level("level-3")));
     overlay.tweak(&level("")).unwrap();
     overlay.revive("edge-0");
     assert_eq!(seats_in(&overlay, "cluster/seats.toml"), None);

@@ -99,7 +99,7 @@ fn nor_one_whose_stand_in_has_no_vote_yet() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn the_switch_to_seats_waits_for_an_old_core() {
-    let old = ridgeline_overlay::local::Tweak::env("core-0", "RIDGELINE_LAB", "previous-level");
+    let old = ridgeline_overlay::local::Tweak::env("core-0", "RIDGELINE_LAB", "level-3");
     let overlay = Overlay::start_with(|plan| plan.tweaks.push(old));
     let refusal = overlay.line("overlay seat").fails_with(1);
     assert!(refusal.contains("not upgraded: core-0."), "{refusal}");
@@ -186,7 +186,7 @@ fn the_upgrade_of_a_seating_waits_for_every_old_node() {
     let level = |id, switch| Tweak::env(id, "RIDGELINE_LAB", switch);
     // With such a node it is made without seats.
     let mut overlay = Overlay::start_with(|plan| {
-        plan.tweaks.extend([level("edge-0", "previous-level"), level("origin-2", "level-3")]);
+        plan.tweaks.extend([level("edge-0", "level-3"), level("origin-2", "level-3")]);
     });
     let root = overlay.config().root_key().unwrap();
     let members = overlay.operator().members().unwrap();

@@ -163,7 +163,7 @@ mod before_seats {
         Overlay::start_with(|plan| {
             plan.registries = registries;
             plan.tweaks.push(hold_for(WEEK));
-            plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "previous-level"));
+            plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "level-3"));
         })
     }
 

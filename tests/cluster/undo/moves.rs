@@ -86,7 +86,7 @@ fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
 
     let overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-        plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "previous-level"));
+        plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "level-3"));
     });
     super::interruptions::block_on(async {
         let publisher = overlay.studio().await;
@@ -243,11 +243,7 @@ fn a_command_of_the_last_version_is_not_told_that_new_names_have_no_date() {
     // An upgraded overlay, which does not yet need signed changes.
     let overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-        plan.tweaks.push(ridgeline_overlay::local::Tweak::env(
-            "edge",
-            "RIDGELINE_LAB",
-            "previous-level",
-        ));
+        plan.tweaks.push(ridgeline_overlay::local::Tweak::env("edge", "RIDGELINE_LAB", "level-3"));
     });
     overlay.publish("/studio/1", b"x");
     super::interruptions::block_on(async {

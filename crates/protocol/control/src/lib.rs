@@ -37,6 +37,9 @@ pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 /// above [`Link::level`]. Version 0.3.1 is level 2, 0.4 is level 3, and 0.5 is level 4.
 pub const LEVEL: u8 = 4;
 
+/// The lowest level that a node may have. Commands of level 2 are still served.
+const NODE_LEVEL_MIN: u8 = 3;
+
 /// The highest level that this process offers: [`LEVEL`], unless the lab has it pass for an earlier version.
 pub fn own_level() -> u8 {
     if ridgeline_proof::lab::switch("previous-level") {

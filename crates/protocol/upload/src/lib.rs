@@ -28,7 +28,3 @@ pub use messages::{
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};
-
-/// The level of control links from which an origin can keep, copy and speak of a tree that lacks
-/// some of its leaves. An origin of version 0.3.1 takes such a copy for a damaged one.
-pub const ERASING_LEVEL: u8 = 3;

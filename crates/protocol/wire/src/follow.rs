@@ -4,9 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use ridgeline_proof::catalogue::EntryProof;
-use ridgeline_proof::catalogue::compaction::{
-    Compaction, Gap, REPLY_GAPS_MAX, SignedCompaction, SparsePage,
-};
+use ridgeline_proof::catalogue::compaction::{Compaction, Gap, SignedCompaction, SparsePage};
 use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{
     Attestation, Certificate, Hash, Label, NameId, SignedSeating, TablesChanges, TablesHead, codec,
@@ -31,17 +29,6 @@ pub struct Round {
     pub attestation: Attestation,
     /// What turns the child's tables into exactly those of the bulletin.
     pub changes: TablesChanges,
-}
-
-/// The first level of a control link that knows of seats.
-pub const SEATS_LEVEL: u8 = 3;
-
-impl Round {
-    /// The round for a child of this level.
-    pub fn for_level(mut self, level: u8) -> Self {
-        self.attestation.certificate.take_if(|_| level < SEATS_LEVEL);
-        self
-    }
 }
 
 /// A round as it is sent. The certificate comes last, so that it can be left out.
@@ -104,12 +91,8 @@ pub type SparseReply = Result<SparsePage, Elsewhere>;
 /// The parent's latest compaction, if it is later than the child's.
 pub type CompactionReply = Option<SignedCompaction>;
 
-/// Encodes a [`CompactionReply`] for a child of this level.
-pub fn encode_compaction(reply: Option<&SignedCompaction>, level: u8) -> Vec<u8> {
-    if level < SEATS_LEVEL {
-        let whole = reply.filter(|signed| signed.peek_unverified().1.len() <= REPLY_GAPS_MAX);
-        return codec::encode(&whole.map(|signed| signed.clone().with(None)));
-    }
+/// Encodes a [`CompactionReply`].
+pub fn encode_compaction(reply: Option<&SignedCompaction>) -> Vec<u8> {
     codec::encode(&reply.map(SignedCompaction::first_page))
 }
 
@@ -121,14 +104,6 @@ pub fn encode_gaps(latest: Option<&Compaction>, size: u64, skipped: usize) -> Ve
 
 /// The names that the first of the wanted entries withdraw, if a replica in reach has those.
 pub type WithdrawalsReply = Option<SignedWithdrawals>;
-
-/// Encodes a [`WithdrawalsReply`] for a child of this level.
-pub fn encode_withdrawals(reply: WithdrawalsReply, level: u8) -> Vec<u8> {
-    if level < SEATS_LEVEL {
-        return codec::encode(&reply.map(|signed| signed.with(None)));
-    }
-    codec::encode(&reply)
-}
 
 /// The most names in a [`BindingsRequest`].
 pub const BINDINGS_MAX: usize = 64;
@@ -176,7 +151,7 @@ pub enum CatalogueRequest {
     Withdrawals(PageRequest),
     /// Asks for a [`BindingsReply`].
     Bindings(BindingsRequest),
-    /// Version 0.3.1 asks for records of replicas. It gets an empty list.
+    /// Only version 0.3.1 sent this. It keeps the places of the later requests.
     Replicas,
     /// From level 3 on: asks for a [`SeatingReply`].
     Seating(SeatingReport),

@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 use ridgeline_control::{LinkError, within};
 use ridgeline_durable::{blocking, state_file};
 use ridgeline_proof::{PublicKey, Role, Seats};
-use ridgeline_wire::follow::{CatalogueRequest, SEATS_LEVEL, SeatingReply, SeatingReport};
+use ridgeline_wire::follow::{CatalogueRequest, SeatingReply, SeatingReport};
 use tokio::time::{sleep, timeout};
 
 use crate::follower::{Shared, lease_now};
@@ -94,11 +94,6 @@ async fn tell(
     replica: SocketAddr,
     report: &SeatingReport,
 ) -> Result<bool, LinkError> {
-    if caller.open(&shared.upstream, replica).await? < SEATS_LEVEL {
-        // It may be upgraded before the next report.
-        caller.take_link(replica);
-        return Ok(false);
-    }
     let request = CatalogueRequest::Seating(report.clone());
     let reply: SeatingReply = caller.ask_at(&shared.upstream, replica, &request).await?;
     let Some(theirs) = reply.filter(|theirs| theirs.is_later_than(report.latest.as_ref())) else {

@@ -183,12 +183,11 @@ impl Caller {
         Ok(reply)
     }
 
-    /// Makes sure of a link to `parent`, and gives its level.
-    pub async fn open(&mut self, upstream: &Upstream, parent: SocketAddr) -> Result<u8, LinkError> {
+    /// Makes sure of a link to `parent`.
+    pub async fn open(&mut self, upstream: &Upstream, parent: SocketAddr) -> Result<(), LinkError> {
         let link = upstream.link(parent, self.take_link(parent)).await?;
-        let level = link.level();
         self.keep_link(parent, link);
-        Ok(level)
+        Ok(())
     }
 
     /// Keeps a link to the parent of the rounds open for a moment. A task does so until it has a question,

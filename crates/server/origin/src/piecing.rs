@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter, within};
 use ridgeline_proof::{Hash, PayloadHash};
-use ridgeline_upload::{ERASING_LEVEL, Fetch, Layout, Ranges};
+use ridgeline_upload::{Fetch, Layout, Ranges};
 
 use crate::limits::PEER_TIME_MAX;
 use crate::store::{Gaps, bounds, span};
@@ -86,9 +86,6 @@ async fn gaps_of(
     root: Hash,
     hashes: &mut Option<Vec<PayloadHash>>,
 ) -> Result<Option<Ranges>, LinkError> {
-    if link.level() < ERASING_LEVEL {
-        return Ok(Some(Ranges::default()));
-    }
     let theirs: Option<Vec<_>> = within(PEER_TIME_MAX, link.call(&Fetch::Hashes(root))).await?;
     let Some(theirs) = theirs else { return Ok(None) };
     hashes.get_or_insert(theirs);

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, Member, Time};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Described, ERASING_LEVEL, Fetch, Fingerprint, Need, Put, Ranges};
+use ridgeline_upload::{Described, Fetch, Fingerprint, Need, Put, Ranges};
 use tokio::time::{Instant, sleep};
 
 use crate::limits::{
@@ -320,7 +320,7 @@ impl Pass<'_> {
             Some((*root, row.intact()?.gaps.intersection(&row.leaves.bound())))
         };
         let ours = Vec::from_iter(roots.iter().zip(rows).filter_map(lacking));
-        if ours.is_empty() || link.level() < ERASING_LEVEL {
+        if ours.is_empty() {
             return Ok(Vec::new());
         }
         let request = Fetch::Gaps(ours.iter().map(|(root, _)| *root).collect());

@@ -12,7 +12,7 @@ use ridgeline_proof::{
     Binding, Challenge, GrantedKey, Hash, PayloadHash, Publisher, Receipt, Time, UploadId,
 };
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{ERASING_LEVEL, Offered, Put, Ranges, Refused, Reply, Request, Success};
+use ridgeline_upload::{Offered, Put, Ranges, Refused, Reply, Request, Success};
 use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,9 @@ use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
 use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, Wants, span};
 use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
+
+/// The first level of a link whose publisher can read the receipt of a new origin.
+const NEW_ORIGINS_LEVEL: u8 = 3;
 
 /// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
@@ -374,7 +377,7 @@ impl Session<'_> {
         }
         // Read before the rows, so that a receipt from an index that is then lost dies with it.
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
-        let is_new = self.level >= ERASING_LEVEL && self.replica.is_new();
+        let is_new = self.level >= NEW_ORIGINS_LEVEL && self.replica.is_new();
         let key = self.key.clone();
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&Vec::from_iter(needed.keys().copied())).map_err(disk)?;

@@ -51,8 +51,6 @@ metrics! {
         shuns: Counter,
         /// Parents that are shunned for a forgery, summed over the workers.
         shunned_parents: Gauge,
-        /// Parents that sent a proof of other trees and may only be behind, summed over the workers.
-        doubted_parents: Gauge,
         /// Connections on which a parent has agreed to serve this node.
         parent_greetings: Counter,
         /// Parents that cannot be reached, summed over the workers.

@@ -43,8 +43,8 @@ pub struct Worker {
     watches_parents: bool,
     /// Whether it also watches other regions' cores, because none of its own can be reached.
     watches_foreign: Cell<bool>,
-    /// Its parts of the gauges of shunned, doubted and lost parents, and of lost groups.
-    counted: Cell<[usize; 4]>,
+    /// Its parts of the gauges of shunned and lost parents, and of lost groups.
+    counted: Cell<[usize; 3]>,
 }
 
 impl Worker {
@@ -262,7 +262,6 @@ impl Worker {
         let lost = fetcher.parents().filter(|(id, ..)| !fetcher.is_reachable(*id)).count();
         let counts = [
             (&metrics.shunned_parents, fetcher.shunned(now)),
-            (&metrics.doubted_parents, fetcher.doubted(now)),
             (&metrics.lost_parents, lost),
             (&metrics.lost_groups, fetcher.lost_groups()),
         ];

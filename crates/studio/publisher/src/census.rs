@@ -12,10 +12,7 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Binding, Hash, Member, Name, UploadId, random_bytes};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{
-    ERASING_LEVEL, Fingerprint, Offered, Ranges, Refused, Request, RunSketch, Sketch, Success,
-    leaves_of,
-};
+use ridgeline_upload::{Ranges, Refused, Request, Success, leaves_of};
 use tokio::time::sleep;
 
 use crate::limits::{CENSUS_PAUSE, QUESTION_TIME_MAX, RETRY_PAUSE};
@@ -173,28 +170,13 @@ impl Origins {
         roots: &[Hash],
     ) -> Result<Vec<Option<Ranges>>, Fault> {
         let mut line = self.lines.open(&self.identity, origin).await?;
-        let request = match line.level() >= ERASING_LEVEL {
-            true => Request::Gaps { upload, roots: roots.to_vec() },
-            false => offer_of_nothing(upload, roots),
-        };
+        let request = Request::Gaps { upload, roots: roots.to_vec() };
         match line.call(&request, self.patience).await {
             Ok(Success::Gaps(gaps)) if gaps.len() == roots.len() => Ok(gaps),
-            Ok(Success::Lacking(needs)) if needs.len() == roots.len() => {
-                Ok(needs.into_iter().map(|need| need.is_none().then(Ranges::default)).collect())
-            }
             other => {
                 line.close();
                 Err(other.err().unwrap_or(LinkError::Malformed.into()))
             }
         }
     }
-}
-
-/// How an origin of 0.3.1 is asked, whose copies have no gaps. It looks at a sketch only to say what
-/// to send, and nothing will be sent.
-fn offer_of_nothing(upload: Option<UploadId>, roots: &[Hash]) -> Request {
-    let empty = RunSketch { id: Fingerprint::of(&[]), bytes: 0, chunks: Vec::new() };
-    let sketch = Sketch::try_from(vec![empty]).expect("an empty file has such a sketch");
-    let offered = |&root| Offered { root, sketch: sketch.clone(), sources: Vec::new() };
-    Request::Offer { upload, serial: 0, trees: roots.iter().map(offered).collect() }
 }

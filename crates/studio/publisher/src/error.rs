@@ -181,8 +181,6 @@ pub enum Fault {
     Refused(#[from] Refused),
     #[error("is not the node at its address")]
     Impostor,
-    #[error("must be upgraded to answer that")]
-    Outdated,
     #[error("is new, and does not count until it has copied what its group stores")]
     NotWhole,
 }
@@ -192,7 +190,6 @@ impl Fault {
     fn is_ours(&self) -> bool {
         use Refused::{HoldFull, Invalid, NotAllowed, OverQuota};
         matches!(self, Self::Refused(Invalid(_) | NotAllowed | OverQuota { .. } | HoldFull { .. }))
-            || matches!(self, Self::Outdated)
     }
 
     fn copy(&self) -> Self {
@@ -201,7 +198,6 @@ impl Fault {
             Self::Stalled(patience) => Self::Stalled(*patience),
             Self::Refused(refused) => Self::Refused(refused.clone()),
             Self::Impostor => Self::Impostor,
-            Self::Outdated => Self::Outdated,
             Self::NotWhole => Self::NotWhole,
         }
     }

@@ -71,15 +71,13 @@ async fn connect(identity: Identity, (origin, address): Address) -> Result<Halve
     if link.peer().member().is_none_or(|peer| peer.id != origin) {
         return Err(Fault::Impostor);
     }
-    let level = link.level();
     let (reader, writer) = link.split();
     let receiver = Receiver { reader, replies: 0, unwanted: 0 };
-    Ok((Sender { writer, level, requests: 0, is_torn: false }, receiver))
+    Ok((Sender { writer, requests: 0, is_torn: false }, receiver))
 }
 
 pub(crate) struct Sender {
     writer: LinkWriter,
-    level: u8,
     requests: usize,
     /// Whether a request has been sent only in part.
     is_torn: bool,
@@ -134,11 +132,6 @@ impl Line {
 
     pub(crate) fn meter(&mut self) -> Meter {
         self.halves().1.reader.meter()
-    }
-
-    /// The highest level that both ends know.
-    pub(crate) fn level(&mut self) -> u8 {
-        self.halves().0.level
     }
 
     /// Makes one request, and fails if the origin shows no life for `patience`.

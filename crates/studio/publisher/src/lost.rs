@@ -7,7 +7,7 @@ use ridgeline_control::{Identity, LinkError};
 use ridgeline_durable::state_file;
 use ridgeline_proof::catalogue::lost::{FirstFormat, KnownAccounts, LostChanges};
 use ridgeline_proof::{Label, Member, Role, Tables};
-use ridgeline_upload::{ERASING_LEVEL, Request, Success};
+use ridgeline_upload::{Request, Success};
 use tokio::time::timeout;
 
 use crate::Fault;
@@ -77,9 +77,6 @@ async fn ask_each<T>(
     let ask_one = async |origin: &Member| {
         let opened = timeout(PATIENCE, lines.open(operator, origin)).await;
         let mut line = opened.or(Err(Fault::Stalled(PATIENCE)))??;
-        if line.level() < ERASING_LEVEL {
-            return Err(Fault::Outdated);
-        }
         ask(&mut line).await
     };
     let labelled = async |origin: &Member| (origin.id.clone(), ask_one(origin).await);

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Label, Member};
 use ridgeline_upload::limits::PURGED_MAX;
-use ridgeline_upload::{ERASING_LEVEL, Kept, Purged, Refused, Request, Success};
+use ridgeline_upload::{Kept, Purged, Refused, Request, Success};
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{CENSUS_PAUSE, QUESTION_TIME_MAX};
@@ -48,9 +48,6 @@ impl Origins {
     ) -> Result<(), Left> {
         let opened = timeout(QUESTION_TIME_MAX, self.lines.open(&self.identity, origin)).await;
         let mut line = opened.or(Err(Fault::Stalled(QUESTION_TIME_MAX)))??;
-        if line.level() < ERASING_LEVEL {
-            return Err(Fault::Outdated.into());
-        }
         let mut reasons = Vec::new();
         for purged in batches {
             let mut after = None;

@@ -13,7 +13,7 @@ use ridgeline_control::LinkError;
 use ridgeline_proof::{Binding, Hash, Label, Member, Weight};
 use ridgeline_registry_client::{Balance, Quota, Refusal, Usage};
 use ridgeline_upload::limits::WEIGHED_TREES_MAX;
-use ridgeline_upload::{ERASING_LEVEL, Request, Success};
+use ridgeline_upload::{Request, Success};
 use tokio::time::sleep;
 
 use crate::limits::{QUESTION_TIME_MAX, RETRY_PAUSE};
@@ -33,7 +33,7 @@ impl Publisher {
         let quota = self.quota(&self.own_tables().await?)?;
         let roots = Vec::from_iter(BTreeSet::from_iter(roots_of(bindings)));
         let origins = self.origins().await?.of_group(group)?;
-        let Some(weight) = origins.weight_of(&roots).await? else { return Ok(None) };
+        let weight = origins.weight_of(&roots).await?;
         let lengths = bindings.iter().map(|binding| binding.length).sum();
         Ok(lengths_max(&quota, &balance, weight, lengths)?)
     }
@@ -65,8 +65,7 @@ fn lengths_max(
 
 impl Origins {
     /// The greatest weight that the first majority gives, since one that is behind gives too little.
-    /// `None` if none of those is upgraded.
-    async fn weight_of(&self, roots: &[Hash]) -> Result<Option<Weight>, Error> {
+    async fn weight_of(&self, roots: &[Hash]) -> Result<Weight, Error> {
         let ask = async |at: usize| {
             let began = Instant::now();
             loop {
@@ -85,13 +84,12 @@ impl Origins {
         let mut faults = Vec::new();
         while let Some((at, answer)) = answers.next().await {
             match answer {
-                Ok(weight) => weights.push(Some(weight)),
-                Err(Fault::Outdated) => weights.push(None),
+                Ok(weight) => weights.push(weight),
                 Err(fault) => faults.push((self.members[at].id.clone(), fault)),
             }
             if weights.len() == needed {
-                let known = weights.into_iter().flatten();
-                return Ok(known.max_by_key(|weight| weight.used.saturating_add(weight.added)));
+                let most = weights.into_iter().max_by_key(|it| it.used.saturating_add(it.added));
+                return Ok(most.expect("a majority is at least one"));
             }
         }
         Err(Error::NoMajority { needed, origins, faults })
@@ -99,9 +97,6 @@ impl Origins {
 
     async fn weight_at(&self, origin: &Member, roots: &[Hash]) -> Result<Weight, Fault> {
         let mut line = self.lines.open(&self.identity, origin).await?;
-        if line.level() < ERASING_LEVEL {
-            return Err(Fault::Outdated);
-        }
         let mut total = Weight::default();
         for roots in roots.chunks(WEIGHED_TREES_MAX) {
             match line

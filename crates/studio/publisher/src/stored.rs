@@ -9,7 +9,7 @@ use ridgeline_proof::{Hash, Label, Member, PayloadHash, Publisher as Account, Ta
 use ridgeline_registry_client::limits::QUOTA_WARNING_PERCENT;
 use ridgeline_registry_client::{Outlook, Refusal};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{ERASING_LEVEL, Request, Stored, Success};
+use ridgeline_upload::{Request, Stored, Success};
 use tokio::time::timeout;
 
 use crate::item::Source;
@@ -150,14 +150,7 @@ async fn ask_all(
 ) -> Result<Stored, Error> {
     let ask = async |origin: &Member| {
         let mut line = Lines::default().open(identity, origin).await?;
-        let request = match &request {
-            // An origin of 0.3.1 spares nothing.
-            Request::AbandonSpared(publisher) if line.level() < ERASING_LEVEL => {
-                &Request::Abandon(publisher.clone())
-            }
-            request => request,
-        };
-        match line.call(request, QUESTION_TIME_MAX).await? {
+        match line.call(&request, QUESTION_TIME_MAX).await? {
             Success::Stored(stored) => Ok(stored),
             _ => Err(Fault::Link(LinkError::Malformed)),
         }

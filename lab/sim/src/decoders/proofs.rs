@@ -50,8 +50,12 @@ const NONCE: Nonce = Nonce { value: Hash([5; 32]), drawn: Time::ZERO };
 static ROOTS: LazyLock<Vec<VerifiedRoot>> =
     LazyLock::new(|| CAST.editions.iter().map(|[first, _]| first.signed.roots(0)[0]).collect());
 
-/// As a child of version 0.3 gets it.
-static ROUND: LazyLock<Round> = LazyLock::new(|| CERTIFIED.clone().for_level(2));
+/// As an overlay without seats makes it.
+static ROUND: LazyLock<Round> = LazyLock::new(|| {
+    let mut round = CERTIFIED.clone();
+    round.attestation.certificate = None;
+    round
+});
 
 static CERTIFIED: LazyLock<Round> = LazyLock::new(|| {
     let tree = NonceTree::new(vec![Hash::ZERO, NONCE.value, Hash([1; 32])]);

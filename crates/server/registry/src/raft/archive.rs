@@ -10,7 +10,6 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, Member, codec};
-use ridgeline_wire::follow::SEATS_LEVEL;
 use tokio::time::sleep;
 
 use super::LogEntry;
@@ -91,9 +90,7 @@ pub(crate) async fn resume(node: &Node, joined: &Joined) -> Infallible {
         sleep(ARCHIVE_CHECK_PAUSE).await;
         let report = joined.report();
         let reached = node.peers.distances.reached();
-        let can_take = |peer: &&Member| {
-            reached.contains(&peer.id) && node.peers.level(&peer.id) >= SEATS_LEVEL
-        };
+        let can_take = |peer: &&Member| reached.contains(&peer.id);
         let peers = report.membership_config.nodes().map(|(_, peer)| peer).filter(can_take);
         // What fails is tried again in the next turn.
         join_all(peers.map(|peer| resume_for(node, joined, peer))).await;

@@ -19,7 +19,6 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Cosignature;
 use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, Signed, SignedSeating};
 use ridgeline_registry_client::Change;
-use ridgeline_wire::follow::SEATS_LEVEL;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OwnedSemaphorePermit;
@@ -272,11 +271,9 @@ impl Peers {
 
     /// Leaves both replicas with the later of their seatings.
     pub(super) async fn exchange_seatings(&self, peer: &Member) -> Result<(), LinkError> {
-        if self.level(&peer.id) >= SEATS_LEVEL {
-            let request = Request::Seating(self.directory.seating());
-            let (_, theirs): (_, Option<_>) = self.call(peer, CALL_TIMEOUT, &request).await?;
-            self.directory.learn_signed_seating(theirs.as_ref())?;
-        }
+        let request = Request::Seating(self.directory.seating());
+        let (_, theirs): (_, Option<_>) = self.call(peer, CALL_TIMEOUT, &request).await?;
+        self.directory.learn_signed_seating(theirs.as_ref())?;
         Ok(())
     }
 
@@ -430,9 +427,6 @@ impl Caller {
             return Err(io::Error::other("a replica sends only its own snapshots").into());
         };
         let mut link = self.peers.dial(&self.peer).await?;
-        if link.level() < SEATS_LEVEL {
-            return self.send_image(&mut link, vote, ledger).await;
-        }
         // A seat that has restarted can vouch only for states since then.
         let is_later = |present: &Arc<Ledger>| {
             present.applied > ledger.applied

@@ -11,8 +11,8 @@ use ridgeline_proof::catalogue::withdrawals::SignedWithdrawals;
 use ridgeline_proof::{Budget, Label, Member, Role, TablesHead, codec};
 use ridgeline_wire::follow::{
     BindingsReply, BindingsRequest, CatalogueRequest, Elsewhere, PageRequest, Round, RoundReply,
-    RoundRequest, SEATS_LEVEL, SeatingReply, SeatingReport, SparseReply, SparseRequest,
-    WithdrawalsReply, encode_compaction, encode_gaps, encode_withdrawals,
+    RoundRequest, SeatingReply, SeatingReport, SparseReply, SparseRequest, WithdrawalsReply,
+    encode_compaction, encode_gaps,
 };
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -65,17 +65,12 @@ impl Followers {
     }
 
     pub(super) async fn serve_rounds(&self, peer: &Member, link: Link) -> Result<(), DropReason> {
-        let level = link.level();
-        if level < SEATS_LEVEL && peer.role == Role::Origin {
-            // It sends no reports, and knows of no seating.
-            self.node.directory.hear_origin(peer, None);
-        }
         let (purpose, asker, (reader, writer)) = (link.purpose(), link.allowance(), link.split());
         let (pending, in_order) = mpsc::channel(ROUNDS_PIPELINED_MAX);
         tokio::select! {
             biased;
             ended = self.take_nonces(peer, purpose, reader, pending) => ended,
-            ended = self.answer_nonces(peer.role, &asker, level, writer, in_order) => ended,
+            ended = self.answer_nonces(peer.role, &asker, writer, in_order) => ended,
         }
     }
 
@@ -104,10 +99,10 @@ impl Followers {
                 }
                 CatalogueRequest::Compaction { after } => {
                     let latest = self.compaction.load_full().filter(|latest| latest.size() > after);
-                    encode_compaction(latest.as_deref().map(Compaction::signed), link.level())
+                    encode_compaction(latest.as_deref().map(Compaction::signed))
                 }
                 CatalogueRequest::Withdrawals(request) => {
-                    encode_withdrawals(self.withdrawals(request).await, link.level())
+                    codec::encode(&self.withdrawals(request).await)
                 }
                 CatalogueRequest::Bindings(request) => codec::encode(&self.bindings(request).await),
                 CatalogueRequest::Replicas => codec::encode::<[()]>(&[]),
@@ -147,7 +142,6 @@ impl Followers {
         &self,
         role: Role,
         asker: &ridgeline_control::Allowance,
-        level: u8,
         mut writer: LinkWriter,
         mut in_order: mpsc::Receiver<Pending>,
     ) -> Result<(), DropReason> {
@@ -160,7 +154,7 @@ impl Followers {
             let is_long = tables.is_far_ahead_of(&have);
             let reply = move || {
                 let changes = tables.changes_since(&have);
-                RoundReply::Ok(Round { attestation, changes }.for_level(level))
+                RoundReply::Ok(Round { attestation, changes })
             };
             if is_long {
                 writer.send_long(asker, TRANSFER_TIMEOUT, reply).await?;

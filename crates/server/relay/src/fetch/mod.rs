@@ -51,8 +51,6 @@ struct Fetch {
     tried: SmallVec<[ParentId; 2]>,
     attempts: u32,
     asked_at: Time,
-    /// The current parent was told which binding is meant.
-    states_binding: bool,
     /// The current parent's proof has verified.
     proven: bool,
     /// A parent has another binding of the name, so one of the two is behind.
@@ -65,8 +63,6 @@ struct Probe {
     number: u32,
     roots: RunRoots,
     asked_at: Time,
-    /// The parent was told which binding is meant.
-    states_binding: bool,
     /// The parent and the ask that it races.
     rival: Option<(ParentId, u32)>,
 }
@@ -147,16 +143,11 @@ impl Fetcher {
     }
 
     /// Whether the parent has been quiet for so long that its connection, which opened at `opened`,
-    /// must be closed. It owes a greeting, the answers to open asks, and from level 2 a heartbeat.
+    /// must be closed. It owes a greeting, the answers to open asks, and heartbeats.
     pub fn is_overdue(&self, now: Time, id: ParentId, opened: Time) -> bool {
         let parent = &self.parents.all[id.0];
-        let since = if !parent.asked.is_empty() || parent.incoming.has_level_2() {
-            parent.heard_at
-        } else if !parent.incoming.was_admitted() {
-            opened
-        } else {
-            return false;
-        };
+        let has_begun = !parent.asked.is_empty() || parent.incoming.was_admitted();
+        let since = if has_begun { parent.heard_at } else { opened };
         now - since > parent.patience.before_closing()
     }
 
@@ -185,7 +176,6 @@ impl Fetcher {
             tried: SmallVec::new(),
             attempts: 0,
             asked_at: now,
-            states_binding: false,
             proven: false,
             is_disputed: false,
         };
@@ -263,7 +253,7 @@ impl Fetcher {
         }
     }
 
-    fn ask(&mut self, now: Time, id: ParentId, mut asked: Asked) {
+    fn ask(&mut self, now: Time, id: ParentId, asked: Asked) {
         let (file, indexes) = match &asked {
             Asked::Fetch(Fetch { claim, .. }) => {
                 let rest = claim.rest();
@@ -280,14 +270,7 @@ impl Fetcher {
         self.last_id = self.last_id.checked_add(1).unwrap_or(1);
         let name = file.name_id();
         let span = Span::starting(indexes);
-        let ask = if self.parents.all[id.0].incoming.has_level_2() {
-            Ask::RunOf { name, span, binding: BindingTag::of(file, span.run()) }
-        } else {
-            Ask::Run { name, span }
-        };
-        let (Asked::Fetch(Fetch { states_binding, .. })
-        | Asked::Probe(Probe { states_binding, .. })) = &mut asked;
-        *states_binding = matches!(ask, Ask::RunOf { .. });
+        let ask = Ask::RunOf { name, span, binding: BindingTag::of(file, span.run()) };
         self.request(id, Request::Ask(self.last_id, ask));
         let parent = &mut self.parents.all[id.0];
         if parent.asked.is_empty() {

@@ -59,8 +59,6 @@ pub(super) struct Parent {
     pub suspect: bool,
     pub stalling: Penalty,
     pub forging: Penalty,
-    /// It sent a proof of other trees, and could not have said that it has another binding.
-    pub doubt: Penalty,
     /// Refusals since its last proof.
     pub refusals: u32,
     /// Open asks by id, which is oldest first.
@@ -93,7 +91,6 @@ impl Parent {
             suspect: false,
             stalling: Penalty::default(),
             forging: Penalty::default(),
-            doubt: Penalty::default(),
             refusals: 0,
             asked: BTreeMap::new(),
             queued: VecDeque::new(),
@@ -116,11 +113,6 @@ impl Parent {
     /// Returns whether this is a new incident.
     pub fn shun(&mut self, now: Time) -> bool {
         self.forging.strike(now, SHUN_FIRST)
-    }
-
-    /// Returns whether this is a new incident. It is only reported, since the parent may be honest.
-    pub fn doubt(&mut self, now: Time) -> bool {
-        self.doubt.strike(now, SHUN_FIRST)
     }
 
     /// Least is best. Even a forger is a last resort: what it sends is checked like all else.

@@ -6,17 +6,15 @@ use bytes::Bytes;
 use ridgeline_proof::limits::PROOF_BYTES_MAX;
 use ridgeline_proof::{Invalid, ProvenRun, Time};
 use ridgeline_wire::Refusal;
-use ridgeline_wire::frame::{CONNECTION, HEADER_BYTES, Header, Kind, LEVEL_2};
+use ridgeline_wire::frame::{CONNECTION, HEADER_BYTES, Header, Kind};
 
-use super::{Asked, Event, Fetch, Fetcher, ParentId, Probe};
+use super::{Asked, Event, Fetcher, ParentId};
 use crate::limits::{LARGE_BYTES_MIN, RECEIVE_BYTES, REFUSALS_MAX};
 
 /// Where a connection's stream of frames has got to.
 #[derive(Default)]
 pub(super) struct Incoming {
     admitted: bool,
-    /// The level that the parent's greeting gave.
-    level: u32,
     /// The start of a header, or of a frame with a proof.
     partial: Vec<u8>,
     data: Option<Data>,
@@ -35,17 +33,6 @@ impl Incoming {
     pub fn was_admitted(&self) -> bool {
         self.admitted
     }
-
-    pub fn has_level_2(&self) -> bool {
-        self.level >= LEVEL_2.into()
-    }
-}
-
-/// Whether an honest proof of the name under another binding can fail like this. A proof names only
-/// its first root, so in a run across several trees a later one shows as a bad path.
-fn fits_another_binding(invalid: Invalid, trees: usize) -> bool {
-    matches!(invalid, Invalid::OtherKey | Invalid::UnknownRoot)
-        || (invalid == Invalid::BadPath && trees > 1)
 }
 
 /// Why a connection cannot go on.
@@ -166,7 +153,6 @@ impl Fetcher {
                 if !parent.incoming.admitted {
                     self.metrics.parent_greetings.inc();
                 }
-                parent.incoming.level = parent.incoming.level.max(header.id);
                 parent.incoming.admitted = true;
                 parent.reachable = true;
                 parent.silent = false;
@@ -177,10 +163,6 @@ impl Fetcher {
                 self.handle_refusal(now, id, header.id, why);
             }
             (Kind::Proof, Some(asked)) => {
-                let (Asked::Fetch(Fetch { roots, states_binding, .. })
-                | Asked::Probe(Probe { roots, states_binding, .. })) = &*asked;
-                let trees = roots.len();
-                let was_told_binding = *states_binding;
                 let mut sought = None;
                 let checked = match asked {
                     Asked::Fetch(fetch) if fetch.proven => Err(Invalid::Malformed),
@@ -195,27 +177,12 @@ impl Fetcher {
                         ProvenRun::check(&probe.file, probe.number, &probe.roots, body).map(drop)
                     }
                 };
-                match checked {
-                    Ok(()) => {
-                        parent.progress_at = now;
-                        parent.refusals = 0;
-                        parent.suspect = false;
-                        if let Some(file) = sought {
-                            self.parents.note_found(id, &file);
-                        }
-                    }
-                    // It had no way to say that it has another binding.
-                    Err(invalid) if !was_told_binding && fits_another_binding(invalid, trees) => {
-                        if parent.doubt(now) {
-                            tracing::warn!(
-                                "{} sent a proof of other trees than the name has here. It forges, \
-                                 unless the name has just been signed or published again: {invalid}",
-                                parent.member.id
-                            );
-                        }
-                        self.handle_refusal(now, id, header.id, Refusal::Stale)
-                    }
-                    Err(invalid) => return Err(invalid.into()),
+                checked?;
+                parent.progress_at = now;
+                parent.refusals = 0;
+                parent.suspect = false;
+                if let Some(file) = sought {
+                    self.parents.note_found(id, &file);
                 }
                 self.finish(now, id, header)?;
             }

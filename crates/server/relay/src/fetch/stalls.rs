@@ -37,11 +37,6 @@ impl Fetcher {
         self.parents.all.iter().filter(|parent| parent.current && parent.forging.holds(now)).count()
     }
 
-    /// How many have lately sent what is a forgery, unless they or this relay are behind.
-    pub fn doubted(&self, now: Time) -> usize {
-        self.parents.all.iter().filter(|parent| parent.current && parent.doubt.holds(now)).count()
-    }
-
     fn drop_unwanted(&mut self, now: Time, id: ParentId) {
         let is_open =
             |(rival, ask): (ParentId, u32)| self.parents.all[rival.0].asked.contains_key(&ask);
@@ -210,13 +205,6 @@ impl Asked {
 impl Fetch {
     fn probe(&self, now: Time) -> Probe {
         let (file, number) = (self.claim.run().file().clone(), self.claim.run().number());
-        Probe {
-            file,
-            number,
-            roots: self.roots.clone(),
-            asked_at: now,
-            states_binding: false,
-            rival: None,
-        }
+        Probe { file, number, roots: self.roots.clone(), asked_at: now, rival: None }
     }
 }

@@ -467,52 +467,29 @@ fn a_parent_that_trickles_proofs_loses_all_of_its_asks_within_seconds() {
 
 /// The name was purged, or lost in a restore, and published again. Either the parents or this edge have yet to hear.
 #[test]
-fn parents_that_were_not_told_the_binding_are_not_shunned_for_other_trees() {
-    for (length, first_leaf) in [(16 * MIB, 7), (100, 0)] {
-        let mut edge = Edge::new();
-        let (run, mut parent, mut id, _) = edge.want(0);
-        let other = Sample::from(TestKey::new("game", 0).sign_file_at(
-            "/game/0",
-            &content(0, length),
-            first_leaf,
-        ));
-        for _ in 0..3 {
-            let span = Span::starting(other.file.run_indexes(0));
-            assert!(edge.hear(parent, &frames(&other, id, span)), "{length}");
-            edge.asks().into_iter().for_each(|ask| (parent, id, _) = ask);
-        }
-        assert_eq!(edge.fetcher.shunned(edge.now), 0);
-        assert!(matches!(run.wait(&(0..64), Waker::noop()), Wait::Failed(Refusal::Stale)));
+fn parents_that_have_another_binding_are_not_shunned() {
+    let mut edge = Edge::new();
+    let (run, mut parent, mut id, _) = edge.want(0);
+    for _ in 0..3 {
+        assert!(edge.hear(parent, &Header::refused(id, Refusal::Stale).encode()));
+        edge.asks().into_iter().for_each(|ask| (parent, id, _) = ask);
     }
+    assert_eq!(edge.fetcher.shunned(edge.now), 0);
+    assert!(matches!(run.wait(&(0..64), Waker::noop()), Wait::Failed(Refusal::Stale)));
 }
 
 /// The proof does not name that tree's root, and ends in that tree's path.
 #[test]
-fn a_run_across_two_trees_of_which_the_second_differs_is_no_forgery_unless_the_binding_was_stated()
-{
-    for (edge, shunned) in [(Edge::new(), 0), (Edge::new().greeted(), 1)] {
+fn a_run_across_two_trees_of_which_the_second_differs_is_a_forgery() {
+    for edge in [Edge::new(), Edge::new().greeted()] {
         let signed = TestKey::new("game", 0).sign_file_at("/game/0", &content(0, 2 * MIB), 1000);
         let mut edge = Edge { sample: signed.into(), ..edge };
         let (_run, parent, id, span) = edge.want(0);
         let mut frames = edge.frames(id, span);
         frames[HEADER_BYTES + edge.sample.signed.proofs[0].len() - 1] ^= 1;
         edge.hear(parent, &frames);
-        assert_eq!(edge.fetcher.shunned(edge.now), shunned);
+        assert_eq!(edge.fetcher.shunned(edge.now), 1);
     }
-}
-
-#[test]
-fn a_parent_that_invents_a_root_is_reported_even_if_it_claims_the_older_level() {
-    let mut edge = Edge::new();
-    let (run, forger, id, span) = edge.want(0);
-    let mut frames = edge.frames(id, span);
-    frames[HEADER_BYTES + 32] ^= 1;
-    edge.hear(forger, &frames);
-    let ask = edge.asks().pop().unwrap();
-    edge.answer(ask);
-    assert!(edge.is_whole(&run));
-    assert_eq!(edge.fetcher.doubted(edge.now), 1);
-    assert_eq!(edge.fetcher.doubted(edge.now + crate::limits::SHUN_FIRST), 0);
 }
 
 #[test]
@@ -535,18 +512,15 @@ fn a_parent_that_invents_a_root_or_a_key_is_shunned_and_another_is_asked() {
 fn an_idle_parent_is_lost_once_it_misses_its_greeting_or_its_heartbeats() {
     let parent = ParentId(0);
     let late = Time::ZERO + crate::limits::SILENCE_MAX + TICK;
-    // What it said at first, and whether it is overdue later. Level 1 owes no heartbeat.
-    for (said, is_overdue) in
-        [(None, true), (Some(Header::greeting()), true), (Some(Header::ALIVE), false)]
-    {
+    for said in [None, Some(Header::greeting()), Some(Header::ALIVE)] {
         let mut edge = Edge::new();
         if let Some(header) = said {
             edge.hear(parent, &header.encode());
         }
         assert!(!edge.fetcher.is_overdue(Time::ZERO + TICK, parent, Time::ZERO));
-        assert_eq!(edge.fetcher.is_overdue(late, parent, Time::ZERO), is_overdue, "{said:?}");
+        assert!(edge.fetcher.is_overdue(late, parent, Time::ZERO), "{said:?}");
         edge.fetcher.handle_closed(late, parent);
-        assert_eq!(edge.fetcher.is_reachable(parent), !is_overdue, "{said:?}");
+        assert!(!edge.fetcher.is_reachable(parent), "{said:?}");
     }
 }
 
