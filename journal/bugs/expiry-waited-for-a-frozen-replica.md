@@ -6,7 +6,8 @@
 
 **Fix.** The leader waits only until a quorum has the position that it had itself a second ago.
 
-**Test.** `every_name_goes_on_time_with_no_wait_for_a_third_seat`.
+**Test.** `every_name_goes_on_time_with_no_wait_for_a_third_seat`. It is a model. The cause is from reading: a dozen folders beside a frozen replica
+were at most 2.2 s late on real processes before the fix, and 2.0 s after it.
 
 **Cost.** A name may go one pass later, still within 2 s.
 

@@ -10,4 +10,7 @@
 
 **Cost.** A round trip for a publish to a channel with no `--game`.
 
+**Still open.** If the thief moved the channel to another of the studio's games, a release inherits that one's label until `key undo` has run
+(`a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_game`). One key made every move, and only the owner knows when the theft began.
+
 Found by: a review.

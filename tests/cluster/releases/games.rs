@@ -150,3 +150,20 @@ fn a_release_that_follows_a_thiefs_keeps_its_games_label() {
     overlay.line("publish racer /studio/racer-2 --channel /studio/racer --no-delta").succeeds();
     assert_eq!(overlay.get("/studio/racer-2/.ridgeline/game", &[]).unwrap(), b"racer");
 }
+
+/// One key made every move, so nothing shows which was the thief's first.
+#[test]
+#[should_panic(expected = "known issue: another game's label is inherited")]
+fn a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_game() {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    overlay.publish_alike("racer", " --game racer");
+    overlay.publish_alike("puzzle", " --game puzzle");
+    let stray = "channel set /studio/racer /studio/puzzle-1 --allow-kind-change";
+    overlay.line(&format!("{stray} --config thief/ridgeline.toml")).succeeds();
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("publish racer /studio/racer-2 --channel /studio/racer --no-delta").succeeds();
+    let label = overlay.get("/studio/racer-2/.ridgeline/game", &[]).unwrap();
+    assert_eq!(label, b"racer", "known issue: another game's label is inherited");
+}
