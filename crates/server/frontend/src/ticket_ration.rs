@@ -77,7 +77,7 @@ impl Default for TicketRation {
 
 impl TicketRation {
     fn note_unrationed(&mut self, now: Time, took: Took) {
-        self.half_paid_at = self.half_paid_at.max(now) + 2 * took.wall;
+        self.half_paid_at = (self.half_paid_at.max(now) + 2 * took.wall).min(now + LAP_TIME);
         if self.half_paid_at - now > LAP_TIME / 2 {
             self.short_until = now + DEBT_FORGIVEN_IN;
         }
