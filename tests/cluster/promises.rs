@@ -33,6 +33,7 @@ fn real_processes_keep_the_promises() {
     for kind in files.into_iter().chain(["ship ok", "install ok", "install patched"]) {
         assert!(count(&report, "operations", kind) > 0, "no {kind} in {report}");
     }
+    assert!(count(&report, "faults", "forged-path") > 0, "{report}");
     assert!(count(&report, "faults", "old-disk") > 0 && report["lies"].as_u64() > Some(0));
 }
 

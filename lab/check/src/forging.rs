@@ -55,7 +55,8 @@ async fn play_by(
         reader.resolve(&load.studio.name_for(CHANNEL)).await;
         load.stop.run_until_cancelled(sleep(PUBLISHER_PAUSE * 4)).await;
     }
-    let answers = forger.lock().changed;
-    load.scene.recorder.note(What::Lied { node: edge.id.clone(), answers });
+    if forger.lock().has_forged {
+        load.scene.recorder.note(What::Fault { kind: "forged-path".into(), node: edge.id.clone() });
+    }
     Ok(())
 }

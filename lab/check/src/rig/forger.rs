@@ -31,8 +31,7 @@ pub enum Forgery {
 /// See the module's description.
 pub struct Forger {
     forgery: Forgery,
-    /// The messages that it has changed.
-    pub changed: u64,
+    pub has_forged: bool,
     first_by_length: HashMap<usize, Vec<u8>>,
     random: Rng,
 }
@@ -40,7 +39,7 @@ pub struct Forger {
 impl Forger {
     pub fn new(forgery: Forgery, random: Rng) -> Arc<Mutex<Self>> {
         let first_by_length = HashMap::new();
-        Arc::new(Mutex::new(Self { forgery, changed: 0, first_by_length, random }))
+        Arc::new(Mutex::new(Self { forgery, has_forged: false, first_by_length, random }))
     }
 
     /// Most messages pass, so that a player gets far enough to be misled.
@@ -58,7 +57,7 @@ impl Forger {
                 message[FRAME_HEADER_BYTES..].copy_from_slice(&first[FRAME_HEADER_BYTES..]);
             }
         }
-        self.changed += 1;
+        self.has_forged = true;
     }
 }
 
