@@ -6,7 +6,7 @@
 
 **Fix.** The choices are read from our own record, which it leaves alone.
 
-**Not supported.** No code is kept just so that a launcher of 0.3.1 runs. Its `verify` finds nothing installed until it has run `update`. Writing its files too would make 0.4.0 take those for the later record, and lose whose each file is.
+**Still open.** Its `verify` finds nothing installed until it has run `update`. Writing its files too would make 0.4.0 take those for the later record, and lose whose each file is.
 
 **Tests.** `releases/older_launchers.rs`.
 

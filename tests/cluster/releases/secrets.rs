@@ -178,7 +178,7 @@ fn no_plaintext_of_a_secret_build_has_a_name_while_a_delta_is_made() {
 }
 
 #[test]
-fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_secret_changes() {
+fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_sixteenth_if_the_secret_changes() {
     let overlay = start();
     let costs = |game: &str, [first, second]: [&str; 2], previous: &str| {
         let step =
@@ -203,8 +203,7 @@ fn a_secret_build_costs_within_a_twentieth_of_a_plain_one_and_a_tenth_if_the_sec
     // Its patches may only copy, since any other kind would show the old build. That costs 5.4% here.
     let changed = costs("changed", ["--secret one", "--secret two"], " --previous-secret one");
     assert!(changed[0] <= plain[0] + plain[0] / 20, "{changed:?} {plain:?}");
-    assert!(changed[0] <= plain[0] + plain[0] / 20, "{changed:?} {plain:?}");
-    assert!(changed[1] <= plain[1] + plain[1] / 10, "{changed:?} {plain:?}");
+    assert!(changed[1] <= plain[1] + plain[1] / 16, "{changed:?} {plain:?}");
     overlay.line("get /studio/changed-2 -o old --secret one").fails_with(1);
     let refusal =
         overlay.line("publish 1 /studio/3 --channel /studio/same --secret two").fails_with(2);
