@@ -156,7 +156,7 @@ impl Log {
             let mut builder = Database::builder();
             // redb checks its checksums only when asked to.
             builder.set_cache_size(LOG_CACHE_BYTES).set_check_integrity_on_open(true);
-            let database = builder.create(&path)?;
+            let database = super::last_commit::open(&builder, &path)?;
             commit(&database, [], None)?;
             let contents = load(&database)?;
             Ok((database, contents))

@@ -11,6 +11,7 @@ pub(crate) mod founding;
 pub mod fuzzing;
 mod headway;
 pub(crate) mod hung_disk;
+mod last_commit;
 mod log;
 mod machine;
 mod memory;

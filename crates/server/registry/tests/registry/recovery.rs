@@ -165,7 +165,7 @@ async fn a_flipped_bit_in_the_logs_header_drops_no_entry_in_silence() {
     let group = Group::start(1).await;
     group.revoke(&group.key).await;
     // redb's commits alternate between two slots. The copy of a running replica is as after a crash.
-    for offset in [70, 198] {
+    for offset in [70, 168, 198, 296] {
         let copy = group.path(&format!("damaged-{offset}"));
         copy_folder(&group.folder(0), &copy);
         let mut log = std::fs::read(copy.join("log.redb")).unwrap();
@@ -179,7 +179,6 @@ async fn a_flipped_bit_in_the_logs_header_drops_no_entry_in_silence() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the last commit is dropped")]
 async fn a_flip_of_the_bit_that_names_the_logs_last_commit_drops_no_entry_in_silence() {
     let group = Group::start(1).await;
     group.revoke(&group.key).await;
@@ -189,10 +188,32 @@ async fn a_flip_of_the_bit_that_names_the_logs_last_commit_drops_no_entry_in_sil
     log[9] ^= 1;
     std::fs::write(copy.join("log.redb"), log).unwrap();
     let seen = inspect(&identity(&group.replica_record(0)), &copy);
-    assert!(
-        !seen.is_ok_and(|seen| seen.revoked.is_empty()),
-        "known issue: the last commit is dropped"
-    );
+    assert_eq!(seen.unwrap().revoked, [group.key.row.id]);
+}
+
+#[tokio::test]
+async fn a_commit_of_which_a_crash_has_left_only_the_slot_is_passed_over() {
+    let mut group = Group::start(1).await;
+    group.revoke(&group.key).await;
+    group.crash([0]);
+    let path = group.folder(0).join("log.redb");
+    let database = redb::Database::open(&path).unwrap();
+    let [mut before, after] = ["one", "two"].map(|table| {
+        let mut write = database.begin_write().unwrap();
+        write.set_two_phase_commit(true);
+        write
+            .open_table(redb::TableDefinition::<u8, u8>::new(table))
+            .unwrap()
+            .insert(1, 1)
+            .unwrap();
+        write.commit().unwrap();
+        std::fs::read(&path).unwrap()
+    });
+    drop(database);
+    before[64..320].copy_from_slice(&after[64..320]);
+    std::fs::write(&path, before).unwrap();
+    let seen = inspect(&identity(&group.replica_record(0)), &group.folder(0));
+    assert_eq!(seen.unwrap().revoked, [group.key.row.id]);
 }
 
 #[tokio::test]
