@@ -15,6 +15,10 @@ pub(crate) const MOVES_KEPT: usize = 16;
 /// The same for the moves of all channels that have been deleted.
 pub(crate) const DELETED_MOVES_KEPT: usize = 4096;
 
+/// The deleted names that an origin remembers past a compaction, so that a redo can bar them. It is half
+/// of what the registry can bar, which leaves room for held names. Past it, the oldest are forgotten.
+pub(crate) const DELETED_NAMES_KEPT: usize = 1 << 15;
+
 /// From the start of a core's or an origin's round to the next, when nobody is waiting. Where
 /// rounds usually take longer than [`ROUND_LATE`], every node starts one this often, so that they
 /// overlap and its lease stays long.

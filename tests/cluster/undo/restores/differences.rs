@@ -174,6 +174,16 @@ fn a_job_that_is_run_again_after_a_restore_brings_back_nothing_withdrawn() {
     assert_eq!(overlay.names("/studio"), ["/studio/leak"]);
 }
 
+#[test]
+fn a_lost_name_whose_purge_was_compacted_away_is_not_published_again() {
+    let mut overlay = with_a_purge_after_the_backup();
+    compact(&overlay);
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    assert!(overlay.line("publish leak /studio/leak").fails_with(1).contains("--revive"));
+    assert_eq!(overlay.names("/studio"), [""; 0]);
+}
+
 pub(super) fn restored_past_a_spread() -> Overlay {
     let mut overlay = start();
     overlay.add_node("origin-3", "--role origin --region region-0 --group west");

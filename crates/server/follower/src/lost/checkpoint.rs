@@ -1,6 +1,6 @@
 //! What an origin must know of an era after a restore, and cannot read from a compacted catalogue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::Path;
 
@@ -11,7 +11,7 @@ use ridgeline_proof::{Branch, Label, Name, Role, TableHead, Tables};
 use serde::{Deserialize, Serialize};
 
 use super::{kept_entries, unless_unreadable};
-use crate::limits::{DELETED_MOVES_KEPT, MOVES_KEPT};
+use crate::limits::{DELETED_MOVES_KEPT, DELETED_NAMES_KEPT, MOVES_KEPT};
 
 const FILE: &str = "checkpoint";
 const FORMAT: u8 = 1;
@@ -36,6 +36,8 @@ pub(crate) struct Checkpoint {
     pub(super) origins: Vec<Label>,
     /// The last moves of channels that no longer exist, by position.
     pub(super) deleted_moves: BTreeMap<u64, ChannelMove>,
+    /// The names that were last deleted, oldest first.
+    pub(super) deleted_names: VecDeque<Name>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -59,6 +61,7 @@ impl Checkpoint {
             channels: channels.collect(),
             origins: origins.collect(),
             deleted_moves: BTreeMap::new(),
+            deleted_names: VecDeque::new(),
         }
     }
 
@@ -74,9 +77,15 @@ impl Checkpoint {
         for (position, moved) in last.iter().flat_map(Self::moves) {
             self.note(position, moved);
         }
+        self.deleted_names = last.map(|last| last.deleted_names).unwrap_or_default();
         for read in kept_entries(catalogue, unread) {
-            if let (position, Entry::Channel(moved)) = read? {
-                self.note(position, moved);
+            match read? {
+                (position, Entry::Channel(moved)) => self.note(position, moved),
+                (_, Entry::Retire(name)) => self.deleted_names.push_back(name),
+                _ => {}
+            }
+            if self.deleted_names.len() > DELETED_NAMES_KEPT {
+                self.deleted_names.pop_front();
             }
         }
         // A catalogue that a crash leaves shorter would not go with it.

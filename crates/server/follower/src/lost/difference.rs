@@ -77,7 +77,7 @@ pub(super) fn between(
     }
 
     last.inherited = lost.names.keys().map(Name::id).collect();
-    last.names.retain(|id, _| !settled.contains(id));
+    last.names.retain(|id, _| !settled.contains(id) || last.inherited.contains(id));
     for (name, _) in lost.names.iter().filter(|(_, fate)| **fate == Fate::Gone) {
         let era = last.names.get(&name.id()).map_or(branch.era, |state| state.era);
         last.names.insert(name.id(), NameState { fate: Fate::Gone, content: None, era });

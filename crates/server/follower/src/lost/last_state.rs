@@ -6,7 +6,8 @@ use std::io;
 use ridgeline_catalogue::Catalogue;
 use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Binding, Label, Name, NameId};
+use ridgeline_proof::{Binding, Branch, Label, Name, NameId};
+use ridgeline_release::rollout::channel_of;
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, kept_entries};
@@ -87,7 +88,13 @@ impl LastState {
         }
         state.has_all_channels =
             checkpoint.as_ref().is_some_and(|it| it.size >= catalogue.compacted_size());
+        state.withdrawn.extend(checkpoint.iter().flat_map(|it| it.deleted_names.clone()));
         state.note_channels(&acts, checkpoint, era_of);
+        if let Some((earlier, branch)) = earlier.as_ref().zip(branch)
+            && catalogue.compaction().is_none()
+        {
+            state.discount_replays(&mut acts, earlier, branch);
+        }
         state.acts = acts.into_values().collect();
         if let Some(earlier) = earlier {
             state.take_over(earlier, catalogue.compaction().is_some());
@@ -135,6 +142,37 @@ impl LastState {
             state.era = era_of(position);
             if position >= checked_size {
                 state.target.clone_from(&moved.to);
+            }
+        }
+    }
+
+    /// A redo that fails or is killed leaves some of the `earlier` acts made again. Those are no news, and
+    /// must not stand for the ones that followed them.
+    fn discount_replays(
+        &mut self,
+        acts: &mut BTreeMap<u64, Entry>,
+        earlier: &Self,
+        branch: Branch,
+    ) {
+        let mark = |(name, by)| (channel_of(name), by);
+        let lost: HashSet<_> = earlier.acts.iter().filter_map(act_of).map(mark).collect();
+        let since = acts.split_off(&branch.catalogue.size);
+        let mut replayed_last = HashSet::new();
+        for (position, entry) in &since {
+            let Some((name, by)) = act_of(entry) else { continue };
+            if lost.contains(&(channel_of(name), by)) {
+                replayed_last.insert(name);
+            } else {
+                replayed_last.remove(name);
+                acts.insert(*position, entry.clone());
+            }
+        }
+        for name in replayed_last {
+            if let Some(state) = self.channels.get_mut(name) {
+                state.era = branch.era;
+            }
+            if let Some(state) = self.names.get_mut(&name.id()).filter(|it| it.fate != Fate::Gone) {
+                state.era = branch.era;
             }
         }
     }

@@ -198,3 +198,44 @@ fn the_moves_of_a_deleted_channel_keep_their_authors_through_a_compaction() {
     let lost = read_lost_changes(&path(origin.folder.path(), origin.era)).unwrap().unwrap();
     assert_eq!(lost.acts, [entry(">a")]);
 }
+
+#[test]
+fn a_redo_that_got_halfway_is_no_news_at_the_next_restore() {
+    let backup = "+a +b >a";
+    let history = "+a +b >a >b +c >c";
+    for next_backup in [backup, history] {
+        let mut origin = Origin::after(history);
+        origin.restore(1, backup);
+        origin.follow(">b >a");
+        assert_eq!(origin.restore(1, next_backup), ">c");
+    }
+
+    let mut origin = Origin::after("+a -a +a");
+    origin.restore(1, "+a");
+    origin.follow("-a");
+    assert_eq!(origin.restore(1, "+a"), "a:Live");
+}
+
+/// Whether `a` is found withdrawn, if so many other names were deleted between it and a compaction.
+fn is_remembered_before(deletions: usize) -> bool {
+    let mut origin = Origin::after("+b +a !a");
+    let deletion = |number| Bytes::from(codec::encode(&entry(&format!("!{number}"))));
+    origin.catalogue.append(&Vec::from_iter((0..deletions).map(deletion))).unwrap();
+    origin.follow("+c");
+    origin.compact(1..origin.catalogue.size() - 1);
+    origin.restore(1, "+b");
+    let lost = read_lost_changes(&path(origin.folder.path(), origin.era)).unwrap().unwrap();
+    lost.withdrawn.contains(&name("/s/a"))
+}
+
+#[test]
+fn a_lost_names_deletion_outlasts_a_compaction() {
+    assert!(is_remembered_before(100));
+}
+
+#[test]
+#[should_panic(expected = "known issue: an early deletion is forgotten")]
+fn a_lost_names_deletion_outlasts_any_number_of_later_ones() {
+    let is_remembered = is_remembered_before(crate::limits::DELETED_NAMES_KEPT);
+    assert!(is_remembered, "known issue: an early deletion is forgotten");
+}
