@@ -44,7 +44,7 @@ pub struct Parcel {
     /// For a revocation: the origins that take it too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     witnesses: Vec<SocketAddr>,
-    /// Whether it has a seating, from a folder that knows of none in force.
+    /// Whether it has a seating, from a folder that knows of none in force, or only of one from before an upgrade.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     may_switch: bool,
     changes: Vec<Change>,
@@ -83,8 +83,11 @@ pub fn send(context: &Context, changes: Vec<Change>) -> Result<Delivery> {
     let revokes = changes.iter().any(|change| matches!(change, Change::Revoke(_)));
     let witnesses = if revokes { revocation::witnessing_origins(config) } else { Vec::new() };
     let registries = config.registries()?.to_vec();
-    let may_switch = changes.iter().any(|change| matches!(change, Change::OfferSeating(_)))
-        && matches!(config.seating(), Ok(None));
+    let may_switch = changes.iter().any(|change| {
+        let Change::OfferSeating(new) = change else { return false };
+        let Ok(in_force) = config.seating() else { return false };
+        in_force.is_none_or(|old| new.is_upgraded() && !old.is_upgraded())
+    });
     let parcel = Parcel { version: Version, registries, witnesses, may_switch, changes };
     if let Some(outbox) = &config.outbox {
         return Ok(Delivery { parcel: Some(parcel.save_in(outbox, config)?) });

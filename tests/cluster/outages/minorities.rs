@@ -176,16 +176,19 @@ fn channels_move_while_the_disks_of_the_only_group_are_full() {
 }
 
 #[cfg(feature = "planted-bugs")]
-#[test]
-fn the_upgrade_of_a_seating_waits_for_every_old_node() {
+fn level(id: &str, switch: &str) -> ridgeline_overlay::local::Tweak {
+    ridgeline_overlay::local::Tweak::env(id, "RIDGELINE_LAB", switch)
+}
+
+/// It has the seating of version 0.4, and `edge-0` and `origin-2` are old.
+#[cfg(feature = "planted-bugs")]
+fn half_upgraded() -> Overlay {
     use ridgeline_control::Identity;
-    use ridgeline_overlay::local::Tweak;
     use ridgeline_proof::{Seating, SignedSeating};
     use ridgeline_registry_client::RegistryClient;
 
-    let level = |id, switch| Tweak::env(id, "RIDGELINE_LAB", switch);
     // With such a node it is made without seats.
-    let mut overlay = Overlay::start_with(|plan| {
+    let overlay = Overlay::start_with(|plan| {
         plan.tweaks.extend([level("edge-0", "level-3"), level("origin-2", "level-3")]);
     });
     let root = overlay.config().root_key().unwrap();
@@ -194,7 +197,28 @@ fn the_upgrade_of_a_seating_waits_for_every_old_node() {
         SignedSeating::sign(&root, Seating::of(None, 3, &members).with_witnesses(&members, None));
     let client = RegistryClient::new(Identity::operator(root), overlay.config().registries.clone());
     tokio::runtime::Runtime::new().unwrap().block_on(client.offer_seating(seating)).unwrap();
+    overlay
+}
 
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_upgrade_of_a_seating_waits_for_an_old_node_with_the_root_key_offline_too() {
+    let overlay = half_upgraded();
+    eventually("the folder has the seating", || {
+        overlay.line("overlay sync");
+        overlay.config().seating().unwrap().is_some()
+    });
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay seat").succeeds();
+    let submit = "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
+    let refusal = overlay.line(submit).fails_with(1);
+    assert!(refusal.contains("not upgraded: origin-2."), "{refusal}");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_upgrade_of_a_seating_waits_for_every_old_node() {
+    let mut overlay = half_upgraded();
     for old in ["origin-2", "edge-0"] {
         let refusal = overlay.line("overlay seat").fails_with(1);
         assert!(refusal.contains(&format!("not upgraded: {old}.")), "{refusal}");
@@ -217,4 +241,24 @@ fn a_ninth_origin_is_not_added_while_a_replica_is_down() {
         overlay.line(&format!("overlay add origin-8 --role origin {place}")).fails_with(1);
     assert!(refusal.contains("first: registry-2"), "{refusal}");
     overlay.line("channel set /studio/stable /studio/a").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue: changes wait for the replica")]
+fn changes_go_on_if_a_ninth_origin_is_added_offline_while_a_replica_is_down() {
+    let mut overlay = start(8);
+    overlay.kill("registry-2").unwrap();
+    let online = std::fs::read(overlay.config().path()).unwrap();
+    overlay.take_the_root_key_offline();
+    let place =
+        format!("--region region-0 --host 127.0.0.1 --port {}", overlay.claim_ports().unwrap());
+    overlay.line(&format!("overlay add origin-8 --role origin {place}")).succeeds();
+    overlay.line("overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml");
+    std::fs::write(overlay.config().path(), online).unwrap();
+    // The seating takes over a moment after it is logged.
+    for number in 0..30 {
+        let code = overlay.line(&format!("channel set /studio/channel-{number} /studio/a")).code;
+        assert!(code != 5, "known issue: changes wait for the replica");
+        thread::sleep(Duration::from_secs(1));
+    }
 }
