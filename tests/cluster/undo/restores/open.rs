@@ -4,21 +4,10 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
-use super::differences::{compact, restored_past_a_spread, with_a_purge_after_the_backup};
+use super::differences::restored_past_a_spread;
 use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
 use crate::undo::remains::origin_files_with;
-
-#[test]
-#[should_panic(expected = "known issue: a purged name is published again")]
-fn a_lost_name_whose_purge_was_compacted_away_is_not_published_again() {
-    let mut overlay = with_a_purge_after_the_backup();
-    compact(&overlay);
-    restore_with_origins(&mut overlay, "backup");
-    overlay.line("registry redo").succeeds();
-    overlay.line("publish leak /studio/leak");
-    assert!(overlay.names("/studio").is_empty(), "known issue: a purged name is published again");
-}
 
 #[test]
 #[should_panic(expected = "known issue: delivery resumes without the revocation")]
@@ -113,4 +102,32 @@ fn status_shows_held_content_that_every_origin_has_lost() {
         assert!(code != 0, "known issue: no check shows lost held content");
         sleep(Duration::from_secs(1));
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the redo needs the root key on the network")]
+fn delivery_resumes_after_a_restore_with_the_root_key_offline() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("retire /studio/a").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.take_the_root_key_offline();
+    let code = overlay.line("registry redo").code;
+    assert!(code == 0, "known issue: the redo needs the root key on the network");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the redo misses the lost signatures")]
+fn a_redo_notices_that_a_revoked_keys_names_had_been_signed_again() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.add_key("");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line(&format!("key resign studio --from {}", overlay.key)).succeeds();
+    overlay.revoke_key();
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore_with_origins(&mut overlay, "backup");
+    let code = overlay.line("registry redo").code;
+    assert!(code != 0, "known issue: the redo misses the lost signatures");
 }

@@ -256,3 +256,23 @@ fn any_two_may_be_down_but_for_two_of_three_replicas_beside_nine_origins() {
         }
     }
 }
+
+/// No rule for these witnesses can mend this. The five that are left are a minority of the replicas and a
+/// minority of the origins, so all may lose their disks. It takes more witnesses than launchers of 0.4 accept.
+#[test]
+#[should_panic(expected = "known issue: the revocation is not acknowledged")]
+fn a_revocation_is_acknowledged_with_two_of_three_replicas_down_beside_nine_origins() {
+    let panel = Panel::new(3, 4).among(9);
+    let is_acknowledged = panel.acknowledges(panel.others(places(&[1, 2])));
+    assert!(is_acknowledged, "known issue: the revocation is not acknowledged");
+}
+
+/// Seven witnesses put three in some region. If the other four acknowledged, any one of them could hide the change.
+#[test]
+#[should_panic(expected = "known issue: a region's loss stops changes")]
+fn changes_outlast_the_region_that_has_a_replica_and_two_witnessing_origins() {
+    let panel = seat(&[0, 1, 2], &[0, 1, 2, 3, 4, 5], None).panel();
+    let left = panel.others(places(&[0, 3, 4]));
+    assert!(panel.gives_lease(left));
+    assert!(panel.acknowledges(left), "known issue: a region's loss stops changes");
+}

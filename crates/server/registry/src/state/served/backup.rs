@@ -141,6 +141,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: partial sums pass for whole ones")]
+    fn the_sums_of_a_new_disk_are_not_backed_up_as_whole() {
+        let [partial, new] = [1, 0].map(book);
+        assert!(partial.0.is_partial());
+        new.0.restore(&pieces(&partial.0).concat()[..]).unwrap();
+        assert!(new.0.is_partial(), "known issue: partial sums pass for whole ones");
+    }
+
+    #[test]
     fn sums_as_0_4_0_stores_them_are_restored() {
         let mut backup = b"ridgeline served 1\n".to_vec();
         for body in [&b"\x01\x00\x02\x01\x3c\x01s\x04/s/a\x0a\x02"[..], b"\x01\x01\x00"] {
