@@ -5,9 +5,11 @@ mod accord;
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::{Era, Label, Publisher, SecretKey, Tables};
+use ridgeline_proof::catalogue::{ChannelMove, Entry};
+use ridgeline_proof::{Era, Label, Name, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
-use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{Error, NameState, Refusal, RegistryClient};
+use ridgeline_release::rollout::{Channels, channel_of};
 use ridgeline_retiring::Redo;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -86,7 +88,10 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     if let Some(lost) = lost.as_mut().filter(|_| !is_waiting) {
         lost.withdrawn.clear();
     }
-    let withdrawn = Vec::from_iter(lost.iter().flat_map(|lost| &lost.withdrawn).cloned());
+    let mut withdrawn = Vec::new();
+    if let Some(lost) = lost.as_ref().filter(|_| is_waiting) {
+        withdrawn = names_to_bar(operator, lost).await.map_err(failed)?;
+    }
     if !args.dry_run {
         match operator.bar(&withdrawn).await {
             Err(Error::Refused(why)) => {
@@ -115,7 +120,10 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
             outcome => outcome.map_err(failed)?,
         }
     }
-    text += &excerpt("These lost names had been withdrawn, and now need --revive:", &withdrawn);
+    text += &excerpt(
+        "These lost names had been withdrawn or rolled back, and now need --revive:",
+        &withdrawn,
+    );
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
@@ -141,6 +149,28 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
+}
+
+/// The lost names that a job which is run again must not bring back. No log shows it a lost rollback.
+async fn names_to_bar(operator: &RegistryClient, lost: &LostChanges) -> Result<Vec<Name>, Error> {
+    let mut rolled_back = lost.rolled_back();
+    for entry in &lost.acts {
+        // A later rollout needs the names of shares again.
+        if let Entry::Channel(ChannelMove { channel, from: Some(target), .. }) = entry
+            && Channels::of(&channel_of(channel)).is_ok_and(|rows| rows.share == *channel)
+        {
+            rolled_back.remove(target);
+        }
+    }
+    let rolled_back = Vec::from_iter(rolled_back.into_iter().cloned());
+    let states = operator.look_up(&rolled_back).await?;
+    let mut barred = lost.withdrawn.clone();
+    for (name, state) in rolled_back.into_iter().zip(states) {
+        if !matches!(state, NameState::Bound(_) | NameState::Retired(_)) {
+            barred.insert(name);
+        }
+    }
+    Ok(barred.into_iter().collect())
 }
 
 /// Without the removals of groups and the spread folders. Names that came since the restore may be in

@@ -1,5 +1,6 @@
 //! Publishers after a restore of the registry, which lists deleted content and lacks later keys.
 
+mod before_the_redo;
 mod differences;
 mod followers;
 mod open;

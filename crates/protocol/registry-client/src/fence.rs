@@ -4,30 +4,65 @@
 //! So a command that could be undone first puts up a fence, and only then reads. The fence voids every order
 //! about its names that was signed before it. An author that still waits signs its order again.
 
+use std::time::Duration;
+
 use ridgeline_proof::{Name, random_bytes};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::{Change, ChangeId, Error, Query, Refusal, RegistryClient};
 
 /// A fence around a channel's name with this ending is about the channel, and not about published names.
 pub const CHANNEL_FENCE_ENDING: &str = "/.ridgeline/moves";
 
+/// How long an author waits before it asks a restored registry again.
+const REDO_PAUSE: Duration = Duration::from_millis(250);
+
+/// How far a command can rely on what it reads behind its fence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Footing {
+    /// The registry has every change.
+    Firm,
+    /// It was restored, and `registry redo` has yet to make the lost changes again.
+    AwaitsRedo,
+}
+
+impl Footing {
+    /// Fails before a redo. That leaves alone only what has changed, so it would reverse a command that
+    /// found nothing to do. Nor may a command go on from a state that a lost change had ended.
+    pub fn check_firm(self) -> Result<(), Error> {
+        if self == Self::Firm { Ok(()) } else { Err(awaits_redo(Duration::ZERO)) }
+    }
+}
+
 impl RegistryClient {
+    /// Whether a redo is still to come.
+    pub async fn footing(&self) -> Result<Footing, Error> {
+        match self.awaited_origins().await {
+            Ok(awaited) if !awaited.is_empty() => Ok(Footing::AwaitsRedo),
+            Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => Ok(Footing::Firm),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Like [`RegistryClient::fence`], for the moves and deletions of a channel and the steps of its rollout.
-    pub async fn fence_channel(&self, channel: &Name) -> Result<(), Error> {
+    pub async fn fence_channel(&self, channel: &Name) -> Result<Footing, Error> {
         match format!("{channel}{CHANNEL_FENCE_ENDING}").parse() {
             Ok(name) => self.fence(&name).await,
             // Its name is too long for that. Orders about it also fail once its log has grown.
             Err(_) => match self.keep_channel(channel.clone()).await {
-                Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
-                outcome => outcome,
+                Ok(()) | Err(Error::Refused(Refusal::HistoryFull { .. })) => self.footing().await,
+                Err(error) => Err(error),
             },
         }
     }
 
     /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
     /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
-    pub async fn fence(&self, name: &Name) -> Result<(), Error> {
+    pub async fn fence(&self, name: &Name) -> Result<Footing, Error> {
+        Ok(tokio::try_join!(biased; self.put_up_fence(name), self.footing())?.1)
+    }
+
+    async fn put_up_fence(&self, name: &Name) -> Result<(), Error> {
         let outcome = self.change(Change::Fence(name.clone())).await;
         *self.last_moment.lock() = None;
         match outcome {
@@ -38,11 +73,26 @@ impl RegistryClient {
         }
     }
 
+    /// After a restore that has lost nothing, the wait ends by itself within seconds.
+    async fn change_after_redo(&self, id: ChangeId, change: &Change) -> Result<(), Error> {
+        let began = Instant::now();
+        loop {
+            match self.change_once(id, change.clone()).await {
+                Err(Error::Refused(Refusal::AwaitsRedo)) if change.moves_channels() => {}
+                outcome => return outcome,
+            }
+            if began.elapsed() >= self.patience {
+                return Err(awaits_redo(self.patience));
+            }
+            sleep(REDO_PAUSE).await;
+        }
+    }
+
     pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
         let mut first_refusal = None;
         loop {
             let id = ChangeId(random_bytes());
-            match self.change_once(id, change.clone()).await {
+            match self.change_after_redo(id, &change).await {
                 Err(Error::Refused(Refusal::Overtaken)) => {}
                 outcome => return outcome,
             }
@@ -55,4 +105,9 @@ impl RegistryClient {
             }
         }
     }
+}
+
+fn awaits_redo(waited: Duration) -> Error {
+    let cause = "it was restored, and this must wait for `ridgeline registry redo`";
+    Error::Unavailable { waited, cause: cause.to_owned() }
 }

@@ -66,6 +66,19 @@ impl Request {
 }
 
 impl Change {
+    /// Whether it moves or deletes a channel, or is a step of a rollout.
+    pub fn moves_channels(&self) -> bool {
+        matches!(
+            self,
+            Self::MoveChannel { .. }
+                | Self::RepurposeChannel { .. }
+                | Self::MoveChannelFrom(_)
+                | Self::SetChannelState(_)
+                | Self::DeleteChannels(_)
+                | Self::DeleteChannelsIf(_)
+        )
+    }
+
     /// A variant's position tells.
     pub(crate) fn level(&self) -> u8 {
         match self {

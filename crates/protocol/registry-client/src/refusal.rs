@@ -14,7 +14,7 @@ pub enum Error {
     #[error(transparent)]
     Refused(#[from] Refusal),
     /// No leader answered in time. A change may or may not have taken effect.
-    #[error("the registry did not answer in {waited:.0?} ({cause}); try again")]
+    #[error("the registry {} ({cause}); try again", describe_wait(*.waited))]
     Unavailable {
         /// How long the client tried.
         waited: Duration,
@@ -242,6 +242,14 @@ pub enum Refusal {
         "the overlay's table of channels is nearly full: delete channels that are no longer needed"
     )]
     ChannelsCrowded,
+}
+
+fn describe_wait(waited: Duration) -> String {
+    if waited.is_zero() {
+        "is not ready".to_owned()
+    } else {
+        format!("did not answer in {waited:.0?}")
+    }
 }
 
 impl Refusal {

@@ -8,7 +8,7 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::{Left, Origins, Purged};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Known, Life, Log, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{Footing, Known, Life, Log, Refusal, RegistryClient, Span};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::Error;
@@ -60,9 +60,7 @@ impl Retire {
     /// Does it. Up to a few thousand names go in one change, and more in several, a release before
     /// its files. A purge needs a `client` with the root key.
     pub async fn run(&self, client: &RegistryClient) -> Result<Retired, Error> {
-        if !self.dry_run {
-            client.fence(&self.name).await?;
-        }
+        let footing = if self.dry_run { Footing::Firm } else { client.fence(&self.name).await? };
         let tables = client.tables().await?;
         let mut reader = Reader::new(client);
         reader.around(&self.name).await?;
@@ -91,6 +89,9 @@ impl Retire {
         };
         let plan = |all: &Inventory| Withdrawal::plan(all, &tables, &self.name, &reach, self.depth);
         let mut withdrawal = plan(&reader.inventory)?;
+        if self.depth == Depth::Retire && (self.recursive || withdrawal.names.is_empty()) {
+            footing.check_firm()?;
+        }
         if self.depth != Depth::Retire {
             reader.with_content(&self.name.publisher(), &withdrawal).await?;
             reader.deltas_from(&bases(&withdrawal, &reader.inventory)).await?;

@@ -152,6 +152,14 @@ impl Checker<'_> {
             self.in_good_standing()?;
             key = self.publisher_key().ok().map(GrantedKey::id);
         }
+        // Its author has seen a state that a lost change may have ended. The root key may be the redo's.
+        if key.is_some()
+            && change.moves_channels()
+            && self.arrival.is_some()
+            && self.ledger.holds_back_delivery()
+        {
+            return Err(Refusal::AwaitsRedo);
+        }
         Ok(Proposal { id, key, action: self.action(change)?, lengths_max: None })
     }
 

@@ -39,7 +39,7 @@ impl Draft<'_> {
                     if !std::mem::replace(&mut is_dated, true) {
                         self.date(&publisher)?;
                     }
-                    if known.is_some() {
+                    if known.is_some() || self.ledger.is_barred(&binding.name) {
                         let revive = Entry::Revive { name: binding.name.clone(), by: self.by };
                         history += self.append(&publisher, revive);
                     }

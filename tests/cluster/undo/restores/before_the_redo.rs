@@ -1,0 +1,101 @@
+//! Commands and jobs that come between a restore and the end of its redo, or just after.
+
+use super::{ORIGINS, await_index, restore_with_origins, start};
+use crate::common::Overlay;
+
+/// The backup has releases 1 and 2, with the channel at the first. Builds 3 and 4 are at hand.
+fn restored(before_backup: &[&str], lost: &[&str]) -> Overlay {
+    let mut overlay = start();
+    ["1", "2", "3", "4"].into_iter().for_each(|build| overlay.build(build));
+    let first = ["publish 1 /studio/1 --channel /studio/stable", "publish 2 /studio/2"];
+    for step in [&first, before_backup, &["registry backup backup"], lost].concat() {
+        overlay.line(step).succeeds();
+    }
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore_with_origins(&mut overlay, "backup");
+    overlay
+}
+
+fn stable(overlay: &Overlay) -> serde_json::Value {
+    overlay.line("channel show /studio/stable").succeeds()["release"].take()
+}
+
+#[test]
+fn a_command_that_the_redo_would_reverse_does_not_succeed_before_it() {
+    let overlay = restored(
+        &["publish 3 /studio/3", "publish 4 /studio/4", "retire /studio/4"],
+        &[
+            "channel set /studio/stable /studio/2 --no-estimate",
+            "retire /studio/3",
+            "retire /studio/4 --undo",
+        ],
+    );
+    let reversals = [
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "retire /studio/3 --undo",
+        "retire /studio/4",
+    ];
+    for step in reversals {
+        assert!(overlay.line(step).fails_with(5).contains("registry redo"), "{step}");
+    }
+    overlay.line("registry redo").succeeds();
+    for step in reversals {
+        overlay.line(step).succeeds();
+    }
+    overlay.line("registry redo").succeeds();
+    assert_eq!(stable(&overlay), "/studio/1");
+    assert_eq!(overlay.names("--held")[0], "/studio/4");
+}
+
+#[test]
+fn no_step_goes_on_from_a_rollout_whose_abort_was_lost() {
+    let overlay = restored(
+        &["rollout start /studio/stable /studio/2 --percent 1 --no-estimate"],
+        &["rollout abort /studio/stable"],
+    );
+    overlay.export("studio");
+    overlay.line("rollout finish /studio/stable /studio/2").fails_with(5);
+    let said =
+        overlay.on("studio", "channel set /studio/stable /studio/2 --no-estimate").fails_with(5);
+    assert!(said.contains("registry redo"), "{said}");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(stable(&overlay), "/studio/1");
+}
+
+#[test]
+fn a_second_redo_leaves_what_was_published_with_revive_after_the_first() {
+    let overlay = restored(
+        &[],
+        &[
+            "publish 3 /studio/3",
+            "retire /studio/3",
+            "publish 4 /studio/4 --channel /studio/stable",
+        ],
+    );
+    assert!(overlay.line("registry redo").fails_with(1).contains("--revive"));
+    overlay.line("publish 3 /studio/3 --revive").succeeds();
+    overlay.line("publish 4 /studio/4").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--held"), [""; 0]);
+}
+
+#[test]
+fn a_job_that_is_run_again_ships_no_lost_release_that_was_rolled_back_or_aborted() {
+    let jobs = ["publish 3 /studio/3 --channel /studio/stable --no-delta", "publish 4 /studio/4"];
+    let overlay = restored(
+        &[],
+        &[
+            jobs[0],
+            "channel set /studio/stable /studio/1 --no-estimate",
+            jobs[1],
+            "rollout start /studio/stable /studio/4 --percent 1 --no-estimate",
+            "rollout abort /studio/stable",
+        ],
+    );
+    let redone = overlay.line("registry redo").succeeds();
+    assert_eq!(redone["withdrawn"], serde_json::json!(["/studio/3", "/studio/4"]));
+    for job in jobs {
+        assert!(overlay.line(job).fails_with(1).contains("--revive"), "{job}");
+    }
+    assert_eq!(stable(&overlay), "/studio/1");
+}
