@@ -10,7 +10,7 @@ use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Form, Outlook, Refusal, Statement,
+    ChannelStart, Error as RegistryError, Form, NameState, Outlook, Refusal, Statement,
 };
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
@@ -170,6 +170,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     };
     let sending = send_or_mend(args, config, checked, &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher, outlook)).await?;
+    if published.new_names == 0 && !args.dry_run {
+        check_still_served(&publisher, name).await.map_err(registry::failed)?;
+    }
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
         Some(announcement) => announce(args, announcement, &publisher).await?,
@@ -177,6 +180,15 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
     Ok(report(args, (&published, summary), left_out, began.elapsed()))
+}
+
+/// A rerun logs nothing that would stop a cancelled retire which is still on its way.
+async fn check_still_served(publisher: &Publisher, name: &Name) -> Result<(), RegistryError> {
+    publisher.registry().fence(name).await?;
+    match publisher.registry().look_up(std::slice::from_ref(name)).await?[..] {
+        [NameState::Bound(_)] => Ok(()),
+        _ => Err(Refusal::Retired(name.clone()).into()),
+    }
 }
 
 async fn announce(

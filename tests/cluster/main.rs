@@ -6,6 +6,7 @@
 //! `cargo test --test cluster releases::`.
 
 mod caches;
+mod cancelled;
 #[path = "../common/mod.rs"]
 mod common;
 mod deployment;

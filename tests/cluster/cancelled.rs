@@ -1,0 +1,47 @@
+//! A cancelled command's order arrives after a later command has found nothing to do.
+
+use ridgeline_control::{Identity, Purpose, dial};
+use ridgeline_proof::{Name, random_bytes};
+use ridgeline_registry_client::{Change, ChangeId, Refusal, RegistryClient, Reply};
+
+use crate::common::Overlay;
+
+#[test]
+fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
+    let overlay = Overlay::start_with(|plan| plan.registries = 1);
+    for build in ["1", "2"] {
+        std::fs::create_dir(overlay.path(build)).unwrap();
+        std::fs::write(overlay.path(build).join("game"), build).unwrap();
+    }
+    let publish = "publish 1 /studio/1 --channel /studio/stable";
+    overlay.publish("/studio/ended", b"ended");
+    for step in [publish, "publish 2 /studio/2", "retire /studio/ended"] {
+        overlay.line(step).succeeds();
+    }
+    let name = |text: &str| text.parse::<Name>().unwrap();
+    let retire = Change::Retire(vec![name("/studio/2")]);
+    let moved = Change::MoveChannel { channel: name("/studio/stable"), release: name("/studio/2") };
+    let operator = Identity::operator(overlay.config().root_key().unwrap());
+    let registry = overlay.config().registries[0];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+
+    for (cancelled, command) in [
+        (retire.clone(), "publish 2 /studio/2"),
+        (retire.clone(), "publish 2 /studio/2 --revive"),
+        (retire, "retire /studio/2 --undo"),
+        (Change::Restore(vec![name("/studio/ended")]), "retire /studio/ended"),
+        (Change::SetExpiry(name("/studio/replays"), Some(60)), "expire /studio/replays --after 1d"),
+        (moved.clone(), "channel set /studio/stable /studio/1"),
+        (moved, publish),
+    ] {
+        let client = RegistryClient::new(operator.clone(), vec![registry]);
+        let late = runtime.block_on(client.request(ChangeId(random_bytes()), cancelled)).unwrap();
+        overlay.line(command).succeeds();
+        let reply = runtime.block_on(async {
+            let mut link = dial(&operator, registry, Purpose::Registry).await.unwrap();
+            link.send(&late).await.unwrap();
+            Reply::receive(&mut link).await.unwrap()
+        });
+        assert!(matches!(reply, Reply::Refused(Refusal::Overtaken)), "{command}: {reply:?}");
+    }
+}
