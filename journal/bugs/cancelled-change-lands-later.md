@@ -12,9 +12,11 @@ names that was signed before the fence. An author that still waits has the seats
 A tester of this fix found that channels need fences too, since a `channel set` that changes nothing logs nothing. Theirs are kept apart, so a retire holds up no live stream.
 Joining a key's fences from the fifth on also failed unrelated publishes of 0.4, so young ones now stay apart.
 
+A rerun of `publish` that finds everything published puts up a fence too, and then looks at the name again. Doing so in every publish would cost each a commit.
+
 Dropping a request when its link closes was not enough. The close may never arrive, and the entry may be in a log already.
 
-**Tests.** `fences.rs` of the registry.
+**Tests.** `fences.rs` of the registry, and `cancelled.rs` for the commands.
 
 **Cost.** One more small commit for each of those commands. A publish under the name sends its commit again. A command of 0.4 that meets a fence is told that its receipts are stale,
 and puts up none itself.

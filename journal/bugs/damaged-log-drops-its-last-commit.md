@@ -23,6 +23,10 @@ Two syncs for each commit to the log, where there was one.
 ## What failed, and what is left
 
 The broken seal alone would make a lone replica wait, but the operator's `recover --force` would then lose the entry
-unawares. That is still so for the one bit that says which commit is the last.
+unawares.
+
+No checksum covers the bit that says which commit is the last. So if the other slot has a later commit, the log is opened
+from a copy in which redb checks both (`raft/last_commit.rs`). Changing the file itself could have hidden a damaged slot.
+`a_flip_of_the_bit_that_names_the_logs_last_commit_drops_no_entry_in_silence` shows it.
 
 Found by: the audit of 0.3.0.
