@@ -149,9 +149,11 @@ fn a_redo_ends_an_aborted_rollout_though_the_next_ones_release_is_lost() {
 fn a_redo_gives_no_lost_release_a_share_that_was_set_since_the_restore() {
     let overlay =
         restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
-    take_steps(&overlay, &["set /studio/stable --percent 99"], "");
+    overlay.line("rollout set /studio/stable --percent 99").fails_with(5);
     overlay.line("registry redo").succeeds();
-    assert_eq!(overlay.line("rollout show /studio/stable").succeeds()["release"], "/studio/3");
+    let rollout = overlay.line("rollout show /studio/stable").succeeds();
+    assert_eq!(rollout["release"], "/studio/2");
+    assert_eq!(rollout["percent"], 1.0);
 }
 
 #[test]

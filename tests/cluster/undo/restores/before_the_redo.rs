@@ -1,10 +1,14 @@
 //! Commands and jobs that come between a restore and the end of its redo, or just after.
 
+use ridgeline_durable::state_file;
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
+
 use super::{ORIGINS, await_index, restore_with_origins, start};
 use crate::common::Overlay;
 
 /// The backup has releases 1 and 2, with the channel at the first. Builds 3 and 4 are at hand.
-fn restored(before_backup: &[&str], lost: &[&str]) -> Overlay {
+pub(super) fn restored(before_backup: &[&str], lost: &[&str]) -> Overlay {
     let mut overlay = start();
     ["1", "2", "3", "4"].into_iter().for_each(|build| overlay.build(build));
     let first = ["publish 1 /studio/1 --channel /studio/stable", "publish 2 /studio/2"];
@@ -98,4 +102,36 @@ fn a_job_that_is_run_again_ships_no_lost_release_that_was_rolled_back_or_aborted
         assert!(overlay.line(job).fails_with(1).contains("--revive"), "{job}");
     }
     assert_eq!(stable(&overlay), "/studio/1");
+}
+
+#[test]
+fn a_move_that_only_the_second_redo_can_make_keeps_its_author() {
+    let overlay =
+        restored(&[], &["publish 3 /studio/3 --channel /studio/stable", "retire /studio/2"]);
+    overlay.line("registry redo").fails_with(1);
+    overlay.line("publish 3 /studio/3").succeeds();
+    overlay.line("registry redo").succeeds();
+    let log = overlay.command().args(["channel", "log", "/studio/stable"]).output().unwrap();
+    let log = String::from_utf8(log.stdout).unwrap();
+    assert!(log.contains("/studio/3") && !log.contains("root key"), "{log}");
+}
+
+#[test]
+fn a_start_and_an_abort_of_the_same_second_are_both_made_again() {
+    let start = "rollout start /studio/stable /studio/2 --percent 1 --no-estimate";
+    let overlay = restored(&[], &[start, "rollout abort /studio/stable"]);
+    super::await_answers(&overlay);
+    for id in ORIGINS {
+        let path = super::origins_file(&overlay, id, "lost-changes-").unwrap();
+        let mut lost: LostChanges = state_file::read(&path, LostChanges::FORMAT).unwrap().unwrap();
+        let (_, first) = act_of(&lost.acts[0]).unwrap();
+        for entry in &mut lost.acts {
+            if let Entry::Channel(moved) = entry {
+                moved.by = first;
+            }
+        }
+        state_file::write(&path, LostChanges::FORMAT, &lost).unwrap();
+    }
+    overlay.line("registry redo").succeeds();
+    assert!(overlay.line(start).fails_with(1).contains("--attempt 2"));
 }

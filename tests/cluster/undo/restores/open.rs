@@ -4,6 +4,7 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use super::before_the_redo::restored;
 use super::differences::restored_past_a_spread;
 use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
@@ -130,4 +131,45 @@ fn a_redo_notices_that_a_revoked_keys_names_had_been_signed_again() {
     restore_with_origins(&mut overlay, "backup");
     let code = overlay.line("registry redo").code;
     assert!(code != 0, "known issue: the redo misses the lost signatures");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the purged name is only retired")]
+fn a_purged_name_that_is_published_again_before_the_redo_is_deleted_again() {
+    let overlay = restored(&[], &["publish 3/game /studio/leak", "retire /studio/leak --now"]);
+    overlay.line("publish 3/game /studio/leak");
+    overlay.line("registry redo").succeeds();
+    let code = overlay.line("retire /studio/leak --undo").code;
+    assert!(code != 0, "known issue: the purged name is only retired");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the folder keeps the backup's groups")]
+fn a_redo_gives_a_spread_folder_its_later_groups() {
+    let mut overlay = start();
+    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
+    overlay.line("publisher set studio --spread /studio/europe=main").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    let is_back = overlay.account()["spread"][0]["groups"][0] == "west";
+    assert!(is_back, "known issue: the folder keeps the backup's groups");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the lost key is unknown")]
+fn key_undo_reverses_the_redone_acts_of_a_key_that_the_restore_lost() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("registry backup backup").succeeds();
+    let stolen = overlay.line("key add studio").succeeds()["key_id"].take();
+    let stolen = stolen.as_str().unwrap();
+    overlay.export("thief");
+    overlay.on("thief", "retire /studio/a").succeeds();
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    let code = overlay.line(&format!("key undo {stolen} --since 1h")).code;
+    assert!(code == 0, "known issue: the lost key is unknown");
 }

@@ -22,6 +22,11 @@ fn mark(entry: &Entry) -> Option<Mark> {
     act_of(entry).map(|(name, by)| (discriminant(entry), name.clone(), by))
 }
 
+/// Where a move led. The way back from a refused move has that one's [`Mark`], and another target.
+fn target(entry: &Entry) -> Option<Name> {
+    if let Entry::Channel(moved) = entry { moved.to.clone() } else { None }
+}
+
 /// What has become of one publisher's names and channels since the restore.
 #[derive(Default)]
 pub(super) struct SinceRestore {
@@ -29,7 +34,7 @@ pub(super) struct SinceRestore {
     pub decided: HashSet<Name>,
     /// The names among them that were brought back.
     pub revived: HashSet<Name>,
-    replayed: HashSet<Mark>,
+    replayed: HashSet<(Mark, Option<Name>)>,
 }
 
 impl SinceRestore {
@@ -43,7 +48,9 @@ impl SinceRestore {
         for log in [Log::Retires, Log::Channels] {
             let note = |position, entry| match mark(&entry).filter(|_| position >= lost.branch) {
                 None => {}
-                Some(mark) if lost_marks.contains(&mark) => _ = since.replayed.insert(mark),
+                Some(mark) if lost_marks.contains(&mark) => {
+                    _ = since.replayed.insert((mark, target(&entry)))
+                }
                 Some((_, name, _)) => {
                     if matches!(entry, Entry::Revive { .. }) {
                         since.revived.insert(name.clone());
@@ -66,7 +73,7 @@ impl SinceRestore {
         Ok(since)
     }
 
-    /// Goes on from the last act that has been replayed. It passes through states that were overtaken,
+    /// Goes on from each name's last act that has been replayed. It passes through states that were overtaken,
     /// so delivery must be waiting. Returns whether there was any to do.
     pub async fn replay(
         &self,
@@ -76,13 +83,24 @@ impl SinceRestore {
         before: &Tables,
     ) -> Result<bool, Error> {
         let mut due = Vec::new();
+        let mut change_number = 0;
+        let mut rows_of_change = HashSet::new();
         for entry in acts_of(publisher, lost) {
-            match mark(entry) {
-                Some(mark) if self.replayed.contains(&mark) => due.clear(),
-                Some((kind, name, by)) if !self.decided.contains(&name) => {
-                    due.push(((kind, by), name, entry));
+            let Some(mark) = mark(entry) else { continue };
+            let (kind, name, by) = mark.clone();
+            // A key may make several changes in a second. Each has a row once, and a channel's own first.
+            if matches!(entry, Entry::Channel(_)) {
+                if rows_of_change.contains(&(name.clone(), by)) || name == channel_of(&name) {
+                    change_number += 1;
+                    rows_of_change.clear();
                 }
-                _ => {}
+                rows_of_change.insert((name.clone(), by));
+            }
+            if self.replayed.contains(&(mark, target(entry))) {
+                let channel = channel_of(&name);
+                due.retain(|(_, other, _)| channel_of(other) != channel);
+            } else if !self.decided.contains(&name) {
+                due.push(((kind, change_number, by), name, entry));
             }
         }
         let mut moves_left = HashMap::<_, usize>::new();
@@ -90,7 +108,7 @@ impl SinceRestore {
             *moves_left.entry(channel_of(row)).or_default() += 1;
         }
         for change in due.chunk_by(|one, next| one.0 == next.0) {
-            let ((_, by), _, first) = change[0];
+            let ((.., by), _, first) = change[0];
             let author = operator.clone().redoing(by);
             let names = Vec::from_iter(change.iter().map(|(_, name, _)| name.clone()));
             let outcome = match first {
