@@ -487,8 +487,8 @@ fn a_redo_straight_after_the_restore_waits_for_origins_to_hear_of_it() {
     overlay.publish("/studio/withdrawn", b"withdrawn");
     overlay.line("registry backup backup").succeeds();
     overlay.line("retire /studio/withdrawn").succeeds();
-    eventually("an origin has heard", || {
-        overlay.metrics(ORIGINS[0]).unwrap().sum("origin_held_bytes") > 0.0
+    eventually("every origin has heard", || {
+        ORIGINS.iter().all(|id| overlay.metrics(id).unwrap().sum("origin_held_bytes") > 0.0)
     });
     REPLICAS.iter().for_each(|id| overlay.wipe(id));
     overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
