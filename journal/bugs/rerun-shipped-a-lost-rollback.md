@@ -8,6 +8,7 @@
 
 **Tests:** `a_job_that_is_run_again_ships_no_lost_release_that_was_rolled_back_or_aborted`.
 
-**Cost:** such a release needs `--revive`. One that is published again before the redo is not barred.
+**Cost:** such a release needs `--revive`. Still open: one that is published again before the redo is not barred, nor is one that a later lost release had replaced.
+Barring every lost release that a channel had left would have kept good ones from being published again.
 
 Found by: a tester of restores.

@@ -171,7 +171,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     let sending = send_or_mend(args, config, checked, &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher, outlook)).await?;
     if published.new_names == 0 && !args.dry_run {
-        check_still_served(&publisher, name).await.map_err(registry::failed)?;
+        check_still_served(&publisher, args).await.map_err(registry::failed)?;
     }
     match announcement {
         Some(it) if args.dry_run => it.foresee()?,
@@ -183,8 +183,12 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
 }
 
 /// A rerun logs nothing that would stop a cancelled retire which is still on its way.
-async fn check_still_served(publisher: &Publisher, name: &Name) -> Result<(), RegistryError> {
-    publisher.registry().fence(name).await?;
+async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<(), RegistryError> {
+    let name = &args.name;
+    let footing = publisher.registry().fence(name).await?;
+    if args.revive {
+        footing.check_firm()?;
+    }
     match publisher.registry().look_up(std::slice::from_ref(name)).await?[..] {
         [NameState::Bound(_)] => Ok(()),
         _ => Err(Refusal::Retired(name.clone()).into()),

@@ -1,15 +1,14 @@
 //! `ridgeline registry redo`.
 
 mod accord;
+mod rollbacks;
 
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::catalogue::{ChannelMove, Entry};
-use ridgeline_proof::{Era, Label, Name, Publisher, SecretKey, Tables};
+use ridgeline_proof::{Era, Label, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
-use ridgeline_registry_client::{Error, NameState, Refusal, RegistryClient};
-use ridgeline_release::rollout::{Channels, channel_of};
+use ridgeline_registry_client::{Error, Refusal, RegistryClient};
 use ridgeline_retiring::Redo;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -90,7 +89,8 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     }
     let mut withdrawn = Vec::new();
     if let Some(lost) = lost.as_ref().filter(|_| is_waiting) {
-        withdrawn = names_to_bar(operator, lost).await.map_err(failed)?;
+        let rolled_back = rollbacks::lost_releases(operator, lost).await.map_err(failed)?;
+        withdrawn.extend(&lost.withdrawn | &rolled_back);
     }
     if !args.dry_run {
         match operator.bar(&withdrawn).await {
@@ -149,28 +149,6 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
-}
-
-/// The lost names that a job which is run again must not bring back. No log shows it a lost rollback.
-async fn names_to_bar(operator: &RegistryClient, lost: &LostChanges) -> Result<Vec<Name>, Error> {
-    let mut rolled_back = lost.rolled_back();
-    for entry in &lost.acts {
-        // A later rollout needs the names of shares again.
-        if let Entry::Channel(ChannelMove { channel, from: Some(target), .. }) = entry
-            && Channels::of(&channel_of(channel)).is_ok_and(|rows| rows.share == *channel)
-        {
-            rolled_back.remove(target);
-        }
-    }
-    let rolled_back = Vec::from_iter(rolled_back.into_iter().cloned());
-    let states = operator.look_up(&rolled_back).await?;
-    let mut barred = lost.withdrawn.clone();
-    for (name, state) in rolled_back.into_iter().zip(states) {
-        if !matches!(state, NameState::Bound(_) | NameState::Retired(_)) {
-            barred.insert(name);
-        }
-    }
-    Ok(barred.into_iter().collect())
 }
 
 /// Without the removals of groups and the spread folders. Names that came since the restore may be in

@@ -37,6 +37,7 @@ fn a_command_that_the_redo_would_reverse_does_not_succeed_before_it() {
     let reversals = [
         "channel set /studio/stable /studio/1 --no-estimate",
         "retire /studio/3 --undo",
+        "publish 3 /studio/3 --revive",
         "retire /studio/4",
     ];
     for step in reversals {
@@ -134,4 +135,20 @@ fn a_start_and_an_abort_of_the_same_second_are_both_made_again() {
     }
     overlay.line("registry redo").succeeds();
     assert!(overlay.line(start).fails_with(1).contains("--attempt 2"));
+}
+
+#[test]
+fn a_finished_rollout_is_no_rollback_but_a_move_to_any_release_of_the_backup_is() {
+    let overlay = restored(
+        &[],
+        &[
+            "publish 3 /studio/3",
+            "rollout start /studio/stable /studio/3 --percent 1 --no-estimate",
+            "rollout finish /studio/stable /studio/3",
+            "publish 4 /studio/4 --channel /studio/stable",
+            "channel set /studio/stable /studio/2 --no-estimate",
+        ],
+    );
+    let redone = overlay.line("registry redo").succeeds();
+    assert_eq!(redone["withdrawn"], serde_json::json!(["/studio/4"]));
 }

@@ -173,3 +173,16 @@ fn key_undo_reverses_the_redone_acts_of_a_key_that_the_restore_lost() {
     let code = overlay.line(&format!("key undo {stolen} --since 1h")).code;
     assert!(code == 0, "known issue: the lost key is unknown");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the rerun takes the channel back")]
+fn a_rerun_after_a_restore_overwrites_no_later_lost_release() {
+    let job = "publish 3 /studio/3 --channel /studio/stable --no-delta";
+    let overlay = restored(&[], &[job, "publish 4 /studio/4 --channel /studio/stable"]);
+    overlay.line("publish 4 /studio/4").succeeds();
+    overlay.line("registry redo").succeeds();
+    eventually("the edge follows the restore", || overlay.get("/studio/4/game", &[]).is_ok());
+    overlay.line(job);
+    let release = overlay.line("channel show /studio/stable").succeeds()["release"].take();
+    assert!(release == "/studio/4", "known issue: the rerun takes the channel back");
+}

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Act, ChannelMove, Entry};
+use super::{Act, Entry};
 use crate::{Label, Name, Publisher, SpreadFolder, Tables};
 
 /// What had become of a name.
@@ -60,7 +60,7 @@ pub struct LostChanges {
     pub origins: Vec<Label>,
     /// Those lost entries that have [an author](act_of) and are still known, oldest first.
     pub acts: Vec<Entry>,
-    /// Names that the restored state lacks, and that had been retired or deleted. Past a compaction, only the last deleted are known.
+    /// Names that the restored state lacks, and that had been retired or deleted. A compaction drops the deleted ones.
     pub withdrawn: BTreeSet<Name>,
 }
 
@@ -101,22 +101,6 @@ impl LostChanges {
             && self.names.is_empty()
             && self.withdrawn.is_empty()
             && self.forgotten_origins(tables).next().is_none()
-    }
-
-    /// The targets that a rollback, an abort or a deletion had taken off a channel, and that none had in the end.
-    pub fn rolled_back(&self) -> BTreeSet<&Name> {
-        let mut left = BTreeSet::new();
-        let mut rolled_back = BTreeSet::new();
-        for entry in &self.acts {
-            let Entry::Channel(ChannelMove { channel, from: Some(from), to, .. }) = entry else {
-                continue;
-            };
-            if to.as_ref().is_none_or(|to| left.contains(&(channel, to))) {
-                rolled_back.insert(from);
-            }
-            left.insert((channel, from));
-        }
-        &rolled_back - &self.channels.values().flatten().collect()
     }
 
     /// The origins of which these tables have no record.
