@@ -152,7 +152,8 @@ fn a_gateway_and_a_build_go_on_past_groups_that_are_full_or_down() {
 #[test]
 fn a_patch_that_borrows_blocks_passes_over_a_full_group() {
     let mut overlay = three_groups();
-    let pack = Vec::from_iter(noise(1, 6 << 20).into_iter().map(|byte| byte & 15));
+    // It compresses, and fills several blocks.
+    let pack = Vec::from_iter(noise(1, 16 << 20).chunks(64).flat_map(|chunk| chunk.repeat(2)));
     fs::create_dir(overlay.path("build")).unwrap();
     fs::write(overlay.path("build/pack"), &pack).unwrap();
     overlay.line("publish build /studio/game-1 --channel /studio/stable").succeeds();
