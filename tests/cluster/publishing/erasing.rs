@@ -460,3 +460,19 @@ fn a_purge_reaches_a_disk_that_is_rolled_back_afterwards() {
     overlay.replace_disk("origin-0", Some(&old_disk));
     eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
 }
+
+#[test]
+#[should_panic(expected = "known issue: an order from two eras ago is not obeyed")]
+fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
+    let mut overlay = with_a_slow_origin_down();
+    overlay.line("retire /studio/leak --now").succeeds();
+    for _ in 0..2 {
+        overlay.line("registry backup backup").succeeds();
+        overlay.restore_registry();
+        fs::remove_file(overlay.path("backup")).unwrap();
+    }
+    overlay.revive("origin-0");
+    std::thread::sleep(3 * super::evidence::TIME_TO_COLLECT);
+    let is_kept = overlay.stores("origin-0", "/studio/leak");
+    assert!(!is_kept, "known issue: an order from two eras ago is not obeyed");
+}
