@@ -170,3 +170,36 @@ fn a_purge_frees_a_disk_that_is_wholly_full() {
     overlay.publish("/studio/next", b"next");
     overlay.kill("origin-0").unwrap();
 }
+
+#[test]
+#[cfg(feature = "program-tests")]
+#[should_panic(expected = "known issue: a full origin that is far behind erases nothing")]
+fn a_purge_frees_a_full_disk_whose_catalogue_is_far_behind() {
+    use std::io::Write;
+
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);
+        plan.tweaks =
+            vec![ridgeline_overlay::local::Tweak::settings("origin", "origin.reserve_mib = 1")];
+    });
+    super::groups::add_origin(&mut overlay, "origin-1", "east");
+    overlay.line("publisher set studio --spread /studio/east=east,east").succeeds();
+    overlay.wipe("origin-0");
+    let folder = overlay.node("origin-0").unwrap().data_dir.clone();
+    let _disk = crate::common::Mount::tmpfs(folder.clone(), 64);
+    overlay.revive("origin-0");
+    overlay.publish("/studio/large", &noise(1, 4 << 20));
+    let mut filler = fs::File::create(folder.join("filler")).unwrap();
+    while filler.write_all(&[1; 4096]).is_ok() {}
+    // These entries take more than the whole reserve.
+    let name = |number| ridgeline_proof::testing::name(&format!("/studio/east/{number:0200}"));
+    let items = (0..4000).map(|number| ridgeline_publisher::Item::bytes(name(number), "x"));
+    super::block_on(async {
+        super::studio(&overlay).await.publish(items.collect()).await.unwrap()
+    });
+    overlay.line("retire /studio/large --now").succeeds();
+    std::thread::sleep(super::evidence::TIME_TO_COLLECT);
+    overlay.kill("origin-0").unwrap();
+    let is_erased = overlay.disk_bytes("origin-0") < 1 << 20;
+    assert!(is_erased, "known issue: a full origin that is far behind erases nothing");
+}

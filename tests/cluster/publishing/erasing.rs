@@ -476,3 +476,19 @@ fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
     let is_kept = overlay.stores("origin-0", "/studio/leak");
     assert!(!is_kept, "known issue: an order from two eras ago is not obeyed");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a later upload keeps deleted bytes")]
+fn an_unfinished_upload_that_came_after_the_hold_keeps_no_purged_byte() {
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.settle(&ORIGINS, 1);
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.settle(&ORIGINS, 0);
+    let longer = [bytes_of("/studio/leak"), b"and more".to_vec()].concat();
+    overlay.upload_to_a_minority("/studio/next", &longer, 1);
+    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    overlay.line("retire /studio/leak --now").succeeds();
+    let is_kept = overlay.stores("origin-0", "/studio/leak");
+    assert!(!is_kept, "known issue: a later upload keeps deleted bytes");
+}
