@@ -106,8 +106,8 @@ pub async fn uncopied(replica: &Replica, publisher: Label, from: Label) -> Reply
     Ok(Success::Uncopied(if is_whole { 0 } else { lacking.max(1) as u64 }))
 }
 
-/// About how many of a publisher's trees it has yet to copy for the first `entries`. One of which no
-/// origin has any part does not count, since no removal can lose it.
+/// About how many of a publisher's trees it has yet to copy for the first `entries`. One that every
+/// origin has denied counts too, since a disk that had it may come back.
 async fn lacking_trees(replica: &Replica, publisher: Label, entries: u64) -> io::Result<usize> {
     let count = move |replica: &Replica| {
         let roots = Vec::from_iter(replica.store.summary().missing.uncopied(entries));

@@ -137,7 +137,7 @@ fn a_new_replay_passes_over_the_group_of_the_older_ones_while_that_is_down() {
 }
 
 #[test]
-fn trees_that_no_removal_can_lose_hold_up_none() {
+fn only_its_own_publishers_lost_tree_holds_up_a_removal() {
     let mut overlay = two_groups();
     overlay.line("publisher add other --group east").succeeds();
     overlay.publish("/other/lost", b"lost");
@@ -154,6 +154,13 @@ fn trees_that_no_removal_can_lose_hold_up_none() {
         });
     }
     overlay.line("publisher set other --drain-group east=main").succeeds();
+    for id in ORIGINS {
+        eventually("every peer has answered", || {
+            overlay.metric(id, "origin_trees_unobtainable") == 2
+        });
+    }
+    overlay.line("publisher set other --remove-group east").fails_with(5);
+    overlay.line("retire /other/lost --now").succeeds();
     eventually("it is removed", || {
         overlay.line("publisher set other --remove-group east").code == 0
     });

@@ -89,9 +89,9 @@ impl Missing {
         self.trees.get(root).is_some_and(|lack| lack.peers == Peers::MayHaveIt)
     }
 
-    /// The trees that the first `entries` may need, and of which some peer may have a part.
+    /// The lacking trees that the first `entries` may need.
     pub fn uncopied(&self, entries: u64) -> impl Iterator<Item = Hash> {
-        let is_due = move |lack: &Lack| lack.since < entries && lack.peers != Peers::HaveNothing;
+        let is_due = move |lack: &Lack| lack.since < entries && !lack.is_gone;
         self.trees.iter().filter(move |(_, lack)| is_due(lack)).map(|(root, _)| *root)
     }
 
