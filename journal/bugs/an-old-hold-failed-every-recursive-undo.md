@@ -11,5 +11,7 @@
 **Cost.** It reads the folder's log of retires. Whoever means an earlier retire than the last must read the list, since the exit code no longer tells.
 
 **Not taken.** Excusing only names that were deleted before the last retire. Under an expiry, holds go on ending after it.
+The first version also took a retire that had been undone for the last, and a tester got exit 0 for a folder that was gone. Such a one no longer counts,
+so a repeat of an undo that has succeeded exits 3 there.
 
 Found by: a tester of retires.

@@ -147,10 +147,11 @@ fn the_undo_of_a_folders_retire_succeeds_though_an_earlier_hold_has_run_out() {
     overlay.tweak(&hold_for(3600)).unwrap();
     overlay.revive("origin-0");
     overlay.line("retire /studio/replays --recursive").succeeds();
-    for names in [1, 0] {
-        let undone = overlay.line("retire /studio/replays --recursive --undo").succeeds();
-        assert_eq!([&undone["names"], &undone["deleted_earlier"]], [names, 1]);
-    }
+    let undo = "retire /studio/replays --recursive --undo";
+    let undone = overlay.line(undo).succeeds();
+    assert_eq!([&undone["names"], &undone["deleted_earlier"]], [1, 1]);
+    // Only the earlier retire is left to undo.
+    assert!(overlay.line(undo).fails_with(3).contains("/studio/replays/old"));
 }
 
 /// The registry's clock is two hours behind from its start until after the thief's first retire.

@@ -99,8 +99,8 @@ impl Revive {
     }
 }
 
-/// Takes out of `gone` the names that were not part of the folder's last retire, and gives them. Otherwise
-/// no undo could succeed where a hold has ever run out.
+/// Takes out of `gone` the names that were not part of the folder's last retire that still stands, and
+/// gives them. Otherwise no undo could succeed where a hold has ever run out.
 async fn drop_earlier(
     client: &RegistryClient,
     folder: &Name,
@@ -111,10 +111,10 @@ async fn drop_earlier(
     }
     let mut retires = HashMap::new();
     for span in [Span::One(folder.clone()), Span::Prefix(format!("{folder}/"))] {
-        let note = |position, entry| {
-            if let Entry::Hold { name, by } = entry {
-                retires.insert(name, (position, by));
-            }
+        let note = |position, entry| match entry {
+            Entry::Hold { name, by } => _ = retires.insert(name, (position, by)),
+            Entry::Revive { name, .. } => _ = retires.remove(&name),
+            _ => {}
         };
         client.log(Log::Retires, span, 0, note).await?;
     }
