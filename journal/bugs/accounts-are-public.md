@@ -6,6 +6,7 @@
 
 **Fix.** The operator signs a salt into the account. Such a row's leaf is that of its public part: the name, the ticket keys, hashes of the paid folders, and a hash of the whole account.
 So the root still binds all of it for nodes, and an edge can prove the part alone. Commands add the salt once the seating says that every node is upgraded.
+A tester of the fix found that `registry redo` dropped the salt (`an_account_that_was_hidden_stays_so`).
 
 | Considered | Why not |
 |---|---|

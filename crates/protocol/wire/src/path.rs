@@ -19,7 +19,7 @@ pub const TICKET_HEADER: &str = "ridgeline-ticket";
 pub const PROOF_HEADER: &str = "ridgeline-proof";
 
 /// The header in which the ticket's key signs the request's own path. Without it the proof does not count,
-/// and it counts only once.
+/// and it counts only at the first address that uses it.
 pub const SEAL_HEADER: &str = "ridgeline-seal";
 
 /// The query by which such a request states its asker's level, since it has no connection of its own

@@ -1,21 +1,26 @@
 //! The challenge of ordinary HTTP requests, and the seals that have been used with it.
 //!
 //! Such requests have no session, and a proxy may send each from another address. So all of them get one
-//! challenge, and each seal counts only once. A seal is forgotten only together with the challenge.
+//! challenge, and each seal counts only at the first address that uses it, for a moment. A seal is forgotten only together with the challenge.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::time::Duration;
 
-use ridgeline_proof::{PublicKey, Signature, random_bytes};
+use ridgeline_proof::{PublicKey, Signature, Time, random_bytes};
 
 /// The seals after which a new challenge is drawn. A launcher is refused after two such changes, and proves
 /// its ticket again.
 const SEALS_PER_CHALLENGE: usize = 100_000;
 
+/// How long a seal counts after its first use. Some proxies fetch once to scan, and again to deliver.
+const REPEATS_WITHIN: Duration = Duration::from_secs(10);
+
 pub(crate) struct Seals {
     /// The present one, and the one before.
     challenges: [PublicKey; 2],
-    /// The starts of the seals that were used while each was the present one.
-    used: [HashSet<[u8; 16]>; 2],
+    /// The starts of the seals that were used while each was the present one, with where from and when.
+    used: [HashMap<[u8; 16], (IpAddr, Time)>; 2],
 }
 
 impl Default for Seals {
@@ -33,15 +38,16 @@ impl Seals {
         self.challenges
     }
 
-    /// Says whether the seal was unused.
-    pub fn spend(&mut self, seal: &Signature) -> bool {
+    /// Says whether the seal counts.
+    pub fn spend(&mut self, now: Time, peer: IpAddr, seal: &Signature) -> bool {
         let start = *seal.0.first_chunk().expect("a signature has 64 bytes");
-        if self.used[1].contains(&start) || !self.used[0].insert(start) {
-            return false;
+        if let Some(&(first_peer, at)) = self.used.iter().find_map(|used| used.get(&start)) {
+            return peer == first_peer && now - at < REPEATS_WITHIN;
         }
+        self.used[0].insert(start, (peer, now));
         if self.used[0].len() >= SEALS_PER_CHALLENGE {
             self.challenges = [PublicKey(random_bytes()), self.challenges[0]];
-            self.used = [HashSet::new(), std::mem::take(&mut self.used[0])];
+            self.used = [HashMap::new(), std::mem::take(&mut self.used[0])];
         }
         true
     }
@@ -57,11 +63,13 @@ mod tests {
             |number: usize| Signature(std::array::from_fn(|at| (number >> (at % 4 * 8)) as u8));
         let mut seals = Seals::default();
         let first = seals.challenges()[0];
+        let peer = IpAddr::from([192, 0, 2, 1]);
         let mut count = 0;
         while seals.challenges().contains(&first) {
-            assert_eq!(seals.spend(&seal(0)), count == 0);
+            let now = Time::ZERO + REPEATS_WITHIN / 2 * count as u32;
+            assert_eq!(seals.spend(now, peer, &seal(0)), count < 2);
             count += 1;
-            assert!(seals.spend(&seal(count)));
+            assert!(seals.spend(now, peer, &seal(count)));
         }
         assert_eq!(count, 2 * SEALS_PER_CHALLENGE - 1);
     }

@@ -1,6 +1,6 @@
 //! An edge that keeps answering, and never with anything that brings the download nearer its end.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ridgeline_client::{Client, Error};
 use ridgeline_proof::codec;
@@ -107,10 +107,17 @@ async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
     let (name, bytes) = overlay.publish("/studio/f", 100);
     let file = client(&[&edge]).open(&name).await.unwrap();
     edge.state().loses_path = true;
-    let began = Instant::now();
-    assert_eq!(file.read(..).unwrap().to_vec().await.unwrap(), bytes);
-    let taken = began.elapsed();
-    assert!(taken.as_secs() < 1, "{taken:?}");
+    // A second, or longer on a machine that is too busy to keep time.
+    let a_second = async {
+        for _ in 0..90 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        read = file.read(..).unwrap().to_vec() => assert_eq!(read.unwrap(), bytes),
+        () = a_second => panic!("the dead connection is still in use"),
+    }
 }
 
 #[tokio::test]

@@ -154,6 +154,7 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         return known.paywall.is_some().then(|| known.clone());
     };
     let mut mended = present.clone();
+    mended.salt = present.salt.or(known.salt);
     mended.quota_bytes = present.quota_bytes.min(known.quota_bytes);
     mended.quota_names = present.quota_names.min(known.quota_names);
     if let Some(known) = &known.paywall {
@@ -247,5 +248,11 @@ mod tests {
         };
         assert_eq!(mended(Some(&with(false)), &with(true)).unwrap().pool, with(true).pool);
         assert_eq!(mended(Some(&with(true)), &with(false)), None);
+    }
+
+    #[test]
+    fn an_account_that_was_hidden_stays_so() {
+        let hidden = Publisher { salt: Some(crate::Hash::ZERO), ..account("k", "a") };
+        assert_eq!(mended(Some(&account("k", "b")), &hidden).unwrap().salt, hidden.salt);
     }
 }

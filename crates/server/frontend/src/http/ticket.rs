@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use hyper::Request;
 use hyper::header::AUTHORIZATION;
+use hyper::{Method, Request};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Signature, Time};
 use ridgeline_ticket::Shown;
@@ -16,10 +16,13 @@ pub(super) fn show<B>(connection: &Connection, request: &Request<B>) -> Result<(
     let ticket = ticket(request).unwrap_or_default();
     let now = Time::now();
     connection.ticket_admission.take();
-    let mut proof = proof(request);
+    // A proxy's own HEAD must not use the seal up.
+    let mut proof = proof(request).filter(|_| request.method() == Method::GET);
     if proof.is_some() {
         let seal = connection.rationed(now, || seal(request, &ticket))?;
-        if !seal.is_some_and(|seal| connection.shared().seals.lock().spend(&seal)) {
+        if !seal
+            .is_some_and(|seal| connection.shared().seals.lock().spend(now, connection.peer, &seal))
+        {
             proof = None;
         }
     }

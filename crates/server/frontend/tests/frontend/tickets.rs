@@ -139,7 +139,7 @@ fn someone_who_writes_into_a_buyers_connection_gets_no_other_paid_bytes() {
 }
 
 #[test]
-fn a_sealed_request_counts_once_and_at_one_edge() {
+fn a_sealed_request_counts_for_one_address_at_one_edge() {
     let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
     let shown = format!("{TICKET_HEADER}: {}", str::from_utf8(ticket.credential()).unwrap());
     let [one, other] = [Edge::start(), Edge::start()].map(|edge| {
@@ -151,11 +151,15 @@ fn a_sealed_request_counts_once_and_at_one_edge() {
         (edge, Request::Ask(2, proof).to_path())
     });
     let path = Request::Ask(3, run(FILE, 0..1)).to_path();
-    let is_served = |(edge, proof): &(Edge, String), sealed_for| {
+    let is_served = |(edge, proof): &(Edge, String), sealed_for, host| {
         let seal = format!("{SEAL_HEADER}: {}", ticket.seal(sealed_for, &path).unwrap());
-        edge.get(&path, &[&shown, &format!("{PROOF_HEADER}: {proof}"), &seal]).body.len() > 1000
+        let mut client = Client::over(dial_from([127, 0, 0, host], edge.http()));
+        client.send("GET", &path, &[&shown, &format!("{PROOF_HEADER}: {proof}"), &seal]);
+        client.reply().body.len() > 1000
     };
-    assert_eq!([&one, &one, &other].map(|edge| is_served(edge, &one.1)), [true, false, false]);
+    // A proxy may fetch once to scan, and again to deliver.
+    assert_eq!([1, 1, 2].map(|host| is_served(&one, &one.1, host)), [true, true, false]);
+    assert!(!is_served(&other, &one.1, 1));
     // As 0.4.0 seals it.
-    assert_eq!([&other, &other].map(|edge| is_served(edge, "")), [true, false]);
+    assert_eq!([1, 2].map(|host| is_served(&other, "", host)), [true, false]);
 }
