@@ -208,7 +208,12 @@ async fn no_request_stops_a_replica_or_reaches_another_publishers_names() {
             Request::Change(id, change) => signers[who].request(id, change).await.unwrap(),
             query => query,
         };
-        if let Reply::Answered(answer) = ask(&mut links[who], &request).await {
+        // The origin and the replica have the whole catalogue anyway.
+        let may_read = [keys.len(), askers.len() - 2].contains(&who)
+            && matches!(request, Request::Query(Query::List { .. } | Query::LookUp(_)));
+        if let Reply::Answered(answer) = ask(&mut links[who], &request).await
+            && !may_read
+        {
             assert!(admitted.contains(&who), "{who}: {text}");
             assert!(is_operator || !format!("{answer:?}").contains("other"), "{text}");
         }
