@@ -212,10 +212,13 @@ impl Journey<'_> {
         sleep(time).await;
         let after = self.exchange.lock().traffic;
         let bar = if after.asks == 0 { 0.0 } else { crate::limits::ROUTINE_TRIAL_BAR * rate };
-        if (after.received - before) as f64 > bar * time.as_secs_f64() {
-            *self.plan.datagrams.outgrown_until.lock() = Time::now() + DETOUR_FOR;
-            pending().await
+        if (after.received - before) as f64 <= bar * time.as_secs_f64() {
+            return self.exchange.lock().trickle.note_loss(rate);
         }
+        // The trickle may pass, so datagrams get further chances, ever more rarely.
+        let rest = rest_from_datagrams(self.exchange.lock().trickle.note_win());
+        *self.plan.datagrams.outgrown_until.lock() = Time::now() + rest.min(DETOUR_FOR);
+        sleep(rest).await;
     }
 
     /// Tells the session when a connection is to have a trial.

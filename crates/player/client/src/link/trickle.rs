@@ -28,6 +28,10 @@ pub(super) struct Trickle {
     looked: (Time, u64),
     /// Each doubles the wait for the next, since the line itself may be that slow.
     alarms: u32,
+    /// The trials that a connection has won.
+    wins: u32,
+    /// Half of the bytes a second that a connection has failed to beat. More than that raises no alarm.
+    enough: Option<f64>,
     /// The bytes a second of the last alarm, until a connection has been given its trial.
     pub rate: Option<f64>,
 }
@@ -52,12 +56,25 @@ impl Trickle {
         }
         let rate = self.bytes as f64 / self.waited.as_secs_f64();
         self.begin(self.ask);
-        if rate >= TRICKLE_RATE {
+        if rate > self.enough.unwrap_or(TRICKLE_RATE) {
             return false;
         }
         self.alarms += 1;
         self.rate = Some(rate);
         true
+    }
+
+    /// Notes that a connection has done better. Gives how often one had before.
+    pub fn note_win(&mut self) -> u32 {
+        self.alarms = 0;
+        self.enough = None;
+        self.wins += 1;
+        self.wins - 1
+    }
+
+    /// Notes that one has not beaten `rate`. Unless that is next to nothing, it is what the line carries.
+    pub fn note_loss(&mut self, rate: f64) {
+        self.enough = Some((rate / 2.0).max(TRICKLE_RATE / 20.0));
     }
 
     fn begin(&mut self, ask: Option<u32>) {
@@ -88,5 +105,19 @@ mod tests {
         assert!(alarms(100_000, |_| Awaiting::Frames(1)).is_empty());
         assert!(alarms(0, |_| Awaiting::Explained).is_empty());
         assert!(alarms(500, |tick| Awaiting::Frames(tick / 5)).is_empty());
+    }
+
+    #[test]
+    fn a_line_that_is_as_slow_by_tcp_is_left_alone() {
+        let mut trickle = Trickle::default();
+        trickle.note_loss(16_000.0);
+        for tick in 0..600 {
+            let flow = Flow {
+                at: Time::ZERO + TICK * tick,
+                bytes: u64::from(tick) * 1500,
+                ..Flow::default()
+            };
+            assert!(!trickle.look(Awaiting::Frames(1), flow, Duration::ZERO));
+        }
     }
 }
