@@ -14,6 +14,6 @@ Listing each part's ranges in the delta's head would download less, but tell eve
 
 **Tests.** `releases/launch_day.rs`.
 
-**Cost.** A preload takes its room until `--complete`. Players who have a part that becomes required preload it again, if they lack the secret.
+**Cost.** A preload takes its room until `--complete`. Players who have a part that becomes required preload it again, if they lack the secret. In a secret release its files get no patches either: 5 MB of an 8 MiB file in one run, against 31 KB.
 
 Found by: testers of the clients and of a studio's week.

@@ -14,8 +14,12 @@ expiry of an earlier key that reaches no further.
 |---|---|---|
 | A later key took over an expiry, and then shortened it | The handover made it the only owner | The registry remembers the earlier keys, and counts them as owners until they are revoked. Only `key resign` hands one over |
 | `--all` exited 0 with a wider key's names left | Any other key for the folder, even a revoked one, was taken for the one to replace | Only a valid earlier one is. With no key named, any name that is left in the folder fails the run |
-| `--all` beside the old, wider key signed with that key | A key for one folder is tried last | The run is refused, and names the later key |
+| `--all` beside the old, wider key signed with that key | A key for one folder is tried last | The run signs what it can, and then fails and names the later key |
+| A replacement that was given up let any later key take an expiry or a gateway | The registry noted only the old key | It notes the new one too, and the replacement ends with that |
 | A paused expiry was passed over in silence | Taking it over would start it | It is listed. It retires nothing before or after the revocation, until it is set again |
+
+**Still open:** an expiry stops if the key that took it over is revoked, though the earlier one is valid. `key revoke` lists it
+(`an_expiry_goes_back_to_its_valid_key_if_a_replacement_is_given_up`).
 
 **Tests:** `tests/cluster/undo/replacements.rs`.
 

@@ -13,6 +13,9 @@
 **What is left.** An untraced file whose release can no longer be read is taken for an edit, since nothing else knows its bytes
 (`a_rollback_updates_an_untraced_file_whose_release_is_retired`).
 
+Tracing every file that differs from its notes was tried, and undone: each player with edited settings then needed all earlier releases, and failed while origins were down.
+Only `verify` does that, so a file that 0.4.0 wrote anew stays until then (`a_rollback_updates_a_file_that_a_launcher_of_0_4_has_written_anew`).
+
 An install of 0.4.0 also lost sight of a rollback from a retired release, whose list of ancestors is retired too, and displaced changed settings.
 The manifest that it had before now shows one step back. Nothing shows more (`settings_from_0_4_outlast_two_steps_back_from_a_retired_release`).
 

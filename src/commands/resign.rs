@@ -35,6 +35,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let scope = args.from.map_or(by_default, Scope::Key);
     context.block_on(async {
         let (mut text, mut total) = (String::new(), Resigned::default());
+        let mut doubts = Vec::new();
         for publisher in connect(context.config()?, args.publisher).await? {
             let doubt = check_replaces(context.config()?, &publisher, scope, &args.trust).await?;
             let Resigned {
@@ -47,9 +48,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 expiries,
                 paused_expiries,
             } = publisher.resign_trusting(scope, &args.trust).await.map_err(failed)?;
-            if let Some(doubt) = doubt.filter(|_| names == 0) {
-                bail!(doubt);
-            }
+            doubts.extend(doubt);
             let (label, key) = (publisher.label(), publisher.key());
             writeln!(text, "{label}: signed {names} names again with key {key}")?;
             text += &excerpt("That key has also taken over the expiries of:", &expiries);
@@ -100,6 +99,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
              are yours again from their sources, and retire the rest:"
         );
         text += &excerpt(heading, &total.unvouched);
+        ensure!(doubts.is_empty(), "{text}{}", doubts.join("\n"));
         ensure!(total.unstored.is_empty(), "{}", text.trim_end());
         let json = json!({
             "resigned": total.names, "skipped": total.unvouched, "expiries": total.expiries,
@@ -110,7 +110,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
 }
 
 /// A rotation that signs with the very key that is about to be revoked would find nothing to do.
-/// If that is only likely, it gives what to say should the run sign nothing.
+/// If that is only likely, it gives the error to end with once all is signed.
 async fn check_replaces(
     config: &Config,
     publisher: &Publisher,
@@ -145,9 +145,10 @@ async fn check_replaces(
         && let Some(later) = here.iter().find(|key| key.is_limited() && is_later(key.id()))
     {
         let why = format!(
-            "this would sign with key {ours}, and so cannot replace it, since the later key {} is \
+            "this signs with key {ours}, and so cannot replace it, since the later key {} is \
              only for one folder. To sign with that, put it in RIDGELINE_KEY. Otherwise run `key add \
-             {}` first, or name the key to replace with --from",
+             {}` first, or name the key to replace with --from. If no valid key is to go, \
+             leave out --all",
             later.id(),
             publisher.label(),
         );

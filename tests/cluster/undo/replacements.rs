@@ -139,5 +139,33 @@ fn a_later_key_for_one_folder_does_not_keep_revoked_names_offline() {
     overlay.publish("/studio/game", b"game");
     overlay.revoke_key();
     ["", REPLAYS].iter().for_each(|options| _ = overlay.add_key(options));
-    assert_eq!(overlay.line("key resign --all").succeeds()["resigned"], 1);
+    let doubt = overlay.line("key resign --all").fails_with(1);
+    assert!(doubt.contains("signed 1 names") && doubt.contains("leave out --all"), "{doubt}");
+}
+
+/// The key of `first` has set an expiry, which a later key took over before it was revoked.
+fn after_a_replacement_was_given_up() -> Overlay {
+    let overlay = start();
+    equip(&overlay, "first", REPLAYS);
+    overlay.on("first", "expire /studio/replays --after 30d").succeeds();
+    let second = equip(&overlay, "second", REPLAYS);
+    overlay.on("second", "key resign --all").succeeds();
+    overlay.line(&format!("key revoke {second}")).succeeds();
+    overlay
+}
+
+#[test]
+fn a_replacement_ends_with_the_key_that_began_it() {
+    let overlay = after_a_replacement_was_given_up();
+    overlay.on("first", "expire /studio/replays --after 30d").succeeds();
+    equip(&overlay, "third", REPLAYS);
+    overlay.on("third", "expire /studio/replays --after 30d").fails_with(1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: it stops with the key that took it over")]
+fn an_expiry_goes_back_to_its_valid_key_if_a_replacement_is_given_up() {
+    let listed = after_a_replacement_was_given_up().line("expire /studio").succeeds();
+    let is_stopped = listed["expiries"][0]["stopped"].as_bool().unwrap();
+    assert!(!is_stopped, "known issue: it stops with the key that took it over");
 }

@@ -564,12 +564,22 @@ impl Call {
         };
         let is_on_its_way =
             kept.record.is_unfinished || kept.record.release.as_ref() != Some(&self.release);
-        if is_on_its_way && let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref()) {
+        let may_change = |manifest: &Manifest| {
+            is_on_its_way
+                || self.trust == Trust::Nothing
+                || kept.record.parts.lacks_a_part_for(manifest, &self.options.parts)
+                || kept.record.parts.lacks_a_later_part(manifest)
+        };
+        if let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref())
+            && may_change(&fetched.manifest)
+        {
             let root = site.root.clone();
+            let trust = self.trust;
             let (known, wanted) = (origins.clone(), fetched.manifest.clone());
-            let paths =
-                blocking(kept, move |it| known.untraced(&root, it.manifest_with_parts(), &wanted))
-                    .await;
+            let paths = blocking(kept, move |it| {
+                known.untraced(&root, trust, it.manifest_with_parts(), &wanted)
+            })
+            .await;
             if !paths.is_empty() {
                 provenance.read_defaults(&fetcher, marker, &paths, self.secret(), kept).await?;
             }

@@ -13,6 +13,7 @@ use ridgeline_proof::Hash;
 use ridgeline_release::{Content, Manifest, Node, STATE_FOLDER};
 use serde::{Deserialize, Serialize};
 
+use crate::call::Trust;
 use crate::error::{Error, at};
 use crate::links::Links;
 use crate::provenance::{Marker, Provenance, Source};
@@ -78,6 +79,7 @@ impl Origins {
     pub fn untraced(
         &self,
         root: &Path,
+        trust: Trust,
         old: Option<&Manifest>,
         wanted: &Manifest,
     ) -> BTreeSet<String> {
@@ -93,6 +95,8 @@ impl Origins {
             let mut origins = self.files.get(path).into_iter().flatten();
             digest.is_some_and(|digest| origins.all(|origin| origin.digest != digest))
         };
+        // Such a file that differs from its notes has nearly always been edited.
+        paths.retain(|path| trust == Trust::Nothing || !self.was_written(path));
         paths.retain(|path| wanted.get(path).is_some() && is_unknown(path));
         paths.into_iter().map(String::from).collect()
     }

@@ -160,8 +160,12 @@ impl Provenance {
         releases.insert(marker.source.release.clone());
         releases.remove(&self.wanted.release);
         for name in releases {
-            let Some(release) = Release::fetch_if_able(fetcher, &name, secret, kept).await? else {
-                continue;
+            let release = match Release::fetch_if_able(fetcher, &name, secret, kept).await {
+                Ok(Some(release)) => release,
+                Ok(None) => continue,
+                // Edges may have all of the wanted release while origins are down.
+                Err(Error::Download(ridgeline_client::Error::Unavailable { .. })) => break,
+                Err(error) => return Err(error),
             };
             for path in paths {
                 let content = release.manifest().get(path).and_then(Node::content);

@@ -17,7 +17,7 @@ pub struct KeyStanding {
     pub is_limited: bool,
     /// Whether it can only add names.
     pub is_add_only: bool,
-    /// Whether a later key has begun to replace it.
+    /// Whether a later key, which is still valid, has begun to replace it.
     pub is_replaced: bool,
 }
 

@@ -26,8 +26,8 @@ pub(crate) struct Sections {
     pub(crate) paused_expiries: Arc<BTreeSet<Name>>,
     /// For each expiry that a folder's key has taken over, the keys that had it before.
     pub(super) former_setters: Arc<BTreeMap<Name, BTreeSet<KeyId>>>,
-    /// The keys that a later one has begun to replace.
-    pub(super) replaced_keys: Arc<BTreeSet<KeyId>>,
+    /// Each key that a later one has begun to replace, with that one.
+    pub(super) replaced_keys: Arc<BTreeSet<(KeyId, KeyId)>>,
     pub(crate) seats: Seats,
     pub(super) signatures: Arc<Signatures>,
     /// The origins that may know of retires and moves that a restore has lost.
@@ -53,7 +53,7 @@ enum Section {
     Fences(Arc<Vec<Fence>>),
     Barred(Arc<BTreeSet<NameId>>),
     FormerSetters(Arc<BTreeMap<Name, BTreeSet<KeyId>>>),
-    ReplacedKeys(Arc<BTreeSet<KeyId>>),
+    ReplacedKeys(Arc<BTreeSet<(KeyId, KeyId)>>),
 }
 
 impl Default for Sections {

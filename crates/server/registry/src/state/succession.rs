@@ -14,14 +14,16 @@ impl Ledger {
         publisher: &Label,
         keys: Vec<KeyId>,
     ) -> Result<(), Refusal> {
+        let new = author.ok_or(Refusal::Forbidden)?;
         let may_replace = |old: &KeyId| {
-            author.is_some_and(|new| self.tables.outranks(new, *old))
-                && self.key_standing(publisher, *old).is_some()
+            self.tables.outranks(new, *old) && self.key_standing(publisher, *old).is_some()
         };
         if !keys.iter().all(may_replace) {
             return Err(Refusal::Forbidden);
         }
-        Arc::make_mut(&mut self.sections.replaced_keys).extend(keys);
+        let replaced = Arc::make_mut(&mut self.sections.replaced_keys);
+        replaced.retain(|(_, by)| !self.tables.is_revoked(*by));
+        replaced.extend(keys.into_iter().map(|old| (old, new)));
         Ok(())
     }
 
@@ -29,12 +31,13 @@ impl Ledger {
     pub(crate) fn key_standing(&self, publisher: &Label, key: KeyId) -> Option<KeyStanding> {
         let row = self.tables.keys.get(&key)?;
         let grant = row.grant.peek_unverified().ok().filter(|it| it.publisher == *publisher)?;
+        let mut replaced = self.sections.replaced_keys.iter();
         Some(KeyStanding {
             key,
             rank: self.tables.keys.version_of(&key).filter(|_| !row.is_revoked()),
             is_limited: grant.folder.is_some(),
             is_add_only: self.sections.add_only_keys.contains(&key),
-            is_replaced: self.sections.replaced_keys.contains(&key),
+            is_replaced: replaced.any(|&(old, by)| old == key && !self.tables.is_revoked(by)),
         })
     }
 }

@@ -88,7 +88,11 @@ impl Draft<'_> {
             self.ledger.tables.keys.get(&key?)?.grant.peek_unverified().ok()?.folder
         };
         let is_leaving = |key| {
-            self.ledger.tables.is_revoked(key) || self.ledger.sections.replaced_keys.contains(&key)
+            self.ledger.tables.is_revoked(key)
+                || self
+                    .by
+                    .key
+                    .is_some_and(|by| self.ledger.sections.replaced_keys.contains(&(key, by)))
         };
         let folders = folder_of(was.key).zip(folder_of(self.by.key));
         self.ledger.level() >= 3
