@@ -5,6 +5,7 @@
 **Cause.** Edges refused a resume that names no version only through a channel, since a name was taken to have one content.
 
 **Fix.** An edge notes each name that its catalogue frees, in the file `freed` of its data folder, and refuses such resumes of those too.
+A tester of the fix found that one failed write lost the note. It is now tried again with each later page of the catalogue, and as the edge stops.
 
 **Cost.** These clients can never again resume a freed name.
 An edge does not know of a name that was freed before it was upgraded, or whose entry was compacted away before it got there. Compactions could keep those entries, but

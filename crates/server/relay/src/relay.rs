@@ -180,6 +180,9 @@ impl Relay {
 
     /// Writes out what waits for the disk cache, and ends the relay's threads.
     pub fn stop(&self) {
+        if let Some(followed) = &self.followed {
+            followed.freed.retry_save();
+        }
         self.cache.close();
         self.followed.iter().for_each(|followed| followed.lookups.close());
         self.disk.iter().for_each(|disk| disk.close());

@@ -76,6 +76,8 @@ impl Followed {
             self.withdrawn.lock().note(Time::now(), entries);
             if self.freed.note(entries) {
                 self.freed.save();
+            } else {
+                self.freed.retry_save();
             }
         }
     }

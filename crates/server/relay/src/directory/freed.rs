@@ -3,6 +3,7 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use ridgeline_durable::state_file;
@@ -17,6 +18,7 @@ const FORMAT: u8 = 1;
 pub struct Freed {
     path: PathBuf,
     names: RwLock<HashSet<ShortId>>,
+    has_failed: AtomicBool,
 }
 
 impl Freed {
@@ -26,7 +28,7 @@ impl Freed {
             tracing::warn!("resumes of names that were freed will not be refused: {error}");
             None
         });
-        Self { path, names: RwLock::new(names.unwrap_or_default()) }
+        Self { path, names: RwLock::new(names.unwrap_or_default()), has_failed: false.into() }
     }
 
     pub fn contains(&self, name: NameId) -> bool {
@@ -47,8 +49,37 @@ impl Freed {
     /// It waits for the disk.
     pub fn save(&self) {
         let names = self.names.read().clone();
-        if let Err(error) = state_file::write(&self.path, FORMAT, &names) {
+        let written = state_file::write(&self.path, FORMAT, &names);
+        let had_failed = self.has_failed.swap(written.is_err(), Relaxed);
+        if !had_failed && let Err(error) = written {
             tracing::warn!("cannot write {}: {error}", self.path.display());
         }
+    }
+
+    /// The same, if the last try has failed.
+    pub fn retry_save(&self) {
+        if self.has_failed.load(Relaxed) {
+            self.save();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::Name;
+
+    use super::*;
+
+    #[test]
+    fn a_failed_write_of_the_freed_names_is_made_up_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let data_dir = folder.path().join("absent");
+        let name: Name = "/studio/patch".parse().unwrap();
+        let freed = Freed::load(&data_dir);
+        freed.note(&[Entry::Free(name.clone())]);
+        freed.save();
+        std::fs::create_dir(&data_dir).unwrap();
+        freed.retry_save();
+        assert!(Freed::load(&data_dir).contains(name.id()));
     }
 }
