@@ -2,7 +2,7 @@
 
 **How it showed.** `update` and `verify` exited 0 with the bad release's file in place. The install had been made by 0.4.0, or an update had been killed before the file was marked.
 
-**Cause.** 0.4.0 did not note which release wrote such a file, and the guess was the installed one. After a kill, only what the record had placed was read, and not what was coming in. So a killed update's folder also stayed where a later release ships a file once.
+**Cause.** 0.4.0 did not note which release wrote such a file, and the guess was the installed one. After a kill, only what the record had placed was read, and not what was coming in. So a killed update's folder also stayed where a later release ships a file once, and its file in a folder's place was displaced though edited.
 
 **Fix.** A rollback compares an untraced file with the manifests of the releases before. What was coming in counts as an origin.
 

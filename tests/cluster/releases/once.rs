@@ -469,3 +469,15 @@ fn a_part_that_is_added_after_a_rollback_has_that_releases_file() {
     overlay.line("update /studio/stable game --with hd").succeeds();
     overlay.assert_installed("1");
 }
+
+#[test]
+fn an_edit_stays_if_a_killed_update_had_put_the_file_in_a_folders_place() {
+    let overlay = small();
+    overlay.release_in_parts("1", "engine/a game", "");
+    overlay.update();
+    overlay.release_in_parts("2", "engine game", "once = ['engine']");
+    overlay.kill_update_at("game/game");
+    fs::write(overlay.path("game/engine"), "mine").unwrap();
+    overlay.update();
+    assert_eq!([overlay.text_at("engine"), overlay.text_at("game")], ["mine", "2"]);
+}

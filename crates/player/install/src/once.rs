@@ -165,7 +165,9 @@ impl Facts<'_> {
             let incoming = row.and_then(|row| row.incoming.as_deref());
             let has_come_in =
                 is_no_file(incoming) && found.as_ref().is_some_and(|it| !it.is_file());
-            if is_no_file(row.and_then(Row::shipped)) || has_come_in {
+            let has_made_way = matches!(incoming, Some(Shipped::File(..)))
+                && found.as_ref().is_some_and(fs::Metadata::is_file);
+            if (is_no_file(row.and_then(Row::shipped)) && !has_made_way) || has_come_in {
                 // What is there is the last release's, and makes way as for any file.
                 is_written = true;
             } else if let Some(found) = found.filter(|_| !self.links.hide(&path)) {
