@@ -19,4 +19,5 @@ Dropping a request when its link closes was not enough. The close may never arri
 **Tests.** `fences.rs` of the registry, and `cancelled.rs` for the commands.
 
 **Cost.** One more small commit for each of those commands. A publish under the name sends its commit again. A command of 0.4 that meets a fence is told that its receipts are stale,
-and puts up none itself.
+and puts up none itself. It is told so only after 3 s: a tester of upgrades found that it spent all its tries on orders from the same moment
+(`a_fence_fails_no_publish_of_0_4`).

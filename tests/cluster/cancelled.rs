@@ -45,3 +45,35 @@ fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
         assert!(matches!(reply, Reply::Refused(Refusal::Overtaken)), "{command}: {reply:?}");
     }
 }
+
+/// It has only a few tries.
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn a_fence_fails_no_publish_of_0_4() {
+    const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
+    let overlay = Overlay::start_with(|plan| plan.registries = 1);
+    std::fs::write(overlay.path("replay"), "replay").unwrap();
+    let publish = |name| {
+        let mut command = overlay.command();
+        command.env("RIDGELINE_LAB", "level-3").args([
+            "publish",
+            "replay",
+            name,
+            "--timeout",
+            "60",
+        ]);
+        command.current_dir(overlay.path("")).spawn().unwrap()
+    };
+    let metrics = || overlay.metrics("registry-0").unwrap();
+    let outlooks = || metrics().sum_where("registry_requests_total", "kind", "outlook");
+    overlay.publish("/studio/first", b"first");
+
+    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+    let before = outlooks();
+    let mut old = publish("/studio/replays/1");
+    // One each to connect, to check the name and to plan the upload. It signs from the last.
+    crate::common::eventually("it waits for the origins", || outlooks() >= before + 3.0);
+    overlay.line("expire /studio/replays --after 1d").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+    assert!(old.wait().unwrap().success());
+}

@@ -293,6 +293,10 @@ pub const CHANNELS_OF_SMALL_PUBLISHER: usize = 64;
 /// The fences that are kept apart for each key. Past it, its two oldest become one around both.
 pub const FENCES_PER_KEY_MAX: usize = 4;
 
+/// A publisher of version 0.4 signs from the same moment for this long, and has only a few tries. So it
+/// hears of a fence only once its next try will be from a later one.
+pub const OLD_MOMENT_WAIT: Duration = Duration::from_secs(3);
+
 /// A seat confirms no listing of a state that it left longer ago. It is time for a page to reach a
 /// client on a slow line.
 pub const CONFIRMED_LAG_MAX: Duration = Duration::from_secs(150);

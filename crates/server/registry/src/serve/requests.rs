@@ -25,7 +25,7 @@ use super::secrecy::UnmarkedSecrets;
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
-use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
+use crate::limits::{MOVE_COST_NAMES, OLD_MOMENT_WAIT, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
@@ -255,6 +255,9 @@ impl Desk {
                     Ok(()) => self.acknowledge(asker, duty).await.map(encode),
                     Err(Unanswered::Refused(refusal)) => {
                         asker.wait(duty.fulfil(&self.node)).await??;
+                        if refusal == Refusal::Overtaken && asker.level < refusal.level() {
+                            asker.wait(sleep(OLD_MOMENT_WAIT)).await?;
+                        }
                         Err(refusal.into())
                     }
                     Err(why) => Err(why),
