@@ -152,3 +152,21 @@ fn a_finished_rollout_is_no_rollback_but_a_move_to_any_release_of_the_backup_is(
     let redone = overlay.line("registry redo").succeeds();
     assert_eq!(redone["withdrawn"], serde_json::json!(["/studio/4"]));
 }
+
+#[test]
+fn a_failed_redos_way_back_is_nobodys_decision() {
+    let overlay = restored(
+        &[],
+        &[
+            "channel set /studio/stable /studio/2 --no-estimate",
+            "publish 3 /studio/3 --channel /studio/stable",
+            "publish 4 /studio/4",
+            "rollout start /studio/stable /studio/4 --percent 1 --no-estimate",
+        ],
+    );
+    overlay.line("registry redo").fails_with(1);
+    for step in ["publish 3 /studio/3", "publish 4 /studio/4", "registry redo"] {
+        overlay.line(step).succeeds();
+    }
+    assert_eq!(stable(&overlay), "/studio/3");
+}

@@ -186,3 +186,19 @@ fn a_rerun_after_a_restore_overwrites_no_later_lost_release() {
     let release = overlay.line("channel show /studio/stable").succeeds()["release"].take();
     assert!(release == "/studio/4", "known issue: the rerun takes the channel back");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the later redo reverses the rollback")]
+fn a_rollback_after_a_forced_redo_outlasts_the_next_one() {
+    let overlay = restored(&[], &["publish 3 /studio/3 --channel /studio/stable"]);
+    for step in [
+        "registry redo --force",
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "publish 3 /studio/3",
+        "registry redo",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    let release = overlay.line("channel show /studio/stable").succeeds()["release"].take();
+    assert!(release == "/studio/1", "known issue: the later redo reverses the rollback");
+}

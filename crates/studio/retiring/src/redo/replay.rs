@@ -43,12 +43,14 @@ impl SinceRestore {
         publisher: &Label,
         lost: &LostChanges,
     ) -> Result<Self, Error> {
-        let lost_marks: HashSet<_> = acts_of(publisher, lost).filter_map(mark).collect();
+        // The way back from a refused step may touch other rows of its channel than the step had.
+        let widen = |(kind, name, by): Mark| (kind, channel_of(&name), by);
+        let lost_marks: HashSet<_> = acts_of(publisher, lost).filter_map(mark).map(widen).collect();
         let mut since = Self::default();
         for log in [Log::Retires, Log::Channels] {
             let note = |position, entry| match mark(&entry).filter(|_| position >= lost.branch) {
                 None => {}
-                Some(mark) if lost_marks.contains(&mark) => {
+                Some(mark) if lost_marks.contains(&widen(mark.clone())) => {
                     _ = since.replayed.insert((mark, target(&entry)))
                 }
                 Some((_, name, _)) => {
