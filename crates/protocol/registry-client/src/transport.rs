@@ -56,7 +56,8 @@ impl Transport {
         request: &Request,
         patience: Duration,
     ) -> Result<Answer, Error> {
-        let (answer, link) = self.reach_leader(request, patience).await?;
+        // Unboxed, the futures of our callers would pass the compiler's default limit on depth.
+        let (answer, link) = Box::pin(self.reach_leader(request, patience)).await?;
         self.keep(link);
         Ok(answer)
     }
