@@ -66,9 +66,14 @@ fn a_player_returns_to_datagrams_after_its_edge_has_stood_still() {
     scene.await_more("udp_sent_bytes", 1e5);
     scene.overlay.pause("edge-0").unwrap();
     // After two dead links, the next avoids the data port.
-    eventually("a third link is opened", || scene.client.usage().connections >= 3);
+    let mut had_one = scene.began;
+    eventually("a third link is opened", || {
+        let (now, links) = (Instant::now(), scene.client.usage().connections);
+        had_one = if links < 2 { now } else { had_one };
+        links >= 3
+    });
     scene.overlay.resume("edge-0").unwrap();
-    assert!(scene.began.elapsed() > Duration::from_millis(3500), "each link is given 2 s");
+    assert!(had_one.elapsed() > Duration::from_millis(1750), "the second link is given 2 s");
     scene.await_more("udp_sent_bytes", 2e6);
 }
 

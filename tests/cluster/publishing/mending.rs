@@ -64,6 +64,8 @@ fn the_same_command_mends_a_release_and_its_delta() {
     overlay.rot_everywhere(&pack);
     overlay.rot_delta("/studio/1", "/studio/2");
     overlay.line(publish).succeeds();
+    let delta = ridgeline_release::delta_name(&name("/studio/2"), Some(&name("/studio/1")));
+    assert!(overlay.get(delta.unwrap().as_str(), &[]).is_ok());
     overlay.assert_installs("new", &pack);
 }
 

@@ -281,13 +281,14 @@ impl Group {
         let binding = file(&self.key, name, name.as_bytes());
         let commit = || self.commit(&self.key, std::slice::from_ref(&binding));
         let clock = async || self.publisher(&self.key).challenge().await.unwrap().clock;
-        let before = clock().await;
+        let term = || self.up().into_iter().map(|at| self.metric(at, "term")).max();
+        let (first_term, before) = (term(), clock().await);
         match commit().await {
             // An election voids the challenge, and a publisher must then get new receipts.
             Err(Error::Refused(ridgeline_registry_client::Refusal::StaleReceipts)) => {
                 // Each replica's clock has a random number, which grows with the catalogue.
                 let is_another_leader = clock().await.wrapping_sub(before) > u32::MAX.into();
-                assert!(is_another_leader, "a leader calls its own new challenge stale");
+                assert!(is_another_leader || term() > first_term, "there was no election");
                 commit().await.unwrap()
             }
             outcome => outcome.unwrap(),
