@@ -117,6 +117,9 @@ impl Impostor {
         let frame = |kind, body: &[u8], last| {
             [&Header { id, kind, length: body.len(), last }.encode(), body].concat()
         };
+        // It tells the same lies to a child that says which binding it has.
+        let ask =
+            if let Ask::RunOf { name, span, .. } = ask { Ask::Run { name, span } } else { ask };
         let lie = *self.lie.lock();
         match (self.invent(lie, ask).await, ask) {
             (None, _) => Vec::new(),
