@@ -413,6 +413,8 @@ fn with_a_slow_origin_down() -> Overlay {
     let mut overlay = start(&[Tweak::settings("origin-0", "origin.hold_seconds = 3600")]);
     overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
     overlay.settle(&ORIGINS, 1);
+    // If it missed the publish too, a restore would make it spare the tree.
+    crate::undo::restores::await_index(&overlay, "origin-0");
     overlay.await_indexes();
     overlay.kill("origin-0").unwrap();
     overlay
