@@ -7,8 +7,8 @@ Found by the full test run.
 **Cause.** An impostor never claims a level, so relays had sent it the plain ask for a run, the only one that it knew. With the code for nodes of 0.3 gone, relays always
 state their binding. It answered that with a malformed frame, and was dropped before it could lie.
 
-**Fix.** It takes both asks alike.
+**Fix.** It takes both asks alike. One run in four then still showed no forgery, so its first lie also lasts until someone has asked for content.
 
-**What failed.** Holding its first lie until someone had asked for content, on the guess that other faults kept everyone away.
+**What failed.** That wait alone.
 
-**Cost.** None.
+**Cost.** Its other lies begin up to 20 s later.

@@ -69,6 +69,8 @@ pub enum Step {
     Wait(Duration),
     ReplaceDisks(Vec<Label>),
     ForgetAnAcknowledgement,
+    /// Waits until this node's children have been sent forged content.
+    AwaitForgeries(Label),
 }
 
 /// A kind of trouble that lasts a few seconds.
@@ -236,7 +238,10 @@ impl Track {
             }
             Episode::Lies => {
                 let lie = self.lies[self.played % self.lies.len()];
-                during(on(Fault::Lie(lie), &[any]), [hold, self.wait(500..1000)])
+                // Other faults may keep everyone from asking it meanwhile.
+                let asked = (self.played == 0).then(|| Step::AwaitForgeries(any.clone()));
+                let waits = asked.into_iter().chain([hold, self.wait(500..1000)]);
+                during(on(Fault::Lie(lie), &[any]), waits)
             }
         };
         self.played += 1;

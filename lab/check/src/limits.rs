@@ -58,6 +58,9 @@ pub const PUBLISHER_PAUSE: Duration = Duration::from_millis(200);
 /// Downloads that run side by side when everything is read back.
 pub const READ_BACK_WIDTH: usize = 32;
 
+/// How long an impostor's first lie waits for someone to ask for content.
+pub const FORGERY_PATIENCE: Duration = Duration::from_secs(20);
+
 /// Asks that an impostor answers at once. It drops further ones, as a busy relay does.
 pub const IMPOSTOR_ASKS_MAX: usize = 512;
 

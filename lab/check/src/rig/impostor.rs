@@ -15,11 +15,12 @@ use ridgeline_wire::frame::{Header, Kind, Request, decode_hello};
 use ridgeline_wire::{Ask, Refusal, Span};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use crate::clients::witness::Witness;
 use crate::content::FORGED;
-use crate::limits::IMPOSTOR_ASKS_MAX;
+use crate::limits::{FORGERY_PATIENCE, IMPOSTOR_ASKS_MAX};
 use crate::wire::line::{Answer, Reply};
 
 /// What an impostor does to its answers.
@@ -56,6 +57,7 @@ pub struct Impostor {
     truth: Arc<Witness>,
     lie: Mutex<Option<Lie>>,
     lies_told: AtomicU64,
+    has_forged: Notify,
     hoard: Mutex<HashMap<Ask, Answer>>,
 }
 
@@ -68,6 +70,7 @@ impl Impostor {
             truth,
             lie: Mutex::default(),
             lies_told: 0.into(),
+            has_forged: Notify::new(),
             hoard: Mutex::default(),
         })
     }
@@ -80,6 +83,11 @@ impl Impostor {
     /// The asks that reached it while it was lying.
     pub fn lies_told(&self) -> u64 {
         self.lies_told.load(Ordering::Relaxed)
+    }
+
+    /// Returns once it has forged some content, or if nobody asks it for any.
+    pub async fn await_a_forgery(&self) {
+        _ = tokio::time::timeout(FORGERY_PATIENCE, self.has_forged.notified()).await;
     }
 
     /// Answers until dropped.
@@ -152,7 +160,11 @@ impl Impostor {
             }
             (Some(Lie::FlipBits), _)
             | (Some(Lie::AlterPayloads | Lie::InventRoots), Ask::Run { .. }) => {
-                self.truth(ask).await.map(|answer| forge(lie, answer))
+                let truth = self.truth(ask).await;
+                if truth.as_ref().is_ok_and(|answer| answer.payloads.len() >= FORGED.len()) {
+                    self.has_forged.notify_one();
+                }
+                truth.map(|answer| forge(lie, answer))
             }
             (
                 Some(Lie::ReplayUnderFreshBulletins),

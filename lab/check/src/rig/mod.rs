@@ -152,6 +152,7 @@ impl Rig {
                 Step::End(fault, node) => self.change(fault, node, false).await?,
                 Step::ReplaceDisks(nodes) => self.replace_disks(nodes).await?,
                 Step::ForgetAnAcknowledgement => self.forget_an_acknowledgement().await?,
+                Step::AwaitForgeries(node) => self.impostors[node].await_a_forgery().await,
             }
         }
         Ok(())
