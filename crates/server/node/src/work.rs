@@ -42,26 +42,18 @@ fn bytes_of(process: Pid) -> Option<u64> {
 
 #[cfg(test)]
 mod tests {
-    use std::io::{Read, Write};
-    use std::process::{Command, Stdio};
+    use std::io::Read;
 
     use super::*;
 
+    /// It starts no program, which would for a moment hold the locks of other tests.
     #[test]
     fn a_busy_process_gets_on_while_it_reads_and_not_while_it_only_spins() {
-        const SCRIPT: &str = r#"$| = 1; print 1; <STDIN>; print 2; <STDIN>;
-            open(Z, "/dev/zero"); sysread(Z, $_, 4096) for map 0, 1..999; print 3; <STDIN>"#;
-        let mut perl = Command::new("perl");
-        perl.args(["-e", SCRIPT]).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut child = perl.spawn().unwrap();
-        let steps = [0, 1, 2].map(|step| {
-            child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-            let work = Work::of(Pid::from_raw(child.id() as i32)).unwrap();
-            child.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
-            Work { time: START_WORK_MIN * step, ..work }
-        });
-        assert!(child.wait().unwrap().success());
-        let gets_on = [1, 2].map(|step| steps[step].has_got_on_since(steps[step - 1]));
-        assert_eq!(gets_on, [false, true]);
+        let before = Work::of(Pid::this()).unwrap();
+        let busy = |work| Work { time: before.time + START_WORK_MIN, ..work };
+        assert!(!busy(before).has_got_on_since(before));
+        let mut zeros = fs::File::open("/dev/zero").unwrap();
+        (0..START_BYTES_MIN / 1024).for_each(|_| zeros.read_exact(&mut [0; 1024]).unwrap());
+        assert!(busy(Work::of(Pid::this()).unwrap()).has_got_on_since(before));
     }
 }
