@@ -46,27 +46,36 @@ fn a_folder_is_spread_again_though_an_upload_comes_before_the_redo() {
 #[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
 fn a_file_that_was_purged_and_published_again_outlasts_a_restore() {
     let mut overlay = start();
-    fs::create_dir(overlay.path("replays")).unwrap();
-    (0..3)
-        .for_each(|at| fs::write(overlay.path(&format!("replays/{at}")), noise(at, 9000)).unwrap());
-    for step in [
-        "publish --each replays /studio/replays --unchanged-for 0",
-        "registry backup backup",
-        "retire /studio/replays/1 --now",
-    ] {
-        overlay.line(step).succeeds();
-        ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    // Now and then one file does outlast it.
+    let folders = [0, 1, 2, 3];
+    for folder in folders {
+        fs::create_dir(overlay.path(&folder.to_string())).unwrap();
+        for at in 0..3 {
+            let path = overlay.path(&format!("{folder}/{at}"));
+            fs::write(path, noise(3 * folder + at, 9000)).unwrap();
+        }
+        overlay
+            .line(&format!("publish --each {folder} /studio/{folder} --unchanged-for 0"))
+            .succeeds();
     }
-    let purged = &noise(1, 9000)[4000..4064];
-    eventually("origins erase it", || origin_files_with(&overlay, purged).is_empty());
-    overlay.line("publish replays/1 /studio/replays/1 --revive").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    for folder in folders {
+        ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+        overlay.line(&format!("retire /studio/{folder}/1 --now")).succeeds();
+        let purged = &noise(3 * folder + 1, 9000)[4000..4064];
+        eventually("origins erase it", || origin_files_with(&overlay, purged).is_empty());
+        ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+        overlay.line(&format!("publish {folder}/1 /studio/{folder}/1 --revive")).succeeds();
+    }
     ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     restore_with_origins(&mut overlay, "backup");
     overlay.line("registry redo").succeeds();
     overlay.publish("/studio/new", b"new");
     eventually("the edge follows the restore", || overlay.get("/studio/new", &[]).is_ok());
-    let got = overlay.get("/studio/replays/1", &["--timeout", "10"]);
-    assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes");
+    for folder in folders {
+        let got = overlay.get(&format!("/studio/{folder}/1"), &["--timeout", "10"]);
+        assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes, in {folder}");
+    }
 }
 
 #[test]
