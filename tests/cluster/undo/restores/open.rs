@@ -4,6 +4,10 @@ use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+use tokio::runtime::Runtime;
+
 use super::before_the_redo::restored;
 use super::differences::restored_past_a_spread;
 use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
@@ -46,36 +50,25 @@ fn a_folder_is_spread_again_though_an_upload_comes_before_the_redo() {
 #[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
 fn a_file_that_was_purged_and_published_again_outlasts_a_restore() {
     let mut overlay = start();
-    // Now and then one file does outlast it.
-    let folders = [0, 1, 2, 3];
-    for folder in folders {
-        fs::create_dir(overlay.path(&folder.to_string())).unwrap();
-        for at in 0..3 {
-            let path = overlay.path(&format!("{folder}/{at}"));
-            fs::write(path, noise(3 * folder + at, 9000)).unwrap();
-        }
-        overlay
-            .line(&format!("publish --each {folder} /studio/{folder} --unchanged-for 0"))
-            .succeeds();
-    }
-    overlay.line("registry backup backup").succeeds();
-    for folder in folders {
+    fs::write(overlay.path("replay"), noise(1, 9000)).unwrap();
+    // One call puts them in one tree. `--each` may give this file a tree of its own, which it would get again.
+    let item = |at| Item::bytes(name(&format!("/studio/replays/{at}")), noise(at, 9000));
+    let publish = async { overlay.studio().await.publish((0..3).map(item).collect()).await };
+    Runtime::new().unwrap().block_on(publish).unwrap();
+    for step in ["registry backup backup", "retire /studio/replays/1 --now"] {
+        overlay.line(step).succeeds();
         ORIGINS.iter().for_each(|id| await_index(&overlay, id));
-        overlay.line(&format!("retire /studio/{folder}/1 --now")).succeeds();
-        let purged = &noise(3 * folder + 1, 9000)[4000..4064];
-        eventually("origins erase it", || origin_files_with(&overlay, purged).is_empty());
-        ORIGINS.iter().for_each(|id| await_index(&overlay, id));
-        overlay.line(&format!("publish {folder}/1 /studio/{folder}/1 --revive")).succeeds();
     }
+    let purged = &noise(1, 9000)[4000..4064];
+    eventually("origins erase it", || origin_files_with(&overlay, purged).is_empty());
+    overlay.line("publish replay /studio/replays/1 --revive").succeeds();
     ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     restore_with_origins(&mut overlay, "backup");
     overlay.line("registry redo").succeeds();
     overlay.publish("/studio/new", b"new");
     eventually("the edge follows the restore", || overlay.get("/studio/new", &[]).is_ok());
-    for folder in folders {
-        let got = overlay.get(&format!("/studio/{folder}/1"), &["--timeout", "10"]);
-        assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes, in {folder}");
-    }
+    let got = overlay.get("/studio/replays/1", &["--timeout", "10"]);
+    assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes");
 }
 
 #[test]
