@@ -231,7 +231,7 @@ fn get_without(packets: &str, joined: u32, length: usize) -> i32 {
     seat.shell(&format!(
         "nft 'table ip path {{ chain inward {{ type filter hook input priority 0; {packets} drop; }}; }}'"
     ));
-    get("-o second --timeout 5").code
+    get("-o second").code
 }
 
 #[test]

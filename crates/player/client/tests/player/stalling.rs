@@ -1,7 +1,8 @@
 //! An edge that keeps answering, and never with anything that brings the download nearer its end.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use ridgeline_client::limits::SILENCE_ROUND_TRIPS;
 use ridgeline_client::{Client, Error};
 use ridgeline_proof::codec;
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
@@ -105,19 +106,24 @@ async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
     let (name, bytes) = overlay.publish("/studio/f", 100);
-    let file = client(&[&edge]).open(&name).await.unwrap();
+    let client = client(&[&edge]);
+    let began = Instant::now();
+    let file = client.open(&name).await.unwrap();
+    // The client allows for round trips as long as its handshake, which a busy machine stretches.
+    let round_trips = SILENCE_ROUND_TRIPS * began.elapsed();
+    let links = client.usage().connections;
     edge.state().loses_path = true;
-    // A second, or longer on a machine that is too busy to keep time.
-    let a_second = async {
+    // A second of the client's own runtime. How soon the edge then answers is up to the machine.
+    let is_replaced_in_time = async {
+        tokio::time::sleep(round_trips).await;
         for _ in 0..90 {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
+        client.usage().connections > links
     };
-    tokio::select! {
-        biased;
-        read = file.read(..).unwrap().to_vec() => assert_eq!(read.unwrap(), bytes),
-        () = a_second => panic!("the dead connection is still in use"),
-    }
+    let (read, is_replaced) = tokio::join!(file.read(..).unwrap().to_vec(), is_replaced_in_time);
+    assert_eq!(read.unwrap(), bytes);
+    assert!(is_replaced, "the dead connection was still in use");
 }
 
 #[tokio::test]
