@@ -4,6 +4,7 @@ mod edge;
 mod held;
 mod holding;
 mod hostile;
+mod late;
 mod line;
 mod near;
 mod rival;
@@ -102,6 +103,21 @@ fn a_path_that_drops_frames_is_given_up_soon_whatever_else_it_passes_and_in_a_fl
         let time = alone(Shape { request_loss_percent, ..HOME }).time_to_give_up(seed);
         assert!(time.as_millis() < 650, "{time:?} at {request_loss_percent}%");
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a blocked path is left late")]
+fn a_path_that_begins_to_drop_frames_is_left_for_tcp_within_half_a_second() {
+    let time = alone(HOME).time_to_give_up(0) + crate::limits::DATAGRAMS_FIRST_FOR;
+    assert!(time.as_millis() <= 500, "known issue: a blocked path is left late: {time:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a slow line's session is given up")]
+fn a_session_lasts_on_a_line_of_64_kbit_with_a_long_queue() {
+    let line = Shape { megabits: 0.064, queue_ms: 3750, joined: 15, ..HOME };
+    let end = alone(line).end_within(30);
+    assert!(end.is_none(), "known issue: a slow line's session is given up: {end:?}");
 }
 
 #[test]

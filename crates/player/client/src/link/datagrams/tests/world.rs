@@ -105,8 +105,10 @@ struct World {
     rival: Option<Rival>,
     rival_timer: Time,
     counts: Counts,
-    /// Whether the path has begun to drop long datagrams, and when a session then ended.
+    /// Whether the path has begun to drop long datagrams.
     is_narrow: bool,
+    /// Whether a session may end, and when one first did.
+    may_end: bool,
     ended: Option<Time>,
     is_starved: bool,
     progressed: Time,
@@ -142,6 +144,7 @@ impl Scene {
         let mut world = World::new(self, seed);
         world.run_until(self.warm_up);
         world.is_narrow = true;
+        world.may_end = true;
         let narrowed = world.now;
         let mut notices = Vec::new();
         Header { kind: Kind::Notices, ..Header::hello(1) }.encode(&mut notices);
@@ -150,6 +153,14 @@ impl Scene {
         }
         world.run_until(self.warm_up + 10);
         world.ended.unwrap() - narrowed
+    }
+
+    /// When a session ends, if one does within these seconds.
+    pub fn end_within(self, seconds: u64) -> Option<Time> {
+        let mut world = World::new(self, 0);
+        world.may_end = true;
+        world.run_until(seconds);
+        world.ended
     }
 
     /// Whether a connection is given a trial within these seconds.
@@ -206,6 +217,7 @@ impl World {
             rival_timer: now,
             counts: Counts::default(),
             is_narrow: false,
+            may_end: false,
             ended: None,
             is_starved: false,
             progressed: now,
@@ -318,7 +330,7 @@ impl World {
         let next = session.poll(&mut Surroundings { now, exchange, pace: &mut self.pace });
         self.is_starved |=
             session.is_starved(&mut Surroundings { now, exchange, pace: &mut self.pace });
-        if self.is_narrow && next.is_err() {
+        if self.may_end && next.is_err() {
             self.ended.get_or_insert(now);
             return;
         }
