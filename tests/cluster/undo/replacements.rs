@@ -163,9 +163,8 @@ fn a_replacement_ends_with_the_key_that_began_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it stops with the key that took it over")]
 fn an_expiry_goes_back_to_its_valid_key_if_a_replacement_is_given_up() {
     let listed = after_a_replacement_was_given_up().line("expire /studio").succeeds();
     let is_stopped = listed["expiries"][0]["stopped"].as_bool().unwrap();
-    assert!(!is_stopped, "known issue: it stops with the key that took it over");
+    assert!(!is_stopped, "it stops with the key that took it over");
 }

@@ -256,7 +256,11 @@ impl Ledger {
     pub(super) fn revoke(&mut self, id: KeyId, proof: Signed<Revocation>) -> Result<(), Refusal> {
         match self.key(id)?.clone() {
             KeyRow { revocation: Some(_), .. } => Ok(()),
-            row => put(&mut self.tables.keys, KeyRow { revocation: Some(proof), ..row }),
+            row => {
+                put(&mut self.tables.keys, KeyRow { revocation: Some(proof), ..row })?;
+                self.hand_back_expiries(id);
+                Ok(())
+            }
         }
     }
 

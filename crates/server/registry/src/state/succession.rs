@@ -27,6 +27,24 @@ impl Ledger {
         Ok(())
     }
 
+    /// Returns each expiry that the `revoked` key had taken over to the latest valid key that had it before.
+    pub(super) fn hand_back_expiries(&mut self, revoked: KeyId) {
+        if self.level() < 3 {
+            return;
+        }
+        Arc::make_mut(&mut self.sections.former_setters).retain(|folder, former| {
+            let valid = former.iter().copied().filter(|key| !self.tables.is_revoked(*key));
+            if let Some(heir) = valid.max_by_key(|key| self.tables.keys.version_of(key))
+                && let Some(expiry) = Arc::make_mut(&mut self.raised.expiries).get_mut(folder)
+                && expiry.key == Some(revoked)
+            {
+                expiry.key = Some(heir);
+                former.remove(&heir);
+            }
+            !former.is_empty()
+        });
+    }
+
     /// `None` unless the key is that publisher's.
     pub(crate) fn key_standing(&self, publisher: &Label, key: KeyId) -> Option<KeyStanding> {
         let row = self.tables.keys.get(&key)?;
