@@ -100,7 +100,7 @@ impl Publisher {
         for key in HashSet::<_>::from_iter(published.bindings.iter().map(|binding| binding.key)) {
             if key != signer.key()
                 && !former.contains(&key)
-                && succession.is_forerunner(key, &signer).await
+                && succession.is_forerunner(key, &signer).await?
             {
                 former.insert(key);
             }
@@ -120,18 +120,15 @@ impl Publisher {
 impl Succession {
     /// Whether `key` is being replaced, and `signer` can take over from it. A run that signed with it may have
     /// died just after its commit. A replacement that begins later finds that run's names by itself.
-    async fn is_forerunner(&self, key: KeyId, signer: &Publisher) -> bool {
+    async fn is_forerunner(&self, key: KeyId, signer: &Publisher) -> Result<bool, Error> {
         let mut known = self.forerunners.lock().await;
         if let Some(answer) = known.get(&key) {
-            return *answer;
+            return Ok(*answer);
         }
         let both = signer.registry().key_standings(signer.label(), vec![key, signer.key()]).await;
-        let answer = match both.as_deref() {
-            Ok([old, own]) => old.is_replaced && own.rank > old.rank && !own.is_add_only,
-            _ => false,
-        };
+        let answer = takes_over(both.map_err(Error::from))?;
         known.insert(key, answer);
-        answer
+        Ok(answer)
     }
 
     async fn look(&self) -> Result<(), Error> {
@@ -177,6 +174,17 @@ impl Succession {
         found.retain(|key| key.id() != current && !keys.unfit.contains(&key.id()));
         Ok(found)
     }
+}
+
+/// Whether the second of two keys takes over from the first. A request that failed settles nothing.
+fn takes_over(standings: Result<Vec<KeyStanding>, Error>) -> Result<bool, Error> {
+    let standings = match standings {
+        // Such a registry knows of no replacements.
+        Err(error) if error.refusal() == Some(&Refusal::NotUpgraded) => return Ok(false),
+        standings => standings?,
+    };
+    let [old, own] = &standings[..] else { return Ok(false) };
+    Ok(old.is_replaced && own.rank > old.rank && !own.is_add_only)
 }
 
 /// A key folder lists the newest first, but those for one folder after all others.
@@ -250,5 +258,14 @@ mod tests {
                 "{own}: {others:?}"
             );
         }
+    }
+
+    #[test]
+    fn a_failed_question_about_a_replacement_is_not_taken_for_a_no() {
+        let after = |refusal| {
+            takes_over(Err(ridgeline_registry_client::Error::Refused(refusal).into())).ok()
+        };
+        assert_eq!(after(Refusal::Forbidden), None);
+        assert_eq!(after(Refusal::NotUpgraded), Some(false));
     }
 }
