@@ -1,10 +1,13 @@
 //! `publish --follow` publishes all of this stream, and nothing else.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::os::unix::fs::symlink;
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
-use super::start;
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::{ORIGINS, start};
 use crate::common::{Outcome, Overlay, eventually, run, text};
 
 const END: &str = "#EXT-X-ENDLIST\n";
@@ -121,6 +124,35 @@ fn a_stream_with_session_data_a_gap_and_no_last_line_end_is_whole() {
     overlay.write("out/1.ts", "video");
     assert_eq!(follow_as(&overlay, "/studio/live").succeeds()["pieces"], 2);
     assert_eq!(overlay.get("/studio/live/chapters.json", &[]).unwrap(), b"[]");
+}
+
+#[test]
+fn a_follower_that_was_frozen_takes_no_playlist_back() {
+    let overlay = start(&[]);
+    let playlist = overlay.path("out/index.m3u8");
+    let mut command = overlay.command();
+    command.args(["publish", "--follow", text(&playlist), "/studio/live"]);
+    let mut frozen = command.stdout(Stdio::null()).spawn().unwrap();
+    overlay.wait_for("/studio/live/index.m3u8", &overlay.encode("out", 0, ""));
+
+    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+    overlay.encode("out", 1, "");
+    eventually("it has read the second version", || {
+        let open = fs::read_dir(format!("/proc/{}/fd", frozen.id())).unwrap().flatten();
+        open.filter_map(|it| fs::read_link(it.path()).ok()).any(|it| it.ends_with("out/1.ts"))
+    });
+    kill_process(Pid::from_child(&frozen), Signal::STOP).unwrap();
+    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+
+    overlay.encode("out", 2, END);
+    let other = overlay.follow("out/index.m3u8").join().unwrap();
+    let moves = || overlay.line("channel log /studio/live/index.m3u8").json["moves"].clone();
+    let before = moves();
+    kill_process(Pid::from_child(&frozen), Signal::CONT).unwrap();
+    assert!(frozen.wait().unwrap().success());
+    other.succeeds();
+    assert_eq!(before.as_array().unwrap().len(), 2);
+    assert_eq!(moves(), before);
 }
 
 /// Until the encoder writes, that folder is the same as one with a short clip that has just ended.

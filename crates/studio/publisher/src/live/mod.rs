@@ -156,7 +156,8 @@ struct Stream {
     channel: Name,
     /// How the file looked at the start.
     found: Option<Stamp>,
-    /// The channel as it was after the last move.
+    /// The channel as it was before the playlist was read. It is moved only from there, since another
+    /// follower may have published a later version.
     seen: Option<Sighting>,
     /// The version that the channel points to.
     last: Option<(Vec<u8>, Playlist)>,
@@ -230,7 +231,7 @@ impl Stream {
                 return Ok(false);
             }
             self.found = None;
-            self.publish(&version.bytes, &version.playlist).await.map(|()| true)
+            self.publish(&version.bytes, &version.playlist).await
         };
         let error = match attempt.await {
             Ok(true) => {
@@ -324,21 +325,25 @@ impl Stream {
         LiveError::Playlist { path: self.location.path(), why }
     }
 
-    async fn publish(&mut self, bytes: &[u8], playlist: &Playlist) -> Result<(), LiveError> {
+    /// Says whether the channel now points to it. If not, it may be outdated.
+    async fn publish(&mut self, bytes: &[u8], playlist: &Playlist) -> Result<bool, LiveError> {
         let registry = self.publisher.registry();
         let seen = match self.seen.take() {
             Some(seen) => seen,
-            None => registry.see_channel(&self.channel).await.map_err(Error::from)?,
+            None => {
+                let seen = registry.see_channel(&self.channel).await.map_err(Error::from)?;
+                if self.read().await?.0 != bytes {
+                    self.seen = Some(seen);
+                    return Ok(false);
+                }
+                seen
+            }
         };
         let prefix = format!("{}-", self.channel.as_str().trim_end_matches(".m3u8"));
         let version = parse(&format!("{prefix}{}.m3u8", hex::encode(&Hash::of(bytes).0[..8])))?;
-        let may_move = |seen: &Sighting| match &seen.release {
-            Some(other) if !other.as_str().starts_with(&prefix) => {
-                Err(MoveError::Diverted(seen.clone().into()))
-            }
-            _ => Ok(()),
-        };
-        may_move(&seen)?;
+        if seen.release.as_ref().is_some_and(|other| !other.as_str().starts_with(&prefix)) {
+            return Err(MoveError::Diverted(seen.into()).into());
+        }
 
         let given = self.publisher.terms.statement.as_ref();
         let statement = Statement {
@@ -373,7 +378,14 @@ impl Stream {
             tokio::try_join!(for_pieces.publish(pieces), for_version.publish(vec![item]))?;
         self.count(&published);
         self.check_era()?;
+        let may_move = |now: &Sighting| match now.release {
+            Some(_) if now.release != seen.release => Err(MoveError::Diverted(now.clone().into())),
+            _ => Ok(()),
+        };
         if let Err(error) = move_channel_seen(registry, &seen, &version, false, may_move).await {
+            if matches!(error, MoveError::Diverted(_)) {
+                return Ok(false);
+            }
             let is_refused =
                 matches!(error, MoveError::Registry(ridgeline_registry_client::Error::Refused(_)));
             // The restore may have come just before the move.
@@ -383,7 +395,7 @@ impl Stream {
             return Err(error.into());
         }
         self.stamps = stamps;
-        Ok(())
+        Ok(true)
     }
 
     fn check_era(&self) -> Result<(), LiveError> {
