@@ -146,7 +146,7 @@ fn a_redo_ends_an_aborted_rollout_though_the_next_ones_release_is_lost() {
 }
 
 #[test]
-fn a_redo_gives_no_lost_release_a_share_that_was_set_since_the_restore() {
+fn no_share_is_set_before_the_redo_brings_a_lost_rollout_back() {
     let overlay =
         restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
     overlay.line("rollout set /studio/stable --percent 99").fails_with(5);

@@ -201,6 +201,20 @@ fn a_redo_spreads_a_folder_again() {
 }
 
 #[test]
+fn a_redo_gives_a_spread_folder_its_later_groups() {
+    let mut overlay = start();
+    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
+    overlay.line("publisher set studio --spread /studio/europe=main").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    let said = overlay.line("publisher set studio --spread /studio/europe=west").fails_with(1);
+    assert!(said.contains("registry redo"), "{said}");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.account()["spread"][0]["groups"][0], "west");
+}
+
+#[test]
 fn a_channel_whose_last_target_is_lost_is_not_left_on_a_retired_release() {
     let mut overlay = start();
     ["good", "bad", "fixed"].into_iter().for_each(|build| overlay.build(build));

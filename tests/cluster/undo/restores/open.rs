@@ -146,20 +146,6 @@ fn a_purged_name_that_is_published_again_before_the_redo_is_deleted_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the folder keeps the backup's groups")]
-fn a_redo_gives_a_spread_folder_its_later_groups() {
-    let mut overlay = start();
-    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
-    overlay.line("publisher set studio --spread /studio/europe=main").succeeds();
-    overlay.line("registry backup backup").succeeds();
-    overlay.line("publisher set studio --spread /studio/europe=west").succeeds();
-    restore_with_origins(&mut overlay, "backup");
-    overlay.line("registry redo").succeeds();
-    let is_back = overlay.account()["spread"][0]["groups"][0] == "west";
-    assert!(is_back, "known issue: the folder keeps the backup's groups");
-}
-
-#[test]
 #[should_panic(expected = "known issue: the lost key is unknown")]
 fn key_undo_reverses_the_redone_acts_of_a_key_that_the_restore_lost() {
     let mut overlay = start();
@@ -203,4 +189,33 @@ fn a_rollback_after_a_forced_redo_outlasts_the_next_one() {
     }
     let release = overlay.line("channel show /studio/stable").succeeds()["release"].take();
     assert!(release == "/studio/1", "known issue: the later redo reverses the rollback");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the refusal blames a purge")]
+fn a_lost_release_that_was_rolled_back_is_not_called_deleted() {
+    let job = "publish 3 /studio/3 --channel /studio/stable --no-delta";
+    let overlay = restored(&[], &[job, "channel set /studio/stable /studio/1 --no-estimate"]);
+    overlay.line("registry redo").succeeds();
+    let said = overlay.line(job).fails_with(1);
+    assert!(!said.contains("retire --now"), "known issue: the refusal blames a purge");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the dry run passes where the redo fails")]
+fn a_dry_run_notices_that_a_channels_release_was_lost() {
+    let overlay = restored(&[], &["publish 3 /studio/3 --channel /studio/stable"]);
+    let code = overlay.line("registry redo --dry-run").code;
+    overlay.line("registry redo").fails_with(1);
+    assert!(code != 0, "known issue: the dry run passes where the redo fails");
+}
+
+#[test]
+#[should_panic(expected = "known issue: only --force keeps the release")]
+fn a_release_whose_retire_was_lost_can_be_kept_without_force() {
+    let overlay = restored(&[], &["retire /studio/2"]);
+    overlay.line("channel set /studio/stable /studio/2 --no-estimate").succeeds();
+    overlay.line("retire /studio/2 --undo");
+    let code = overlay.line("registry redo").code;
+    assert!(code == 0, "known issue: only --force keeps the release");
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Act, Entry};
-use crate::{Label, Name, Publisher, SpreadFolder, Tables};
+use crate::{Label, Name, Publisher, Tables};
 
 /// What had become of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +144,7 @@ impl Publisher {
         self.paywall != restored.paywall
             || self.quota_bytes > restored.quota_bytes
             || self.quota_names > restored.quota_names
+            || self.spread != restored.spread
     }
 }
 
@@ -167,8 +168,12 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         }
         mended.paywall = Some(paywall.into());
     }
-    let is_lost = |known: &&SpreadFolder| present.spread.iter().all(|it| it.folder != known.folder);
-    mended.spread.extend(known.spread.iter().filter(is_lost).cloned());
+    for known in &known.spread {
+        match mended.spread.iter_mut().find(|spread| spread.folder == known.folder) {
+            Some(spread) => spread.clone_from(known),
+            None => mended.spread.push(known.clone()),
+        }
+    }
     // A group that was emptied no longer has the names that the backup gives it.
     if handover_steps(known) > handover_steps(present) && known.pool.continues(&present.pool) {
         mended.pool = known.pool.clone();
