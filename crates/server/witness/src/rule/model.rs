@@ -514,22 +514,44 @@ fn nor_across_two_changes() {
     holds_for(Copying::AtOnce, &["r 110r 100r", "r r 101r", "r 011r 001r", "110r 011r 001r"]);
 }
 
-/// Explores the panels in `RIDGELINE_PANELS`, which commas part.
+/// These take minutes to explore whole, so only the shortest stories are. With `RIDGELINE_WHOLE_MODEL` set, all are.
+fn holds_at_first(variant: Variant, copying: Copying, panels: &[&str]) {
+    const STATES_MAX: usize = 300_000;
+    let is_whole = std::env::var_os("RIDGELINE_WHOLE_MODEL").is_some();
+    for panel in panels {
+        let checker = Witnesses::new(panel, variant, copying).checker();
+        let checker = if is_whole {
+            checker.threads(THREADS)
+        } else {
+            checker.target_state_count(STATES_MAX)
+        };
+        let checked = checker.spawn_bfs().join();
+        println!("{panel}: {} states, {} steps", checked.unique_state_count(), checked.max_depth());
+        if is_whole {
+            checked.assert_properties();
+        } else {
+            checked.assert_no_discovery(SAFE);
+        }
+    }
+}
+
+/// `RIDGELINE_PANELS` gives others, which commas part.
 #[test]
-#[ignore = "takes as long as the panels need"]
 fn nor_in_given_panels() {
-    let panels = std::env::var("RIDGELINE_PANELS").unwrap_or("r r r 101r".to_owned());
-    holds_for(Copying::AtOnce, &Vec::from_iter(panels.split(',')));
+    match std::env::var("RIDGELINE_PANELS") {
+        Ok(panels) => holds_for(Copying::AtOnce, &Vec::from_iter(panels.split(','))),
+        Err(_) => holds_at_first(Variant::Real, Copying::AtOnce, &["r r r 101r"]),
+    }
 }
 
 #[test]
-#[ignore = "takes minutes"]
 fn nor_in_a_larger_panel() {
-    holds_for(
+    holds_at_first(
+        Variant::Real,
         Copying::AtOnce,
         &["r r r o o o o", "r r r o +o", "r r r o -o", "r r r -o +o", "r r r -r -r"],
     );
-    holds_for(Copying::CallByCall, &["r r r o o", "r r r o o o"]);
+    holds_at_first(Variant::Real, Copying::CallByCall, &["r r r o o", "r r r o o o"]);
 }
 
 #[test]
@@ -563,9 +585,8 @@ fn so_do_those_that_need_a_longer_story() {
 
 /// A lease that heeds the earlier panels makes up for this guard, so `memory.rs` has its own test of it.
 #[test]
-#[ignore = "takes minutes"]
 fn a_witness_that_returns_unchanged_hides_nothing() {
-    assert!(!is_hidden(Variant::ReturnUnchanged, "r r r 101r", Copying::AtOnce));
+    holds_at_first(Variant::ReturnUnchanged, Copying::AtOnce, &["r r r 101r"]);
 }
 
 fn is_hidden(variant: Variant, panel: &str, copying: Copying) -> bool {
