@@ -58,6 +58,14 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let seating = context.config()?.seating()?;
     let safe = reboots::safe(&nodes, &fleet.members(), seating.as_deref());
+    let has_lost_held = nodes.iter().any(Reading::has_lost_held_content);
+    // A restore brings back holds that had ended, and whose content was rightly deleted.
+    let is_restored = seating.as_ref().is_some_and(|seating| seating.era.is_some());
+    if has_lost_held {
+        troubles += "No origin has the content of some retired names, so `retire --undo` cannot bring them back.";
+        troubles +=
+            if is_restored { " Their holds may have ended before the restore.\n" } else { "\n" };
+    }
     if seating.is_none_or(|seating| !seating.is_upgraded()) && context.config()?.root_key.is_some()
     {
         troubles += "The upgrade is not finished: run `ridgeline overlay seat` once every node has this version.\n";
@@ -89,6 +97,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Err(Exit::Unavailable.because(anyhow!("the group {group} has no origin")))
     } else if args.check && nodes.iter().any(Reading::sees_stranded_names) {
         Err(Exit::Unavailable.because(anyhow!("a group with live names has no origin")))
+    } else if args.check && has_lost_held && !is_restored {
+        Err(Exit::Unavailable
+            .because(anyhow!("held content is lost: publish it again, or `retire --now` it")))
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else if let Some(id) = unrotated.first().filter(|_| args.check) {

@@ -53,10 +53,27 @@ pub async fn check_witnesses(client: &RegistryClient, seating: &Seating) -> Resu
     );
     if seating.is_upgraded() {
         let tables = client.tables().await.map_err(failed)?;
+        // Any origin may be made a witness later.
+        let is_origin = |node: &&Member| node.role == Role::Origin && !node.is_expelled();
+        let origins = Vec::from_iter(tables.members.rows().filter(is_origin));
+        check_origins(client, &origins).await?;
         let is_relay =
             |node: &&Member| matches!(node.role, Role::Core | Role::Edge) && !node.is_expelled();
         check_versions(&Vec::from_iter(tables.members.rows().filter(is_relay)))?;
     }
+    Ok(())
+}
+
+async fn check_origins(client: &RegistryClient, origins: &[&Member]) -> Result<()> {
+    let addresses = Vec::from_iter(origins.iter().filter_map(|origin| origin.addresses.publish));
+    let levels = link_levels(client, addresses.into_iter()).await;
+    let is_old = |origin: &Member| levels.get(&origin.key).is_some_and(|it| *it < UPGRADED_LEVEL);
+    let old = Vec::from_iter(origins.iter().filter(|it| is_old(it)).map(|it| it.id.as_str()));
+    ensure!(
+        old.is_empty(),
+        "these origins are not upgraded, and could become witnesses: {}. Upgrade or expel them first",
+        old.join(", ")
+    );
     Ok(())
 }
 

@@ -98,6 +98,31 @@ fn nor_one_whose_stand_in_has_no_vote_yet() {
 
 #[cfg(feature = "planted-bugs")]
 #[test]
+fn the_switch_to_seats_waits_for_an_old_origin_that_is_no_witness() {
+    let overlay = Overlay::start_with(|plan| {
+        plan.origins = 5;
+        plan.tweaks.push(level("origin-4", "level-3"));
+    });
+    let refusal = overlay.line("overlay seat").fails_with(1);
+    assert!(refusal.contains("could become witnesses: origin-4."), "{refusal}");
+}
+
+#[test]
+fn a_seating_that_a_command_of_0_4_has_signed_does_not_spoil_the_folder() {
+    use ridgeline_proof::{Seating, SignedSeating};
+
+    let overlay = start(3);
+    let in_force = overlay.config().seating().unwrap().unwrap();
+    let members = overlay.operator().members().unwrap();
+    let old = Seating::of(None, in_force.number + 1, &members).with_witnesses(&members, None);
+    let old = SignedSeating::sign(&overlay.config().root_key().unwrap(), old);
+    ridgeline_config::write_seating(&overlay.path("cluster/seats-latest.toml"), &old).unwrap();
+    overlay.line("overlay sync").succeeds();
+    assert!(overlay.operator().seating().unwrap().unwrap().is_upgraded());
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
 fn the_switch_to_seats_waits_for_an_old_core() {
     let old = ridgeline_overlay::local::Tweak::env("core-0", "RIDGELINE_LAB", "level-3");
     let overlay = Overlay::start_with(|plan| plan.tweaks.push(old));
@@ -124,6 +149,18 @@ fn five_keys_can_revoke_themselves_while_the_registry_is_down() {
         assert!(number < 4 || outcome.code == 0, "known issue: the witnesses take only four");
         outcome.succeeds();
     }
+}
+
+#[test]
+fn status_shows_held_content_that_every_origin_has_lost() {
+    let mut overlay = start(3);
+    overlay.line("retire /studio/a").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.wipe(id));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("the check names the loss", || {
+        let outcome = overlay.line("status --check");
+        outcome.code == 5 && outcome.fails_with(5).contains("held content is lost")
+    });
 }
 
 #[test]

@@ -181,6 +181,7 @@ impl Replica {
         metrics.origin_entries_behind.set(behind as i64);
         let whole = if unsure { 0 } else { summary.missing.whole_entries(summary.cursor.size) };
         metrics.origin_whole_entries.set(whole as i64);
+        metrics.origin_held_trees_lost.set(summary.missing.gone() as i64);
         metrics.origin_trees_to_upgrade.set(summary.old.len() as i64);
         let total = |part: fn(Stored) -> u64| {
             summary.usage.values().map(|usage| part(usage.stored())).sum::<u64>() as i64

@@ -23,6 +23,8 @@ metrics! {
         under_replicated_trees: Gauge,
         /// Those of them that no peer could give in the last pass of repair.
         origin_trees_unobtainable: Gauge,
+        /// Trees that only retired names need, and that no origin has.
+        origin_held_trees_lost: Gauge,
         /// Catalogue entries, from the first on, whose trees all have a good copy here.
         origin_whole_entries: Gauge,
         /// Trees with a good copy here.

@@ -230,7 +230,9 @@ impl Operator {
         let mut seating = self.choose_witnesses(seating, &members, origins_of.or(last.as_deref()));
         seating.signed_changes =
             signed_changes || last.as_ref().is_some_and(|last| last.signed_changes);
-        if is_upgraded || last.as_ref().is_some_and(|last| last.is_upgraded()) {
+        // A command of version 0.4 may have signed the last one, which the registry then refused.
+        let in_force = self.config().seating()?;
+        if is_upgraded || last.iter().chain(&in_force).any(|earlier| earlier.is_upgraded()) {
             seating = self
                 .count_origins(seating, &members)
                 .bearing_as_much_as(origins_of.or(last.as_deref()));

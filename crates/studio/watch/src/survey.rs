@@ -177,6 +177,11 @@ impl Reading {
         self.role == Role::Registry && self.serves() && self.metrics.as_ref().is_some_and(sees)
     }
 
+    /// Whether it is an origin that has found some held content on no origin.
+    pub fn has_lost_held_content(&self) -> bool {
+        self.metrics.as_ref().is_some_and(|metrics| metrics.sum("origin_held_trees_lost") > 0.0)
+    }
+
     /// Whether it is a replica that holds delivery back after a restore.
     pub fn awaits_redo(&self) -> bool {
         self.metrics.as_ref().is_some_and(|metrics| metrics.sum("registry_awaits_redo") > 0.0)

@@ -91,23 +91,6 @@ fn origins_find_a_registry_that_is_restored_on_a_new_host() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no check shows lost held content")]
-fn status_shows_held_content_that_every_origin_has_lost() {
-    let mut overlay = start();
-    overlay.publish("/studio/a", b"a");
-    overlay.line("retire /studio/a").succeeds();
-    ORIGINS.iter().for_each(|id| overlay.wipe(id));
-    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
-    ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
-    await_trees(&overlay, 0.0);
-    for _ in 0..60 {
-        let code = overlay.line("status --check").code;
-        assert!(code != 0, "known issue: no check shows lost held content");
-        sleep(Duration::from_secs(1));
-    }
-}
-
-#[test]
 #[should_panic(expected = "known issue: the redo needs the root key on the network")]
 fn delivery_resumes_after_a_restore_with_the_root_key_offline() {
     let mut overlay = start();

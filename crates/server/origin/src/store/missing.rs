@@ -50,6 +50,11 @@ impl Missing {
         self.trees.len() - self.gone
     }
 
+    /// How many are gone.
+    pub fn gone(&self) -> usize {
+        self.gone
+    }
+
     /// Whether repair should ask for it.
     pub fn is_wanted(&self, root: &Hash) -> bool {
         self.trees.contains_key(root)
