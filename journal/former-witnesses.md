@@ -51,7 +51,7 @@ or that seats an expelled replica. Expulsions in the same file still take effect
 ## The model
 
 `r` is a replica and `o` an origin. One after `-` leaves, one after `+` joins, and `101r` is drained and resumed. The usual tests have panels up to 3 and 3, and changes among up to four.
-`RIDGELINE_PANELS='r r r -o +o' cargo test --release -p ridgeline-witness nor_in_given -- --ignored` explores a larger one, at about 10,000 states a second on a busy machine.
+`RIDGELINE_PANELS='r r r -o +o' cargo test --release -p ridgeline-witness nor_in_given` explores a larger one, at about 10,000 states a second on a busy machine.
 
 | Panel | States | Result |
 |---|--:|---|

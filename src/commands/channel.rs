@@ -137,7 +137,11 @@ async fn set(
 }
 
 async fn delete(context: &Context, channels: Vec<Name>) -> Result<Report> {
-    let (client, tables) = registry::connect_for(context.config()?, &channels[0]).await?;
+    let (client, _) = registry::connect_for(context.config()?, &channels[0]).await?;
+    for channel in &channels {
+        client.fence_channel(channel).await.map_err(failed)?;
+    }
+    let tables = client.tables().await.map_err(failed)?;
     let (mut text, mut deleted) = (String::new(), Vec::new());
     for channel in &channels {
         let release = match target(&tables, channel) {

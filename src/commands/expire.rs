@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail, ensure};
 use humantime::format_duration;
 use ridgeline_proof::Name;
-use ridgeline_registry_client::{Error, Expiry, Refusal, RegistryClient};
+use ridgeline_registry_client::{Error, Expiry, Fenced, Refusal, RegistryClient};
 use serde_json::json;
 
 use super::ls::publisher_of;
@@ -56,7 +56,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             let whole = |_| Exit::Usage.because(anyhow!("give a folder under {path}/"));
             let folder: Name = path.parse().map_err(whole)?;
             let (client, tables) = registry::connect_for(config, &folder).await?;
-            client.fence(&folder).await.map_err(failed)?;
+            client.fence_off(Fenced::Retention, &folder).await.map_err(failed)?;
             match args.never {
                 true => remove(&client, folder).await?,
                 false => client.set_expiry(folder, args.after).await.map_err(explain)?,

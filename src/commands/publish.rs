@@ -10,7 +10,7 @@ use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Form, NameState, Outlook, Refusal, Statement,
+    ChannelStart, Error as RegistryError, Fenced, Form, NameState, Outlook, Refusal, Statement,
 };
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
@@ -112,8 +112,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }
-    if args.revive && !args.dry_run {
-        publisher.registry().fence(&args.name).await.map_err(registry::failed)?;
+    if (args.revive || args.each && !args.follow) && !args.dry_run {
+        let orders = if args.revive { Fenced::Retention } else { Fenced::Withdrawals };
+        publisher.registry().fence_off(orders, &args.name).await.map_err(registry::failed)?;
     }
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
     if args.each {
@@ -170,7 +171,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     };
     let sending = send_or_mend(args, config, checked, &publisher, &statement);
     let (published, summary) = beside(sending, warn_of_quotas(&publisher, outlook)).await?;
-    if published.new_names == 0 && !args.dry_run {
+    let was_bound = matches!(outlook.states.first(), Some(NameState::Bound(_)));
+    if (was_bound || published.new_names == 0) && !args.dry_run {
         check_still_served(&publisher, args).await.map_err(registry::failed)?;
     }
     match announcement {
@@ -185,7 +187,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
 /// A rerun logs nothing that would stop a cancelled retire which is still on its way.
 async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<(), RegistryError> {
     let name = &args.name;
-    let footing = publisher.registry().fence(name).await?;
+    let footing = publisher.registry().fence_off(Fenced::Withdrawals, name).await?;
     if args.revive {
         footing.check_firm()?;
     }

@@ -367,7 +367,7 @@ impl Job<'_> {
     }
 
     async fn states(&self, names: &[Name]) -> Result<Vec<NameState>> {
-        self.publisher.registry().look_up(names).await.map_err(registry::failed)
+        self.publisher.registry().look_up_to_bind(names).await.map_err(registry::failed)
     }
 
     async fn channels_release(&self) -> Result<Option<Name>> {

@@ -11,32 +11,43 @@ fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
     let overlay = Overlay::start_with(|plan| plan.registries = 1);
     for build in ["1", "2"] {
         std::fs::create_dir(overlay.path(build)).unwrap();
-        std::fs::write(overlay.path(build).join("game"), build).unwrap();
+        let game = [&crate::common::noise(1, 200_000), build.as_bytes()].concat();
+        std::fs::write(overlay.path(build).join("game"), game).unwrap();
     }
     let publish = "publish 1 /studio/1 --channel /studio/stable";
+    let each = "publish 1 /studio/loose --each --unchanged-for 0";
     overlay.publish("/studio/ended", b"ended");
-    for step in [publish, "publish 2 /studio/2", "retire /studio/ended"] {
+    for step in [publish, "publish 2 /studio/2", each, "retire /studio/ended"] {
         overlay.line(step).succeeds();
     }
     let name = |text: &str| text.parse::<Name>().unwrap();
     let retire = Change::Retire(vec![name("/studio/2")]);
     let moved = Change::MoveChannel { channel: name("/studio/stable"), release: name("/studio/2") };
+    let created = Change::MoveChannel { channel: name("/studio/new"), release: name("/studio/2") };
+    let delete = "channel delete /studio/new";
     let operator = Identity::operator(overlay.config().root_key().unwrap());
     let registry = overlay.config().registries[0];
     let runtime = tokio::runtime::Runtime::new().unwrap();
 
     for (cancelled, command) in [
         (retire.clone(), "publish 2 /studio/2"),
+        (retire.clone(), "publish 2 /studio/2 --delta-from /studio/1"),
         (retire.clone(), "publish 2 /studio/2 --revive"),
         (retire, "retire /studio/2 --undo"),
         (Change::Restore(vec![name("/studio/ended")]), "retire /studio/ended"),
         (Change::SetExpiry(name("/studio/replays"), Some(60)), "expire /studio/replays --after 1d"),
         (moved.clone(), "channel set /studio/stable /studio/1"),
         (moved, publish),
+        (Change::Retire(vec![name("/studio/loose/game")]), each),
+        (created, delete),
     ] {
         let client = RegistryClient::new(operator.clone(), vec![registry]);
         let late = runtime.block_on(client.request(ChangeId(random_bytes()), cancelled)).unwrap();
-        overlay.line(command).succeeds();
+        if command == delete {
+            overlay.line(command).fails_with(3);
+        } else {
+            overlay.line(command).succeeds();
+        }
         let reply = runtime.block_on(async {
             let mut link = dial(&operator, registry, Purpose::Registry).await.unwrap();
             link.send(&late).await.unwrap();
@@ -66,14 +77,14 @@ fn a_fence_fails_no_publish_of_0_4() {
     };
     let metrics = || overlay.metrics("registry-0").unwrap();
     let outlooks = || metrics().sum_where("registry_requests_total", "kind", "outlook");
-    overlay.publish("/studio/first", b"first");
+    overlay.publish("/studio/replays/first", b"first");
 
     ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
     let before = outlooks();
     let mut old = publish("/studio/replays/1");
     // One each to connect, to check the name and to plan the upload. It signs from the last.
     crate::common::eventually("it waits for the origins", || outlooks() >= before + 3.0);
-    overlay.line("expire /studio/replays --after 1d").succeeds();
+    overlay.line("retire /studio/replays --recursive").succeeds();
     ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
     assert!(old.wait().unwrap().success());
 }

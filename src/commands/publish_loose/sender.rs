@@ -142,7 +142,7 @@ impl<'a> Sender<'a> {
     }
 
     async fn are_used(&self, names: &[Name]) -> Result<Vec<bool>> {
-        let states = self.loose.publisher.renewed().await.registry().look_up(names).await;
+        let states = self.loose.publisher.renewed().await.registry().look_up_to_bind(names).await;
         let states = states.map_err(registry::failed)?;
         Ok(states.iter().map(|state| !matches!(state, NameState::Unknown)).collect())
     }

@@ -52,7 +52,7 @@ impl RegistryClient {
     async fn check_free(&self, names: &[Name], bindings: &[Binding]) -> Result<Usage, Error> {
         self.check_names(names).await?;
         let mut added = Usage::default();
-        for (ours, state) in bindings.iter().zip(self.look_up(names).await?) {
+        for (ours, state) in bindings.iter().zip(self.look_up_to_bind(names).await?) {
             match state {
                 NameState::Bound(theirs) | NameState::Retired(theirs)
                     if !theirs.same_content(ours) =>

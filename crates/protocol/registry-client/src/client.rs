@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
 use ridgeline_proof::catalogue::Act;
@@ -14,7 +15,7 @@ use ridgeline_proof::{
 };
 use tokio::time::Instant;
 
-use crate::limits::{NAMES_MAX, PATIENCE, QUESTION_BYTES, name_batches};
+use crate::limits::{NAMES_MAX, PATIENCE, QUESTION_BYTES, QUESTIONS_MAX, name_batches};
 use crate::reading::tables_in;
 use crate::transport::Transport;
 use crate::{
@@ -141,6 +142,20 @@ impl RegistryClient {
 
     /// The state of each of any number of names. A publisher may ask only about its own.
     pub async fn look_up(&self, names: &[Name]) -> Result<Vec<NameState>, Error> {
+        if !self.confirms_readings() {
+            return self.look_up_to_bind(names).await;
+        }
+        let longest = names.iter().map(|name| name.as_str().len()).max().unwrap_or(1);
+        let mut pieces = Vec::new();
+        for piece in names.chunks(QUESTION_BYTES / longest) {
+            pieces.push(self.look_up_to_bind(piece));
+        }
+        stream::iter(pieces).buffered(QUESTIONS_MAX).try_concat().await
+    }
+
+    /// Like [`RegistryClient::look_up`], but among many names it takes the leader's word that one is unknown.
+    /// That is enough for a caller who then commits it, since every replica judges the commit.
+    pub async fn look_up_to_bind(&self, names: &[Name]) -> Result<Vec<NameState>, Error> {
         let mut states = Vec::with_capacity(names.len());
         while let Some(batch) = names[states.len()..].chunks(NAMES_MAX).next() {
             states.extend(self.until_confirmed(|| self.look_up_page(batch)).await?);

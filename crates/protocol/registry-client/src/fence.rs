@@ -7,12 +7,23 @@
 use std::time::Duration;
 
 use ridgeline_proof::{Name, random_bytes};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{Change, ChangeId, Error, Query, Refusal, RegistryClient};
 
-/// A fence around a channel's name with this ending is about the channel, and not about published names.
-pub const CHANNEL_FENCE_ENDING: &str = "/.ridgeline/moves";
+/// Which orders a fence voids. It spares those that could not undo its command, since each must be sent again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fenced {
+    /// Publishes, retires, their undoing and changes of expiries.
+    Names,
+    /// The moves and deletions of a channel, and the steps of its rollout.
+    Channel,
+    /// Like [`Fenced::Names`], but of publishes only those that may revive a name.
+    Retention,
+    /// Only retires and purges. Even a key that can only add names may put this up.
+    Withdrawals,
+}
 
 /// How long an author waits before it asks a restored registry again.
 const REDO_PAUSE: Duration = Duration::from_millis(250);
@@ -46,24 +57,22 @@ impl RegistryClient {
 
     /// Like [`RegistryClient::fence`], for the moves and deletions of a channel and the steps of its rollout.
     pub async fn fence_channel(&self, channel: &Name) -> Result<Footing, Error> {
-        match format!("{channel}{CHANNEL_FENCE_ENDING}").parse() {
-            Ok(name) => self.fence(&name).await,
-            // Its name is too long for that. Orders about it also fail once its log has grown.
-            Err(_) => match self.keep_channel(channel.clone()).await {
-                Ok(()) | Err(Error::Refused(Refusal::HistoryFull { .. })) => self.footing().await,
-                Err(error) => Err(error),
-            },
-        }
+        self.fence_off(Fenced::Channel, channel).await
     }
 
     /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
     /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
     pub async fn fence(&self, name: &Name) -> Result<Footing, Error> {
-        Ok(tokio::try_join!(biased; self.put_up_fence(name), self.footing())?.1)
+        self.fence_off(Fenced::Names, name).await
     }
 
-    async fn put_up_fence(&self, name: &Name) -> Result<(), Error> {
-        let outcome = self.change(Change::Fence(name.clone())).await;
+    /// Like [`RegistryClient::fence`], for these orders.
+    pub async fn fence_off(&self, orders: Fenced, name: &Name) -> Result<Footing, Error> {
+        Ok(tokio::try_join!(biased; self.put_up_fence(orders, name), self.footing())?.1)
+    }
+
+    async fn put_up_fence(&self, orders: Fenced, name: &Name) -> Result<(), Error> {
+        let outcome = self.change(Change::Fence(name.clone(), orders)).await;
         *self.last_moment.lock() = None;
         match outcome {
             Err(Error::Refused(Refusal::NotUpgraded)) if !self.confirms_readings() => Ok(()),

@@ -34,7 +34,7 @@ pub use channels::{CHOICE_LOG_ENDING, Sighting};
 pub use client::RegistryClient;
 pub use confirmation::{Confirmation, Finding, Question};
 pub use facts::{Committed, Event, Fact, Topic};
-pub use fence::{CHANNEL_FENCE_ENDING, Footing};
+pub use fence::{Fenced, Footing};
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,

@@ -79,6 +79,14 @@ impl Change {
         )
     }
 
+    /// The names that it retires or purges.
+    pub fn withdrawn(&self) -> &[Name] {
+        match self {
+            Self::Retire(names) | Self::Purge(names) | Self::Free(names) => names,
+            _ => &[],
+        }
+    }
+
     /// A variant's position tells.
     pub(crate) fn level(&self) -> u8 {
         match self {
@@ -192,7 +200,7 @@ pub enum Change {
     /// Sets a channel's target, its rollout and the share at once.
     SetChannelState(StateChange),
     /// Voids the orders about this name, and those under it, that were signed before now.
-    Fence(Name),
+    Fence(Name, crate::Fenced),
     /// Has publishes treat these names as purged, though a restore has lost them. Operator only.
     Bar(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Says that the author is about to sign the names of these earlier keys again. They lose no right,

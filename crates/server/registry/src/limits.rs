@@ -293,6 +293,10 @@ pub const CHANNELS_OF_SMALL_PUBLISHER: usize = 64;
 /// The fences that are kept apart for each key. Past it, its two oldest become one around both.
 pub const FENCES_PER_KEY_MAX: usize = 4;
 
+/// How long the fences of publishes wait for a retire that is signed again. That takes about seven round
+/// trips.
+pub const RIGHT_OF_WAY_TIME: Duration = Duration::from_secs(3);
+
 /// A publisher of version 0.4 signs from the same moment for this long, and has only a few tries. So it
 /// hears of a fence only once its next try will be from a later one.
 pub const OLD_MOMENT_WAIT: Duration = Duration::from_secs(3);

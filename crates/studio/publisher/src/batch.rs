@@ -166,7 +166,7 @@ impl Publisher {
     /// those of all.
     async fn refuse_hopeless(&self, calls: Vec<Call>, sources: &Sources) -> Vec<Call> {
         let names = Vec::from_iter(sources.iter().map(|source| source.item.name.clone()));
-        let Ok(states) = self.registry().look_up(&names).await else { return calls };
+        let Ok(states) = self.registry().look_up_to_bind(&names).await else { return calls };
         let terms = self.terms.clone();
         blocking(move || {
             let mut states = states.into_iter();

@@ -78,7 +78,7 @@ impl Publisher {
     pub(crate) async fn drop_retired(&self, items: &mut Vec<Item>) -> Result<Each, Error> {
         let mut each = Each::default();
         let names = Vec::from_iter(items.iter().map(|item| item.name.clone()));
-        let states = self.registry().look_up(&names).await?;
+        let states = self.registry().look_up_to_bind(&names).await?;
         let irreplaceable = self.irreplaceable_keys(&states).await?;
         for (mut item, state) in std::mem::take(items).into_iter().zip(states) {
             if matches!(&state, NameState::Bound(old) if irreplaceable.contains(&old.key)) {

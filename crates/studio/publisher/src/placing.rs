@@ -48,7 +48,7 @@ impl Publisher {
         if self.account(&tables)?.groups().len() == 1 {
             return Ok(HashSet::new());
         }
-        let states = self.registry().look_up(&names).await?;
+        let states = self.registry().look_up_to_bind(&names).await?;
         let live = names.into_iter().zip(states).filter(|it| matches!(it.1, NameState::Bound(_)));
         Ok(live.map(|(name, _)| name).collect())
     }

@@ -266,7 +266,7 @@ impl Publisher {
             return Ok(None);
         }
         let names = Vec::from_iter(published.bindings.iter().map(|it| it.name.clone()));
-        let states = self.registry.look_up(&names).await?;
+        let states = self.registry.look_up_to_bind(&names).await?;
         let (mut is_release_live, mut lost) = (false, None);
         for (name, state) in names.into_iter().zip(states) {
             match state {

@@ -8,7 +8,7 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_publisher::{Left, Origins, Purged};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Footing, Known, Life, Log, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{Fenced, Footing, Known, Life, Log, Refusal, RegistryClient, Span};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::Error;
@@ -60,7 +60,10 @@ impl Retire {
     /// Does it. Up to a few thousand names go in one change, and more in several, a release before
     /// its files. A purge needs a `client` with the root key.
     pub async fn run(&self, client: &RegistryClient) -> Result<Retired, Error> {
-        let footing = if self.dry_run { Footing::Firm } else { client.fence(&self.name).await? };
+        // An upload that lands late is young.
+        let orders = if self.older_than.is_some() { Fenced::Retention } else { Fenced::Names };
+        let footing =
+            if self.dry_run { Footing::Firm } else { client.fence_off(orders, &self.name).await? };
         let tables = client.tables().await?;
         let mut reader = Reader::new(client);
         reader.around(&self.name).await?;

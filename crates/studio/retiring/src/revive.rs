@@ -8,7 +8,7 @@ use ridgeline_proof::{Binding, Name, Tables};
 use ridgeline_publisher::{Error as PublishError, Origins, Publisher};
 use ridgeline_registry_client::limits::{PATIENCE, name_batches};
 use ridgeline_registry_client::{
-    Error as RegistryError, Footing, Log, NameState, Refusal, RegistryClient, Span,
+    Error as RegistryError, Fenced, Footing, Log, NameState, Refusal, RegistryClient, Span,
 };
 
 use crate::Error;
@@ -50,7 +50,11 @@ impl Revive {
     /// Does it. A name under a revoked key is also signed again with a key of `config`, but only if
     /// that machine's record has it.
     pub async fn run(&self, config: &Config, client: &RegistryClient) -> Result<Revived, Error> {
-        let footing = if self.dry_run { Footing::Firm } else { client.fence(&self.name).await? };
+        let footing = if self.dry_run {
+            Footing::Firm
+        } else {
+            client.fence_off(Fenced::Retention, &self.name).await?
+        };
         let tables = client.tables().await?;
         let is_revoked = |item: &Recorded| tables.is_revoked(item.binding.key);
         let mut reader = Reader::new(client);

@@ -10,7 +10,7 @@ use tokio::runtime::Runtime;
 
 use super::before_the_redo::restored;
 use super::differences::restored_past_a_spread;
-use super::{ORIGINS, await_index, await_trees, restore, restore_with_origins, start};
+use super::{ORIGINS, await_index, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
 use crate::undo::remains::origin_files_with;
 

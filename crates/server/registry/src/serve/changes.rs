@@ -258,7 +258,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
             // Every folder of a name is looked up.
             names.len().max(names.iter().map(folders).sum::<usize>() / FOLDERS_PER_NAME)
         }
-        Change::Begin(..) | Change::Fence(_) | Change::Ordered(_) => 1,
+        Change::Begin(..) | Change::Fence(..) | Change::Ordered(_) => 1,
         Change::DeleteChannelsIf(deletion) => deletion.channels.len(),
         Change::ListFiles { names, .. } | Change::Bar(names) => names.len(),
         Change::EndHolds(positions) => positions.len(),

@@ -270,10 +270,10 @@ impl Checker<'_> {
             Change::Bar(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
             Change::Bar(_) if *self.peer != Peer::Operator => Err(Refusal::OperatorOnly),
             Change::Bar(names) => self.may_change_all(&names).map(|()| Step::Bar(names)),
-            Change::Fence(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
-            Change::Fence(name) => {
+            Change::Fence(..) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
+            Change::Fence(name, orders) => {
                 let inside = name.join("x").unwrap_or_else(|_| name.clone());
-                self.may_change(&inside).map(|()| Step::Fence(name))
+                self.may_change(&inside).map(|()| Step::Fence(name, orders))
             }
             Change::Replace(_) if self.ledger.level() < 3 => Err(Refusal::NotUpgraded),
             Change::Replace(keys) => {

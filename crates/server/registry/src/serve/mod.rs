@@ -15,6 +15,7 @@ mod paid_bases;
 mod parts;
 mod readings;
 mod requests;
+mod right_of_way;
 mod room;
 mod rounds;
 mod secrecy;

@@ -11,7 +11,8 @@ use ridgeline_proof::{
     ChannelRow, Invalid, PublicKey, Tables, TablesChanges, TablesHead, Time, codec,
 };
 use ridgeline_registry_client::{
-    Answer, Change, ChangeId, Log, Query, Refusal, Reply, Request, SignedOrder, Span, dates_log,
+    Answer, Change, ChangeId, Fenced, Log, Query, Refusal, Reply, Request, SignedOrder, Span,
+    dates_log,
 };
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -21,6 +22,7 @@ use super::changes::names_in;
 use super::checks::{Checker, Stopwatch};
 use super::intake::{self, Received};
 use super::paid_bases::AccountsSeen;
+use super::right_of_way::RightOfWay;
 use super::secrecy::UnmarkedSecrets;
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
@@ -90,6 +92,7 @@ pub(super) struct Desk {
     pub(super) copies: Lines<[u8; 16]>,
     pub(super) unmarked: UnmarkedSecrets,
     pub(super) accounts_seen: AccountsSeen,
+    right_of_way: RightOfWay,
     /// The last answer about the tables, which all who ask share. It may be many megabytes.
     tables: Mutex<Option<(TablesHead, Bytes)>>,
 }
@@ -103,6 +106,7 @@ impl Desk {
             copies: Lines::default(),
             unmarked: Mutex::default(),
             accounts_seen: Mutex::default(),
+            right_of_way: RightOfWay::default(),
             tables: Mutex::default(),
         }
     }
@@ -251,9 +255,16 @@ impl Desk {
             }
             Request::Change(id, change) | Request::Confirmed(id, change) => {
                 let duty = Duty::of(&change);
+                if let Change::Fence(name, Fenced::Withdrawals) = &change {
+                    asker.wait(self.right_of_way.respect(&name.publisher())).await?;
+                }
+                let withdraws_from = change.withdrawn().first().map(|name| name.publisher());
                 match self.change(asker, id, change).await {
                     Ok(()) => self.acknowledge(asker, duty).await.map(encode),
                     Err(Unanswered::Refused(refusal)) => {
+                        if let (Refusal::Overtaken, Some(publisher)) = (&refusal, withdraws_from) {
+                            self.right_of_way.give(publisher);
+                        }
                         asker.wait(duty.fulfil(&self.node)).await??;
                         if refusal == Refusal::Overtaken && asker.level < refusal.level() {
                             asker.wait(sleep(OLD_MOMENT_WAIT)).await?;

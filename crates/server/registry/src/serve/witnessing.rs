@@ -40,7 +40,7 @@ impl Duty {
                 Ok(revocation) => Self::Revocation(revocation.key),
                 Err(_) => Self::StateIfPossible,
             },
-            Change::Fence(_) | Change::Replace(_) => Self::Nothing,
+            Change::Fence(..) | Change::Replace(_) => Self::Nothing,
             _ => Self::State,
         }
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use ridgeline_proof::{KeyId, Name};
-use ridgeline_registry_client::{CHANNEL_FENCE_ENDING, Change, Moment, Order, Refusal};
+use ridgeline_registry_client::{Change, Fenced, Moment, Order, Refusal};
 use serde::{Deserialize, Serialize};
 
 use super::rules::Failure;
@@ -23,13 +23,12 @@ pub(super) struct Fence {
     /// Who put it up. `None` for the root key.
     key: Option<KeyId>,
     path: String,
-    /// Whether it is about channels, and not published names.
-    is_for_channels: bool,
+    orders: Fenced,
     moment: Moment,
 }
 
 impl Ledger {
-    pub(super) fn put_up_fence(&mut self, key: Option<KeyId>, name: &Name) {
+    pub(super) fn put_up_fence(&mut self, key: Option<KeyId>, name: &Name, orders: Fenced) {
         let moment = self.moment();
         let fences = Arc::make_mut(&mut self.sections.fences);
         // The orders that older ones void are stale anyway.
@@ -37,12 +36,10 @@ impl Ledger {
             fence.moment.era == moment.era
                 && moment.sequence < fence.moment.sequence + RECENT_CHANGES_MAX as u64
         });
-        let channel = name.as_str().strip_suffix(CHANNEL_FENCE_ENDING);
-        let is_for_channels = channel.is_some();
-        let path = channel.unwrap_or(name.as_str()).to_owned();
-        let is_own = |fence: &Fence| fence.key == key && fence.is_for_channels == is_for_channels;
+        let path = name.to_string();
+        let is_own = |fence: &Fence| fence.key == key && fence.orders == orders;
         fences.retain(|fence| !is_own(fence) || fence.path != path);
-        fences.push(Fence { key, path, is_for_channels, moment });
+        fences.push(Fence { key, path, orders, moment });
         loop {
             let own = Vec::from_iter((0..fences.len()).filter(|at| is_own(&fences[*at])));
             let [oldest, next, ..] = own[..] else { return };
@@ -60,11 +57,8 @@ impl Ledger {
         let is_later =
             |fence: &&Fence| fence.moment.era == from.era && fence.moment.sequence >= from.sequence;
         let later = self.sections.fences.iter().filter(is_later);
-        let (of_channels, of_names): (Vec<_>, Vec<_>) =
-            later.partition(|fence| fence.is_for_channels);
-        let is_fenced = |name: &Name| of_names.iter().any(|fence| name.is_within(&fence.path));
-        let is_fenced_channel =
-            |name: &Name| of_channels.iter().any(|fence| name.is_within(&fence.path));
+        let later = Vec::from_iter(later.filter(|fence| concerns(fence.orders, change)));
+        let is_fenced = |name: &Name| later.iter().any(|fence| name.is_within(&fence.path));
         let is_overtaken = match change {
             Change::Retire(wanted)
             | Change::Restore(wanted)
@@ -75,14 +69,14 @@ impl Ledger {
             }
             Change::SetExpiry(folder, _) => is_fenced(folder),
             Change::MoveChannel { channel, .. } | Change::RepurposeChannel { channel, .. } => {
-                is_fenced_channel(channel)
+                is_fenced(channel)
             }
-            Change::MoveChannelFrom(wanted) => is_fenced_channel(&wanted.channel),
-            Change::SetChannelState(wanted) => is_fenced_channel(&wanted.channel),
-            Change::DeleteChannelsIf(deletion) => deletion.channels.iter().any(is_fenced_channel),
+            Change::MoveChannelFrom(wanted) => is_fenced(&wanted.channel),
+            Change::SetChannelState(wanted) => is_fenced(&wanted.channel),
+            Change::DeleteChannelsIf(deletion) => deletion.channels.iter().any(is_fenced),
             // Unlike a move, it does not say what it saw. So any later entry in the log overtakes it.
             Change::DeleteChannels(channels) if self.level() >= 3 => {
-                let mut is_touched = channels.iter().any(is_fenced_channel);
+                let mut is_touched = channels.iter().any(is_fenced);
                 for channel in channels {
                     let last = names.last_moves(channel, 1)?.pop();
                     is_touched |= last.is_some_and(|(position, _)| position >= from.catalogue_size);
@@ -92,6 +86,16 @@ impl Ledger {
             _ => false,
         };
         if is_overtaken { Err(Refusal::Overtaken.into()) } else { Ok(()) }
+    }
+}
+
+fn concerns(orders: Fenced, change: &Change) -> bool {
+    match (orders, change) {
+        (Fenced::Channel, _) => change.moves_channels(),
+        (Fenced::Withdrawals, _) => !change.withdrawn().is_empty(),
+        (Fenced::Retention, Change::Commit(_)) => false,
+        (Fenced::Retention, Change::Publish(_, terms)) => terms.may_revive_purged,
+        (Fenced::Names | Fenced::Retention, _) => !change.moves_channels(),
     }
 }
 

@@ -87,7 +87,7 @@ pub(crate) enum Step {
     SettleEra { era: u64, origin: Option<Label> },
     DeleteChannelsIf(Deletion),
     SetChannelState(StateChange),
-    Fence(Name),
+    Fence(Name, ridgeline_registry_client::Fenced),
     Bar(Vec<Name>),
     Replace(Label, Vec<KeyId>),
 }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use ridgeline_proof::{Binding, KeyId, Kind, Name};
-use ridgeline_registry_client::{Life, Refusal};
+use ridgeline_registry_client::{Fenced, Life, Refusal};
 
 use super::{Draft, Failure, is_folder_key};
 use crate::state::proposal::Step;
@@ -20,6 +20,7 @@ impl Draft<'_> {
             Step::Claim(..) | Step::ClaimWithin(..) | Step::ListFiles { .. } | Step::Abort(..) => {
                 return Ok(());
             }
+            Step::Fence(_, Fenced::Withdrawals) => return Ok(()),
             _ => return Err(Refusal::AddOnly(key).into()),
         };
         // A key that has signed another's name again takes it offline by revoking itself.

@@ -191,8 +191,8 @@ impl<'a> Draft<'a> {
             Step::Purge(names) => self.withdraw(names, Withdrawal::Purge),
             Step::Free(names) => self.withdraw(names, Withdrawal::Free),
             Step::Bar(names) => Ok(self.ledger.bar(&names)?),
-            Step::Fence(name) => {
-                self.ledger.put_up_fence(self.by.key, &name);
+            Step::Fence(name, orders) => {
+                self.ledger.put_up_fence(self.by.key, &name, orders);
                 Ok(())
             }
             Step::Restore(names) => self.restore(names),

@@ -151,14 +151,12 @@ async fn the_seats_agree_on_every_page_of_a_folder_that_keeps_changing() {
     assert_eq!(old, 5000);
 }
 
-/// A new publish has only such names, and the leader would have to pass them all on.
 #[tokio::test]
-#[should_panic(expected = "known issue: one replica can deny a name")]
 async fn nor_is_the_denial_of_a_name_in_a_long_look_up() {
     let group = Group::start(3).await;
     let names = vec![group.publish("/studio/a").await.name; 4000];
     let states = client_of_a_thief(&group, falsify).await.look_up(&names).await;
-    assert!(is_unconfirmed(states), "known issue: one replica can deny a name");
+    assert!(is_unconfirmed(states), "one replica can deny a name");
 }
 
 #[cfg(feature = "testing")]

@@ -1,9 +1,11 @@
 //! An order whose author has given up, and that arrives after a later command.
 
 use ridgeline_control::{Purpose, dial};
-use ridgeline_proof::testing::name;
+use ridgeline_proof::testing::{TestKey, name, operator};
 use ridgeline_proof::{UploadId, random_bytes};
-use ridgeline_registry_client::{Change, ChangeId, Commit, NameState, Refusal, Reply, Request};
+use ridgeline_registry_client::{
+    AddOnlyGrant, Change, ChangeId, Commit, Fenced, NameState, Refusal, Reply, Request,
+};
 
 use crate::group::{Group, file, key_identity, receipt, refusal};
 
@@ -92,4 +94,35 @@ async fn a_channels_fence_voids_its_moves_and_a_folders_does_not() {
     group.operator().fence_channel(&name("/studio/live/one")).await.unwrap();
     assert!(is_void(group, &cancelled).await);
     assert!(!is_void(group, &unrelated).await);
+}
+
+#[tokio::test]
+async fn the_fence_of_an_expiry_or_a_rerun_voids_no_upload() {
+    let group = &Group::start(1).await;
+    let bindings = vec![file(&group.key, "/studio/replays/new", b"new")];
+    let challenge = group.publisher(&group.key).challenge().await.unwrap();
+    let receipts = ["origin-0", "origin-1"].map(|id| receipt(id, challenge, &bindings)).into();
+    let commit = Commit { upload: UploadId([1; 16]), bindings, receipts };
+    let upload = sign(group, Change::Commit(commit)).await;
+    for orders in [Fenced::Retention, Fenced::Withdrawals] {
+        group.operator().fence_off(orders, &name("/studio/replays")).await.unwrap();
+    }
+    assert!(!is_void(group, &upload).await);
+}
+
+#[tokio::test]
+async fn an_add_only_key_voids_a_cancelled_retire_but_leaves_time_to_sign_it_again() {
+    let group = &Group::start(1).await;
+    let key = TestKey::new("studio", 1);
+    let grant = operator().sign(&AddOnlyGrant(key.row.grant.clone()));
+    group.operator().grant_add_only(grant).await.unwrap();
+    let server = group.publisher(&key);
+    let kept = group.publish("/studio/kept").await.name;
+    let cancelled = sign(group, Change::Retire(vec![kept.clone()])).await;
+    server.fence_off(Fenced::Withdrawals, &kept).await.unwrap();
+
+    let before_refusal = std::time::Instant::now();
+    assert!(is_void(group, &cancelled).await);
+    server.fence_off(Fenced::Withdrawals, &kept).await.unwrap();
+    assert!(before_refusal.elapsed() >= ridgeline_registry::limits::RIGHT_OF_WAY_TIME);
 }
