@@ -1,6 +1,9 @@
 //! `ridgeline channel`.
 
+use std::future::ready;
+
 use anyhow::{Result, anyhow};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_client::Client;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Label, Name, Tables};
@@ -16,6 +19,9 @@ use crate::listing;
 use crate::output::{Report, table};
 use crate::registry::{self, failed, move_failed};
 use crate::scratch::tidily;
+
+/// Half of what the registry reads at once from one key.
+const FENCES_AT_ONCE: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -138,9 +144,9 @@ async fn set(
 
 async fn delete(context: &Context, channels: Vec<Name>) -> Result<Report> {
     let (client, _) = registry::connect_for(context.config()?, &channels[0]).await?;
-    for channel in &channels {
-        client.fence_channel(channel).await.map_err(failed)?;
-    }
+    let fences = Vec::from_iter(channels.iter().map(|channel| client.fence_channel(channel)));
+    let fences = stream::iter(fences).buffered(FENCES_AT_ONCE);
+    fences.try_for_each(|_| ready(Ok(()))).await.map_err(failed)?;
     let tables = client.tables().await.map_err(failed)?;
     let (mut text, mut deleted) = (String::new(), Vec::new());
     for channel in &channels {

@@ -60,7 +60,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let safe = reboots::safe(&nodes, &fleet.members(), seating.as_deref());
     let has_lost_held = nodes.iter().any(Reading::has_lost_held_content);
     // A restore brings back holds that had ended, and whose content was rightly deleted.
-    let is_restored = seating.as_ref().is_some_and(|seating| seating.era.is_some());
+    let is_restored = nodes.iter().any(Reading::is_restored);
     if has_lost_held {
         troubles += "No origin has the content of some retired names, so `retire --undo` cannot bring them back.";
         troubles +=
@@ -98,8 +98,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     } else if args.check && nodes.iter().any(Reading::sees_stranded_names) {
         Err(Exit::Unavailable.because(anyhow!("a group with live names has no origin")))
     } else if args.check && has_lost_held && !is_restored {
-        Err(Exit::Unavailable
-            .because(anyhow!("held content is lost: publish it again, or `retire --now` it")))
+        let advice = "`publish --revive` it, `retire --now` it, or wait for its hold to end";
+        Err(Exit::Unavailable.because(anyhow!("held content is lost: {advice}")))
     } else if let Some(id) = unexpelled.first().filter(|_| args.check) {
         Err(Exit::Unavailable.because(anyhow!("{id} is still admitted: expel it again")))
     } else if let Some(id) = unrotated.first().filter(|_| args.check) {

@@ -87,4 +87,5 @@ fn a_fence_fails_no_publish_of_0_4() {
     overlay.line("retire /studio/replays --recursive").succeeds();
     ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
     assert!(old.wait().unwrap().success());
+    assert!(metrics().sum_where("registry_refusals_total", "reason", "overtaken") > 0.0);
 }

@@ -87,6 +87,27 @@ fn a_hold_that_had_ended_leaves_the_origins_whole_and_free_to_change() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the loss passes for a hold that had ended")]
+fn the_check_fails_for_content_that_was_held_and_lost_after_a_restore() {
+    let mut overlay = start();
+    overlay.line("registry backup backup").succeeds();
+    restore(&mut overlay, "backup");
+    await_answers(&overlay);
+    overlay.line("registry redo").succeeds();
+    overlay.publish("/studio/a", b"a");
+    overlay.line("retire /studio/a").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.wipe(id));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    let has_lost = |id| overlay.metrics(id).is_ok_and(|it| it.sum("origin_held_trees_lost") > 0.0);
+    eventually("the origins know of the loss", || ORIGINS.into_iter().all(has_lost));
+    eventually("the check has no other complaint", || {
+        let outcome = overlay.line("status --check");
+        assert!(outcome.code != 0, "known issue: the loss passes for a hold that had ended");
+        outcome.fails_with(5).contains("held content is lost")
+    });
+}
+
+#[test]
 fn deleted_content_is_not_brought_back_by_the_root_key_alone() {
     let overlay = restored(&["retire /studio/kept", "retire /studio/lost"], &[]);
     std::fs::remove_dir_all(overlay.config().keys.as_ref().unwrap()).unwrap();

@@ -182,6 +182,12 @@ impl Reading {
         self.metrics.as_ref().is_some_and(|metrics| metrics.sum("origin_held_trees_lost") > 0.0)
     }
 
+    /// Whether it is a replica of a registry that has ever been restored or recovered.
+    pub fn is_restored(&self) -> bool {
+        let era = self.metrics.as_ref().map_or(0.0, |metrics| metrics.sum("registry_era"));
+        era as u64 >= ridgeline_proof::era::FOUNDINGS.end
+    }
+
     /// Whether it is a replica that holds delivery back after a restore.
     pub fn awaits_redo(&self) -> bool {
         self.metrics.as_ref().is_some_and(|metrics| metrics.sum("registry_awaits_redo") > 0.0)

@@ -159,6 +159,16 @@ async fn nor_is_the_denial_of_a_name_in_a_long_look_up() {
     assert!(is_unconfirmed(states), "one replica can deny a name");
 }
 
+/// A new publish has only such names, and the leader would have to pass them all on.
+#[tokio::test]
+#[should_panic(expected = "known issue: one replica can deny a name")]
+async fn nor_is_the_denial_of_a_name_to_a_large_publish() {
+    let group = Group::start(3).await;
+    let names = vec![group.publish("/studio/a").await.name; 4000];
+    let states = client_of_a_thief(&group, falsify).await.look_up_to_bind(&names).await;
+    assert!(states.is_err(), "known issue: one replica can deny a name");
+}
+
 #[cfg(feature = "testing")]
 #[tokio::test]
 async fn one_replica_cannot_put_a_false_entry_in_anothers_archive() {
