@@ -47,6 +47,8 @@ async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
     let unrelated = sign(group, Change::Retire(vec![beside])).await;
 
     group.operator().fence(&name("/studio/replays")).await.unwrap();
+    // Its receipts grow stale, so it cannot wait for the rest.
+    assert!(is_void(group, &cancelled.pop().unwrap()).await, "the commit has landed");
     // Many later fences widen it, but never push it out.
     let operator = group.operator();
     for number in 0..300 {
