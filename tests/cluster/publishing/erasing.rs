@@ -68,6 +68,10 @@ impl Overlay {
 
     fn await_indexes(&self) {
         for id in ORIGINS {
+            // The registry's gauge lags too, so the two may agree before the origin has heard.
+            let rounds = || self.metrics(id).unwrap().sum("follower_rounds_total");
+            let before = rounds();
+            eventually("the origin has asked again", || rounds() >= before + 2.0);
             let entries = || self.metrics("registry-0").unwrap().sum("registry_catalogue_entries");
             eventually("the origin has indexed every entry", || {
                 let metrics = self.metrics(id).unwrap();
@@ -464,7 +468,6 @@ fn a_purge_reaches_a_disk_that_is_rolled_back_afterwards() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an order from two eras ago is not obeyed")]
 fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
     let mut overlay = with_a_slow_origin_down();
     overlay.line("retire /studio/leak --now").succeeds();
@@ -474,13 +477,10 @@ fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
         fs::remove_file(overlay.path("backup")).unwrap();
     }
     overlay.revive("origin-0");
-    std::thread::sleep(3 * super::evidence::TIME_TO_COLLECT);
-    let is_kept = overlay.stores("origin-0", "/studio/leak");
-    assert!(!is_kept, "known issue: an order from two eras ago is not obeyed");
+    eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
 }
 
 #[test]
-#[should_panic(expected = "known issue: a later upload keeps deleted bytes")]
 fn an_unfinished_upload_that_came_after_the_hold_keeps_no_purged_byte() {
     let mut overlay = start(&[]);
     overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
@@ -492,5 +492,20 @@ fn an_unfinished_upload_that_came_after_the_hold_keeps_no_purged_byte() {
     ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
     overlay.line("retire /studio/leak --now").succeeds();
     let is_kept = overlay.stores("origin-0", "/studio/leak");
-    assert!(!is_kept, "known issue: a later upload keeps deleted bytes");
+    assert!(!is_kept, "a later upload keeps deleted bytes");
+}
+
+#[test]
+fn an_unfinished_upload_that_stored_a_short_stretch_itself_keeps_no_purged_byte() {
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.settle(&ORIGINS, 1);
+    overlay.revoke_key();
+    overlay.line("key add studio --folder /studio/clips").succeeds();
+    let around = [noise(8, 300_000), bytes_of("/studio/leak"), noise(9, 300_000)].concat();
+    overlay.upload_to_a_minority("/studio/clips/1", &around, 2);
+    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    let purged = overlay.line("retire /studio/leak --now").succeeds();
+    assert_eq!(purged["bytes_may_be_on"], json!([]));
+    assert!(!overlay.stores("origin-0", "/studio/leak"));
 }

@@ -5,6 +5,7 @@
 //! order that the registry hands on, or by calling the origin. An end from before the overlay had seats
 //! needs no order: see [`crate::before_seats`].
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::time::Duration;
@@ -79,6 +80,32 @@ pub fn as_held(row: &TreeRow, disputes: &[Dispute]) -> TreeRow {
     held
 }
 
+/// What an origin knows of when the catalogue's entries were made, without the registry's word.
+struct Past {
+    era: u64,
+    /// Earlier eras, each with a number of entries that were there by its end.
+    earlier: Vec<(u64, u64)>,
+}
+
+impl Past {
+    async fn of(replica: &Replica, view: &View) -> io::Result<Self> {
+        let read = |replica: &Replica| replica.store.read(|index| index.read_in_earlier_eras());
+        let mut earlier = replica.blocking(read).await?;
+        earlier.extend(view.branch().map(|branch| (branch.era, branch.catalogue.size)));
+        Ok(Self { era: view.bulletin.era, earlier })
+    }
+
+    /// How many entries are known to be of this era or an earlier one. An order of that era covers no others.
+    fn entries_made_by(&self, era: u64) -> u64 {
+        let known = self.earlier.iter().filter(|(other, _)| *other <= era);
+        match era.cmp(&self.era) {
+            Ordering::Less => known.map(|(_, entries)| *entries).max().unwrap_or(0),
+            Ordering::Equal => u64::MAX,
+            Ordering::Greater => 0,
+        }
+    }
+}
+
 /// What the operator has ordered to be deleted.
 #[derive(Default)]
 struct Ordered {
@@ -88,23 +115,14 @@ struct Ordered {
 }
 
 impl Ordered {
-    /// An order of this era, or of the one that it was restored from, for the bindings in the backup.
-    fn open_in(order: &SignedOrder, anchor: &PublicKey, view: &View) -> Option<Self> {
-        Self::open(order, anchor, view.bulletin.era).or_else(|| {
-            let branch = view.branch()?;
-            let mut ordered = Self::open(order, anchor, branch.era)?;
-            ordered.catalogue_size = ordered.catalogue_size.min(branch.catalogue.size);
-            Some(ordered)
-        })
-    }
-
-    fn open(order: &SignedOrder, anchor: &PublicKey, era: u64) -> Option<Self> {
+    fn open(order: &SignedOrder, anchor: &PublicKey, past: &Past) -> Option<Self> {
         let (author, order) = order.open(anchor).ok()?;
         let (Change::Purge(names) | Change::Free(names)) = order.change else { return None };
-        if author != Peer::Operator || order.from.era != era {
+        if author != Peer::Operator {
             return None;
         }
-        Some(Self { names: names.into_iter().collect(), catalogue_size: order.from.catalogue_size })
+        let catalogue_size = order.from.catalogue_size.min(past.entries_made_by(order.from.era));
+        Some(Self { names: names.into_iter().collect(), catalogue_size })
     }
 
     fn covers(&self, name: &Name, bound_at: u64) -> bool {
@@ -143,6 +161,7 @@ impl Settler {
             known.is_none_or(|(_, (end, _))| end <= at)
         });
         to_ask.sort_by_key(|(at, _)| *at);
+        let past = Past::of(replica, view).await?;
         let mut rest = &to_ask[..];
         let mut purged_at = HashMap::new();
         let mut lacks_an_order = false;
@@ -152,7 +171,7 @@ impl Settler {
             let end = end.max(first + 1);
             let anchor = replica.follower.identity().anchor();
             let order =
-                order.and_then(|order| Ordered::open_in(&order, anchor, view)).unwrap_or_default();
+                order.and_then(|order| Ordered::open(&order, anchor, &past)).unwrap_or_default();
             let of_one_change;
             (of_one_change, rest) = rest.split_at(rest.partition_point(|(at, _)| *at < end));
             let mut covered = 0;
@@ -236,8 +255,16 @@ mod tests {
         ] {
             let from = Moment { era, sequence: 9, catalogue_size };
             let order = SignedOrder::sign(author, ChangeId([1; 16]), from, change.clone());
-            let ordered = Ordered::open(&order, &anchor, 1).unwrap_or_default();
+            let past = Past { era: 1, earlier: Vec::new() };
+            let ordered = Ordered::open(&order, &anchor, &past).unwrap_or_default();
             assert_eq!(ordered.covers(&name("/a/leak"), 5), expected, "{change:?} {from:?}");
         }
+    }
+
+    #[test]
+    fn an_order_of_an_earlier_era_covers_no_entry_that_may_be_of_a_later_one() {
+        let past = Past { era: 5, earlier: vec![(2, 10), (4, 30)] };
+        let covered = [1, 2, 3, 4, 5, 6].map(|era| past.entries_made_by(era));
+        assert_eq!(covered, [0, 10, 10, 30, u64::MAX, 0]);
     }
 }

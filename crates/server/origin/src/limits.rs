@@ -31,6 +31,10 @@ pub const RUN_HOOK_BYTES_MIN: usize = 64 << 10;
 /// The hooks of one tree: more than honest content has. Further ones are left out.
 pub const HOOKS_MAX: usize = 384;
 
+/// The fingerprints that are kept of erased files: those of the last 100 GB or so of large ones, or of
+/// half a million small ones. The oldest are forgotten.
+pub const TRACES_BYTES_MAX: u64 = 64 << 20;
+
 /// The longest reused buffer: a tree's payloads, read in whole blocks.
 pub const BUFFER_BYTES_MAX: usize = TREE_BYTES_MAX + (8 << 10);
 

@@ -14,6 +14,7 @@ use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
 
 use crate::Replica;
 use crate::limits::LISTED_TREES_MAX;
+use crate::remnants::nameless_leaves;
 use crate::session::{disk, invalid};
 use crate::store::{Edit, TreeRow};
 
@@ -57,10 +58,16 @@ fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Opti
     let mut why = None;
     let mut changes = Vec::new();
     let mut settled = Vec::new();
-    for (&root, row) in roots.iter().zip(replica.store.rows(roots)?) {
+    let rows = replica.store.rows(roots)?;
+    let mut traces = HashSet::new();
+    if rows.iter().flatten().any(|row| row.leaves.count == 0) {
+        traces = replica.store.read(|index| index.traces_of(&content.digests))?;
+    }
+    for (&root, row) in roots.iter().zip(rows) {
         let Some(row) = row else { continue };
         let Some(copy) = &row.stored else { continue };
-        let layout = replica.store.header_of(&root, copy)?.map(|located| located.header.layout);
+        let located = replica.store.header_of(&root, copy)?;
+        let layout = located.as_ref().map(|located| &located.header.layout);
         if layout.is_none() {
             replica.suspects.report(root);
         }
@@ -69,7 +76,11 @@ fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Opti
             disputes.into_iter().filter(|dispute| content.has(&dispute.name, dispute.digest)),
         );
         let mut marked = row.clone();
-        why = why.max(content.mark(&mut marked, layout.as_ref()));
+        if let Some(upload) = located.as_ref().filter(|_| row.leaves.count == 0) {
+            let remnants = nameless_leaves(&replica.store, upload, &traces);
+            marked.leaves.ended = marked.leaves.ended.union(&remnants);
+        }
+        why = why.max(content.mark(&mut marked, layout));
         if marked != row {
             changes.push((root, row, Some(marked)));
         }
@@ -131,6 +142,7 @@ impl Content {
             Ranges::from(0..layout.leaves() as u32).without(gaps).without(&row.leaves.bound());
         let mut why = None;
         let mut doomed = Vec::new();
+        let mut spared = Vec::new();
         for (run, leaves) in layout.placed_runs() {
             let is_named = self.names(&run.name, run.digest);
             let is_remnant = row.leaves.count == 0 && row.leaves.ended.touch(leaves.clone());
@@ -141,7 +153,10 @@ impl Content {
             let is_spared =
                 row.spared || row.is_needed() && row.leaves.doubted.touch(leaves.clone());
             match is_spared && !is_named {
-                true => why = Some(Kept::Spared),
+                true => {
+                    why = Some(Kept::Spared);
+                    spared.push(leaves);
+                }
                 false => doomed.push(leaves),
             }
         }
@@ -154,6 +169,8 @@ impl Content {
             row.spared = false;
             return Some(Kept::Erasing);
         }
+        // A remnant's mark would now have it erased too.
+        row.leaves.ended = row.leaves.ended.without(&Ranges::from_iter(spared));
         row.leaves.purge(&doomed);
         why.max(Some(Kept::Erasing))
     }
@@ -188,6 +205,12 @@ mod tests {
 
     fn spared() -> TreeRow {
         TreeRow { spared: true, ..unfinished() }
+    }
+
+    fn spared_remnant() -> TreeRow {
+        let mut row = spared();
+        row.leaves.ended = (0..1).into();
+        row
     }
 
     fn first_is_live() -> TreeRow {
@@ -227,6 +250,7 @@ mod tests {
             (spared(), vec![leak], erasing, true, 0..0),
             (spared(), vec![other, leak], erasing, false, 1..2),
             (spared(), vec![copy, leak], Some(Kept::Spared), false, 1..2),
+            (spared_remnant(), vec![other, leak], Some(Kept::Spared), false, 1..2),
             (spared(), vec![("/a/leak", "other")], None, false, 0..0),
         ];
         for (mut row, files, why, is_dropped, ended) in cases {

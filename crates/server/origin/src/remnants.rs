@@ -3,13 +3,17 @@
 //! Such a file has another name and digest, so once the name's tree is gone nothing leads to it. Its
 //! leaves are therefore marked as ended in the same commit. The mark erases nothing by itself, and a
 //! commit of the upload clears it. It tells a [purge](crate::purge) that the upload must go.
+//!
+//! That misses an upload which comes later, or has none of the bytes among its hooks. So the fingerprints
+//! of what is erased are kept for a while, and a purge compares every upload with those *traces*.
 
 use std::collections::{BTreeSet, HashSet};
 use std::io;
 
-use ridgeline_proof::Hash;
-use ridgeline_upload::{Fingerprint, Ranges};
+use ridgeline_proof::{Hash, Label};
+use ridgeline_upload::{Fingerprint, Ranges, RunSketch};
 
+use crate::limits::TRACES_BYTES_MAX;
 use crate::store::{
     Coverage, Edit, Extent, Indexed, Located, Placement, Purpose, Store, TreeRow, bounds,
 };
@@ -17,8 +21,15 @@ use crate::store::{
 /// A root, with its row before and after.
 type Change = (Hash, TreeRow, Option<TreeRow>);
 
-/// The leaves of each tree that keep such bytes.
-pub struct Remnants(Vec<(Hash, Ranges)>);
+/// A file's digest, and its chunks in one tree.
+type Trace = (Hash, RunSketch);
+
+/// What is left of erased files.
+pub struct Remnants {
+    /// The leaves of each tree that keep such bytes.
+    leaves: Vec<(Hash, Ranges)>,
+    traces: Vec<Trace>,
+}
 
 impl Remnants {
     /// What the collector's `changes` would leave behind. Blocks.
@@ -26,11 +37,14 @@ impl Remnants {
         let ended = Vec::from_iter(changes.iter().filter(|(_, row, _)| row.leaves.count > 0));
         let nameless = nameless_bytes(store, &ended);
         let mut remnants = Vec::new();
-        for change in &ended {
-            remnants.extend(copies_of(store, change)?);
+        let mut traces = Vec::new();
+        for change @ (_, row, _) in &ended {
+            let erased = erased_by(store, change);
+            remnants.extend(copies_of(store, &row.publisher, &erased)?);
+            traces.extend(erased.into_iter().filter(|(_, run)| !run.chunks.is_empty()));
         }
         if nameless.iter().next().is_none() {
-            return Ok(Self(remnants));
+            return Ok(Self { leaves: remnants, traces });
         }
         let is_nameless = |extent| nameless.parts(extent).any(|(_, [users])| users > 0);
         for publisher in BTreeSet::from_iter(ended.iter().map(|(_, row, _)| &row.publisher)) {
@@ -44,12 +58,16 @@ impl Remnants {
                 }
             }
         }
-        Ok(Self(remnants))
+        Ok(Self { leaves: remnants, traces })
     }
 
     /// Marks them, but not in a tree that has been committed meanwhile.
     pub fn mark(self, edit: &mut Edit) -> Indexed<()> {
-        for (root, leaves) in self.0 {
+        for (digest, run) in self.traces {
+            let chunks = Vec::from_iter(run.chunks.iter().map(|chunk| chunk.id));
+            edit.trace(digest, &chunks, TRACES_BYTES_MAX)?;
+        }
+        for (root, leaves) in self.leaves {
             edit.update(root, |row| {
                 if let Some(row) = row.as_mut().filter(|row| row.leaves.count == 0) {
                     row.leaves.ended = row.leaves.ended.union(&leaves);
@@ -60,22 +78,37 @@ impl Remnants {
     }
 }
 
-/// The leaves of uploads that have stored anew some chunks which this change erases. An upload does that
-/// if its key may not borrow them, or if both arrived at once. It is found as a lender would be, by its hooks.
-fn copies_of(store: &Store, (root, before, after): &Change) -> io::Result<Vec<(Hash, Ranges)>> {
-    let has_uploads = store.summary().usage_of(&before.publisher).unfinished_trees > 0;
-    let Some(copy) = before.stored.as_ref().filter(|_| has_uploads) else { return Ok(Vec::new()) };
-    let Some(Located { header, .. }) = store.header_of(root, copy)? else { return Ok(Vec::new()) };
+/// The files that a change erases. A tree whose header does not read must go all the same.
+fn erased_by(store: &Store, (root, before, after): &Change) -> Vec<Trace> {
+    let Some(copy) = &before.stored else { return Vec::new() };
+    let Ok(Some(Located { header, .. })) = store.header_of(root, copy) else { return Vec::new() };
     let erased = match after.as_ref().and_then(|row| row.stored.as_ref()) {
         Some(left) => left.gaps.without(&copy.gaps),
         None => Ranges::from(0..before.leaves.count).without(&copy.gaps),
     };
-    let is_erased = Vec::from_iter(header.layout.placed_runs().map(|(_, it)| erased.touch(it)));
-    let pieces = header.sketch.pieces().filter(|it| is_erased[it.run] && !it.range.is_empty());
-    let ids = HashSet::from_iter(pieces.map(|piece| piece.id));
+    let runs = header.layout.placed_runs().zip(header.sketch.runs());
+    let runs = runs.filter(|((_, leaves), _)| erased.touch(leaves.clone()));
+    runs.map(|((run, _), sketch)| (run.digest, sketch.clone())).collect()
+}
+
+/// The leaves of uploads that have stored anew some chunks which are erased. An upload does that
+/// if its key may not borrow them, or if both arrived at once. It is found as a lender would be, by its hooks.
+fn copies_of(
+    store: &Store,
+    publisher: &Label,
+    erased: &[Trace],
+) -> io::Result<Vec<(Hash, Ranges)>> {
+    if store.summary().usage_of(publisher).unfinished_trees <= 0 {
+        return Ok(Vec::new());
+    }
+    let mut ids = HashSet::new();
+    for (_, run) in erased.iter().filter(|(_, run)| run.bytes > 0) {
+        ids.insert(run.id);
+        ids.extend(run.chunks.iter().map(|chunk| chunk.id));
+    }
 
     let mut copies = Vec::new();
-    for root in store.read(|index| index.all_hooked(&before.publisher, &ids))? {
+    for root in store.read(|index| index.all_hooked(publisher, &ids))? {
         if let Some(copy) = uncommitted_copy(store, &root)?
             && let Some(upload) = store.header_of(&root, &copy)?
         {
@@ -91,7 +124,7 @@ fn uncommitted_copy(store: &Store, root: &Hash) -> io::Result<Option<Placement>>
 }
 
 /// The leaves that have any of these pieces, in bytes that no live or held name uses.
-fn nameless_leaves(store: &Store, tree: &Located, ids: &HashSet<Fingerprint>) -> Ranges {
+pub fn nameless_leaves(store: &Store, tree: &Located, ids: &HashSet<Fingerprint>) -> Ranges {
     let is_nameless = |(_, extent)| {
         store
             .summary()

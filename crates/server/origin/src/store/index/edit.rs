@@ -9,9 +9,10 @@ use ridgeline_upload::Fingerprint;
 
 use super::disputes::{DISPUTES, SEATED_BY, keys_of};
 use super::handovers::HANDOVERS;
+use super::traces::{TRACE_ORDER, TRACES};
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
-    NamePlace, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
+    NamePlace, READ_IN, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -35,6 +36,9 @@ pub struct Changes {
 pub struct Edit<'a> {
     pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
     pub(super) era: Table<'a, (), (u64, u64)>,
+    pub(super) read_in: Table<'a, u64, u64>,
+    pub(super) traces: Table<'a, (Bytes32, u64), &'static [u8]>,
+    pub(super) trace_order: Table<'a, u64, Bytes32>,
     marks: Table<'a, u8, ()>,
     pub(super) taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
@@ -55,6 +59,9 @@ impl<'a> Edit<'a> {
         Ok(Self {
             trees: transaction.open_table(TREES)?,
             era: transaction.open_table(ERA)?,
+            read_in: transaction.open_table(READ_IN)?,
+            traces: transaction.open_table(TRACES)?,
+            trace_order: transaction.open_table(TRACE_ORDER)?,
             marks: transaction.open_table(MARKS)?,
             taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
@@ -181,6 +188,7 @@ impl<'a> Edit<'a> {
     fn rewind_but(&mut self, stays: impl Fn(&TreeRow) -> bool) -> Indexed<()> {
         self.names.retain(|_, _| false)?;
         self.disputes.retain(|_, _| false)?;
+        self.read_in.retain(|_, _| false)?;
         self.holds.retain(|_, _| false)?;
         self.aborted.retain(|_, ()| false)?;
         let roots = self.trees.iter()?.map(|entry| Ok(Hash(*entry?.0.value())));

@@ -11,7 +11,7 @@ use redb::ReadableTable;
 use ridgeline_proof::Hash;
 use ridgeline_proof::era::FOUNDINGS;
 
-use super::{Edit, Indexed, corrupt};
+use super::{Edit, Indexed, READ_IN, Snapshot, corrupt};
 use crate::store::row::{Purpose, TreeRow};
 
 /// The era that the index follows.
@@ -34,6 +34,18 @@ fn is_founding(era: u64) -> bool {
     era < FOUNDINGS.end
 }
 
+impl Snapshot {
+    /// Earlier eras, each with how many of the present catalogue's entries had been read by its end.
+    pub fn read_in_earlier_eras(&self) -> Indexed<Vec<(u64, u64)>> {
+        let mut read = Vec::new();
+        for entry in self.0.open_table(READ_IN)?.iter()? {
+            let (era, entries) = entry?;
+            read.push((era.value(), entries.value()));
+        }
+        Ok(read)
+    }
+}
+
 impl Edit<'_> {
     /// Follows this era, which has made every entry from `began_at` on, unless it does so already.
     pub fn enter_era(&mut self, number: u64, began_at: u64) -> Indexed<Era> {
@@ -41,6 +53,9 @@ impl Edit<'_> {
         let known = self.era.get(())?.map(|era| era.value());
         if let Some((_, began_at)) = known.filter(|it| it.0 == number) {
             return Ok(Era { number, began_at });
+        }
+        if let Some((before, _)) = known {
+            self.read_in.insert(before, cursor.size)?;
         }
         if known.is_none_or(|(before, _)| !is_founding(before)) {
             self.taken_up.retain(|_, _| false)?;

@@ -8,6 +8,7 @@ mod eras;
 mod handovers;
 mod migration;
 mod snapshot;
+mod traces;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -35,6 +36,8 @@ const TREES: TableDefinition<Bytes32, &[u8]> = TableDefinition::new("trees/3");
 /// The registry's era, and the place in its catalogue from which on all entries are known to be of
 /// that era. That size is zero if no other era came before.
 const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
+/// By each era that the index has left since its last rewind, how many entries it had read by then.
+const READ_IN: TableDefinition<u64, u64> = TableDefinition::new("read-in/1");
 /// The [`Mark`]s that are set.
 const MARKS: TableDefinition<u8, ()> = TableDefinition::new("marks/1");
 /// By root: the place of the last entry that gave a name that tree, if that was in the founding's era
