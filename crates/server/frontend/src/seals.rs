@@ -73,4 +73,15 @@ mod tests {
         }
         assert_eq!(count, 2 * SEALS_PER_CHALLENGE - 1);
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: a repeat through the buyer's proxy counts")]
+    fn a_buyers_request_cannot_be_repeated_through_the_same_proxy() {
+        let mut seals = Seals::default();
+        let proxy = IpAddr::from([192, 0, 2, 1]);
+        let seal = Signature([1; 64]);
+        assert!(seals.spend(Time::ZERO, proxy, &seal));
+        let counts = seals.spend(Time::ZERO + Duration::from_secs(1), proxy, &seal);
+        assert!(!counts, "known issue: a repeat through the buyer's proxy counts");
+    }
 }

@@ -47,8 +47,12 @@ pub(super) fn is_blind_resume<B>(request: &Request<B>, content_type: &str) -> bo
         return false;
     };
     let agent = text(headers, header::USER_AGENT).unwrap_or_default();
-    let is_played =
-        matches!(text(headers, HeaderName::from_static("sec-fetch-dest")), Some("video" | "audio"));
+    // ffmpeg asks for a radio station's titles, under whatever name a player gives it.
+    let is_played = headers.contains_key("icy-metadata")
+        || matches!(
+            text(headers, HeaderName::from_static("sec-fetch-dest")),
+            Some("video" | "audio")
+        );
     is_unconditional_get(request)
         && !is_played
         && !range.starts_with("bytes=0-")
@@ -74,10 +78,16 @@ fn is_resume(range: &str, agent: &str, content_type: &str) -> bool {
     let is_media = content_type.starts_with("video/") || content_type.starts_with("audio/");
     // A replay may have no extension, and these players then look at its bytes.
     let is_opaque = content_type == OCTETS;
-    match agent.to_ascii_lowercase().split('/').next() {
+    let agent = agent.to_ascii_lowercase();
+    match agent.split(['/', ' ']).next() {
         Some("aria2") => true,
-        Some("curl" | "wget" | "wget2") => is_to_the_end,
-        Some("lavf" | "vlc" | "libmpv" | "applecoremedia") if is_opaque => false,
-        _ => is_to_the_end && !is_media,
+        Some("lavf" | "vlc" | "libmpv" | "applecoremedia" | "gstreamer")
+            if is_media || is_opaque =>
+        {
+            false
+        }
+        // Without HTTPS a browser does not say that it plays. Its downloads name their version.
+        Some("mozilla") if is_media && agent.contains("gecko") => false,
+        _ => is_to_the_end,
     }
 }

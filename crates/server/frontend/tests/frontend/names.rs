@@ -109,13 +109,32 @@ fn no_download_resumes_through_a_channel_unless_it_names_its_version() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a resume passes for a seek")]
 fn a_downloader_under_another_name_resumes_no_video_through_a_channel() {
     let edge = Edge::start();
     edge.publish("/studio/v2/film.mp4", 100);
     edge.shelf.state().point("/studio/stable", "/studio/v2");
     let reply = edge.get("/studio/stable/film.mp4", &["User-Agent: fern/1", "Range: bytes=40-"]);
-    assert_ne!(reply.status, 206, "known issue: a resume passes for a seek");
+    assert_eq!(reply.status, 428);
+    for (header, status) in [
+        ("User-Agent: Mozilla/5.0 (Windows NT 10.0) PowerShell/7.4.0", 428),
+        ("User-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101 Firefox/128.0", 206),
+        ("User-Agent: Mozilla/5.0 AppleWebKit/537.36 (KHTML, like Gecko) Chrome/130.0.0.0", 206),
+        ("User-Agent: VLC/3.0.21 LibVLC/3.0.21", 206),
+        ("Icy-MetaData: 1", 206),
+    ] {
+        let reply = edge.get("/studio/stable/film.mp4", &[header, "Range: bytes=40-"]);
+        assert_eq!(reply.status, status, "{header}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a resume passes for a read of its own")]
+fn a_downloader_resumes_by_no_range_with_an_end_through_a_channel() {
+    let edge = Edge::start();
+    edge.publish("/studio/v2/a", 100);
+    edge.shelf.state().point("/studio/stable", "/studio/v2");
+    let reply = edge.get("/studio/stable/a", &["User-Agent: fern/1", "Range: bytes=40-99"]);
+    assert_ne!(reply.status, 206, "known issue: a resume passes for a read of its own");
 }
 
 #[test]
