@@ -3,11 +3,16 @@
 use std::fs;
 use std::process::Stdio;
 
+use futures_util::FutureExt;
+use ridgeline_proof::Kind;
+use ridgeline_proof::testing::name;
+use ridgeline_publisher::Item;
+use ridgeline_registry_client::NameState;
 use ridgeline_registry_client::limits::NAMES_MAX;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{ORIGINS, start};
+use super::{ORIGINS, start, studio};
 use crate::common::{Overlay, eventually, noise};
 
 fn write(overlay: &Overlay, path: &str, bytes: impl AsRef<[u8]>) {
@@ -84,17 +89,24 @@ fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
 #[should_panic(expected = "known issue: a part of a release is served")]
 fn a_large_publish_that_is_killed_leaves_none_of_its_files_served() {
     let overlay = start(&[]);
-    fs::create_dir(overlay.path("build")).unwrap();
-    for number in 0..20_000 {
-        fs::write(overlay.path(&format!("build/{number:05}")), "x").unwrap();
-    }
-    let mut command = overlay.command();
-    command.arg("publish").arg(overlay.path("build")).arg("/studio/game");
-    let mut publish = command.spawn().unwrap();
-    let entries = || overlay.metric("registry-0", "registry_catalogue_entries");
-    while publish.try_wait().unwrap().is_none() && entries() < 100 {}
-    publish.kill().unwrap();
-    publish.wait().unwrap();
+    let files =
+        Vec::from_iter((0..20_000).map(|number| name(&format!("/studio/game/{number:05}"))));
+    let mut items = Vec::from_iter(files.iter().map(|file| Item::bytes(file.clone(), "x")));
+    items.push(Item::bytes(name("/studio/game"), "manifest").of_kind(Kind::Release));
+    // On one thread, no poll of the publish gets further than one commit.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let publisher = studio(&overlay).await;
+        let watcher = studio(&overlay).await;
+        let mut publish = Box::pin(publisher.publish(items));
+        while matches!(
+            watcher.registry().look_up(&files[..1]).await.unwrap()[0],
+            NameState::Unknown
+        ) {
+            assert!((&mut publish).now_or_never().is_none(), "the publish has ended");
+        }
+    });
+    drop(runtime);
     let [file, release] =
         ["/studio/game/00000", "/studio/game"].map(|name| overlay.curl("edge-0", name, &[]).0);
     assert_eq!(file, release, "known issue: a part of a release is served");
