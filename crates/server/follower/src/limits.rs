@@ -269,10 +269,6 @@ pub const CHILD_REPORTS_PER_SECOND: u32 = 4;
 /// Counts of files that wait for their releases to be looked up.
 pub const COUNTED_FILES_MAX: usize = 1 << 18;
 
-/// The withdrawals of known names that a process keeps after it has left its folder: about 500,000. Past
-/// it, it follows the catalogue no further, and so sends no more content.
-pub const TAIL_BYTES_MAX: usize = 32 << 20;
-
 /// How often new entries are synced. A crash costs fetching the unsynced ones again.
 pub const SYNC_INTERVAL: Duration = Duration::from_secs(5);
 

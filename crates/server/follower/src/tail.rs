@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use crate::Observer;
 use crate::follower::Shared;
-use crate::limits::{RETRY_PAUSE_MAX, RETRY_PAUSE_MIN, TAIL_BYTES_MAX};
+use crate::limits::{RETRY_PAUSE_MAX, RETRY_PAUSE_MIN};
 use crate::race::Suppliers;
 
 /// Returns if it cannot go on, and the catalogue then ceases to be current.
@@ -31,8 +31,9 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -
         return None;
     }
     let mut frontier = blocking(move || catalogue.frontier(catalogue.size())).await.ok()?;
-    let (mut views, mut suppliers, mut bytes) = (shared.published.watch(), Suppliers::default(), 0);
-    while bytes < TAIL_BYTES_MAX {
+    let mut views = shared.published.watch();
+    let mut suppliers = Suppliers::default();
+    loop {
         let view = views.borrow_and_update().clone().filter(|view| view.bulletin.era == era)?;
         let head = view.acknowledged;
         if frontier.size() == head.size && Head::of(&frontier) != head
@@ -45,19 +46,11 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) -
             views.changed().await.expect("`shared` holds the sender");
         } else if let Some(page) = fetch(shared, &mut suppliers, &frontier, head).await {
             let observer = observer.clone();
-            let shared = shared.clone();
-            let known;
-            (frontier, known) =
-                blocking(move || apply(&shared, &page, frontier, &*observer)).await?;
-            bytes += known;
+            frontier = blocking(move || apply(&page, frontier, &*observer)).await?;
         } else {
             sleep(RETRY_PAUSE_MAX).await;
         }
     }
-    tracing::warn!(
-        "too many names have been retired since the hand-over, so this process sends no more"
-    );
-    None
 }
 
 /// The entries that follow `frontier`, if a parent gives a true and full page of them.
@@ -88,23 +81,13 @@ fn length(page: &Page) -> usize {
     page.entries.iter().map(|encoded| encoded.len()).sum()
 }
 
-/// Tells the observer of a page that has been checked. Gives the frontier after it, and the length of
-/// its withdrawals of names that the catalogue has. The observer must keep those, and may drop others.
-fn apply(
-    shared: &Shared,
-    page: &Page,
-    mut frontier: Frontier,
-    observer: &dyn Observer,
-) -> Option<(Frontier, usize)> {
+/// Tells the observer of a page that has been checked, and gives the frontier after it.
+fn apply(page: &Page, mut frontier: Frontier, observer: &dyn Observer) -> Option<Frontier> {
     let entries = page.entries.iter().map(|encoded| codec::decode::<Entry>(encoded).ok());
     let entries = entries.collect::<Option<Vec<_>>>()?;
     observer.overheard(frontier.size(), &entries);
-    let mut known = 0;
-    for (entry, encoded) in entries.iter().zip(&page.entries) {
+    for encoded in &page.entries {
         frontier.push(leaf(encoded), |_, _| {});
-        if entry.withdrawn().is_some_and(|name| shared.names.catalogue.may_contain(&name.id())) {
-            known += encoded.len();
-        }
     }
-    Some((frontier, known))
+    Some(frontier)
 }

@@ -104,7 +104,6 @@ async fn a_process_that_has_handed_over_follows_any_number_of_new_signatures() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a hand-over stops following")]
 async fn a_process_that_has_handed_over_follows_any_number_of_retires() {
     const NAMES: u64 = 40_000;
     let folder = format!("/fern{}", format!("/{:0190}", 0).repeat(5));
@@ -117,5 +116,5 @@ async fn a_process_that_has_handed_over_follows_any_number_of_retires() {
     registry.retire_under(&folder, 0..NAMES);
     assert!(within(120, || edge.applied() >= size + 30_000).await);
     let has_followed = within(10, || edge.applied() == size + NAMES).await;
-    assert!(has_followed, "known issue: a hand-over stops following");
+    assert!(has_followed, "a hand-over stops following");
 }

@@ -1,6 +1,6 @@
 //! The entries that come after the catalogue was left to the node's next process, in bounded memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use ridgeline_proof::NameId;
 use ridgeline_wire::Refusal;
@@ -10,6 +10,9 @@ use crate::limits::LATER_NAMES_BYTES;
 
 /// After a million entries without room, one unchanged name in 67 passes for changed.
 const CHANGED_BITS: usize = 1 << 26;
+
+/// Enough of an id that nobody can find a name to match another's.
+type HalfId = [u8; 16];
 
 /// Whether an entry may be left out for lack of room.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,12 +26,17 @@ pub enum Need {
 pub struct Later {
     kept: HashMap<NameId, Result<Latest, Refusal>>,
     bytes: u64,
+    /// Essential withdrawals that found no room. There is one at most for each name of the catalogue.
+    withdrawn: HashSet<HalfId>,
     /// A bit for each name whose entry was left out. Empty until one is.
     changed: Vec<u8>,
 }
 
 impl Later {
     pub fn get(&self, name: &NameId) -> Option<Result<Latest, Refusal>> {
+        if self.withdrawn.contains(&half_of(name)) {
+            return Some(Err(Refusal::NotFound));
+        }
         self.kept.get(name).cloned()
     }
 
@@ -46,10 +54,12 @@ impl Later {
         bytes: u64,
         need: Need,
     ) -> bool {
-        let is_kept = need == Need::Essential
-            || self.bytes < LATER_NAMES_BYTES
-            || self.kept.contains_key(&name);
-        if is_kept {
+        self.withdrawn.remove(&half_of(&name));
+        let has_room = self.bytes < LATER_NAMES_BYTES || self.kept.contains_key(&name);
+        let is_kept = has_room || need == Need::Essential;
+        if is_kept && !has_room && latest.as_ref().is_ok_and(|it| it.file.is_none()) {
+            self.withdrawn.insert(half_of(&name));
+        } else if is_kept {
             if self.kept.insert(name, latest).is_none() {
                 self.bytes += bytes;
             }
@@ -60,6 +70,10 @@ impl Later {
         }
         is_kept
     }
+}
+
+fn half_of(name: &NameId) -> HalfId {
+    *name.0.first_chunk().expect("a hash is longer")
 }
 
 fn bit_of(name: &NameId) -> (usize, u8) {
@@ -85,10 +99,21 @@ mod tests {
         for (position, (name, need)) in (0..).zip(entries) {
             later.note(name, Ok(Latest { position, file: None }), LATER_NAMES_BYTES, need);
         }
-        let known = |name| (later.get(&name).map(|it| it.unwrap().position), later.may_lack(&name));
+        let position = |name| later.get(&name).map(|found| found.map(|it| it.position));
+        let known = |name| (position(name), later.may_lack(&name));
         assert_eq!(
             [early, used, other, unchanged].map(known),
-            [(Some(3), false), (Some(1), false), (None, true), (None, false)]
+            [
+                (Some(Ok(3)), false),
+                (Some(Err(Refusal::NotFound)), false),
+                (None, true),
+                (None, false)
+            ]
         );
+        assert_eq!(later.kept.len(), 1);
+
+        // A later entry may have brought it back.
+        later.note(used, Err(Refusal::Unavailable), 0, Need::Optional);
+        assert!(later.get(&used).is_none() && later.may_lack(&used));
     }
 }
