@@ -4,7 +4,8 @@
 
 **Cause.** In video and audio, every range counted as a seek unless it came from a known downloader.
 
-**Fix.** It now counts as a resume unless it comes from a browser or a known player.
+**Fix.** It now counts as a resume unless it comes from a browser or a known player. The first list lacked the players of Windows and Android,
+which game engines use, and a review added them. Only ffmpeg was run. The others' requests are as public sources record them.
 
 **Test.** `a_downloader_under_another_name_resumes_no_video_through_a_channel`.
 

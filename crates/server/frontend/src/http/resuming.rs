@@ -15,6 +15,26 @@ use super::routes::{Response, failure};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
 
+/// The first word of each known player's `User-Agent`. Game engines play through the system's own:
+/// `nsplayer` on Windows and Xbox, `stagefright` on Android, and `applecoremedia`.
+const PLAYERS: [&str; 11] = [
+    "applecoremedia",
+    "gstreamer",
+    "kodi",
+    "lavf",
+    "libmpv",
+    "mpv",
+    "nsplayer",
+    "roku",
+    "stagefright",
+    "vlc",
+    "windows-media-player",
+];
+
+/// What players send under whatever name a program gives them. The first is ffmpeg's and ExoPlayer's, and
+/// the second AVPlayer's.
+const PLAYERS_HEADERS: [&str; 2] = ["icy-metadata", "x-playback-session-id"];
+
 /// The answer to a request that reaches `file` through a channel. `None` if it may be served as usual.
 pub(super) fn divert<B>(
     request: &Request<B>,
@@ -47,8 +67,7 @@ pub(super) fn is_blind_resume<B>(request: &Request<B>, content_type: &str) -> bo
         return false;
     };
     let agent = text(headers, header::USER_AGENT).unwrap_or_default();
-    // ffmpeg asks for a radio station's titles, under whatever name a player gives it.
-    let is_played = headers.contains_key("icy-metadata")
+    let is_played = PLAYERS_HEADERS.iter().any(|header| headers.contains_key(*header))
         || matches!(
             text(headers, HeaderName::from_static("sec-fetch-dest")),
             Some("video" | "audio")
@@ -81,11 +100,7 @@ fn is_resume(range: &str, agent: &str, content_type: &str) -> bool {
     let agent = agent.to_ascii_lowercase();
     match agent.split(['/', ' ']).next() {
         Some("aria2") => true,
-        Some("lavf" | "vlc" | "libmpv" | "applecoremedia" | "gstreamer")
-            if is_media || is_opaque =>
-        {
-            false
-        }
+        Some(product) if PLAYERS.contains(&product) && (is_media || is_opaque) => false,
         // Without HTTPS a browser does not say that it plays. Its downloads name their version.
         Some("mozilla") if is_media && agent.contains("gecko") => false,
         _ => is_to_the_end,

@@ -120,7 +120,11 @@ fn a_downloader_under_another_name_resumes_no_video_through_a_channel() {
         ("User-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101 Firefox/128.0", 206),
         ("User-Agent: Mozilla/5.0 AppleWebKit/537.36 (KHTML, like Gecko) Chrome/130.0.0.0", 206),
         ("User-Agent: VLC/3.0.21 LibVLC/3.0.21", 206),
+        ("User-Agent: NSPlayer/12.00.19041.4894 WMFSDK/12.00.19041.4894", 206),
+        ("User-Agent: stagefright/1.2 (Linux;Android 12)", 206),
+        ("User-Agent: UnityPlayer/2022.3.22f1 (UnityWebRequest/1.0, libcurl/8.5.0-DEV)", 428),
         ("Icy-MetaData: 1", 206),
+        ("X-Playback-Session-Id: 1", 206),
     ] {
         let reply = edge.get("/studio/stable/film.mp4", &[header, "Range: bytes=40-"]);
         assert_eq!(reply.status, status, "{header}");
