@@ -95,9 +95,10 @@ impl Past {
         Ok(Self { era: view.bulletin.era, earlier })
     }
 
-    /// How many entries are known to be of this era or an earlier one. An order of that era covers no others.
+    /// How many of the first entries are known to have been this era's too. An order of that era covers
+    /// no others: it may be of a history that a restore has given up.
     fn entries_made_by(&self, era: u64) -> u64 {
-        let known = self.earlier.iter().filter(|(other, _)| *other <= era);
+        let known = self.earlier.iter().filter(|(other, _)| *other == era);
         match era.cmp(&self.era) {
             Ordering::Less => known.map(|(_, entries)| *entries).max().unwrap_or(0),
             Ordering::Equal => u64::MAX,
@@ -262,9 +263,9 @@ mod tests {
     }
 
     #[test]
-    fn an_order_of_an_earlier_era_covers_no_entry_that_may_be_of_a_later_one() {
+    fn an_order_of_an_earlier_era_covers_no_entry_that_may_be_of_another_history() {
         let past = Past { era: 5, earlier: vec![(2, 10), (4, 30)] };
         let covered = [1, 2, 3, 4, 5, 6].map(|era| past.entries_made_by(era));
-        assert_eq!(covered, [0, 10, 10, 30, u64::MAX, 0]);
+        assert_eq!(covered, [0, 10, 0, 30, u64::MAX, 0]);
     }
 }
