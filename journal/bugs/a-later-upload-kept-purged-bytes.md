@@ -11,5 +11,6 @@
 **Cost.** Up to 64 MiB of rows in the index, and a read of each erased tree's header. The time was not measured.
 
 **Left.** Older fingerprints are forgotten (`the_chunks_of_an_erased_file_are_known_after_any_number_of_others`). A stretch with no whole chunk is not found.
+A disk that is nearly full keeps fewer, since one commit could otherwise need 32 MiB before it freed anything.
 
 Found by: a review.

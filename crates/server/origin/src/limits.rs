@@ -35,6 +35,10 @@ pub const HOOKS_MAX: usize = 384;
 /// half a million small ones. The oldest are forgotten.
 pub const TRACES_BYTES_MAX: u64 = 64 << 20;
 
+/// One commit keeps no more of them than the disk has room for this many times over. The index's pages
+/// are partly empty, and its file grows in steps.
+pub const TRACES_ROOM_FACTOR: u64 = 16;
+
 /// The longest reused buffer: a tree's payloads, read in whole blocks.
 pub const BUFFER_BYTES_MAX: usize = TREE_BYTES_MAX + (8 << 10);
 

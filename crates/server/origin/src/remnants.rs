@@ -13,9 +13,10 @@ use std::io;
 use ridgeline_proof::{Hash, Label};
 use ridgeline_upload::{Fingerprint, Ranges, RunSketch};
 
-use crate::limits::TRACES_BYTES_MAX;
+use crate::limits::{TRACES_BYTES_MAX, TRACES_ROOM_FACTOR};
 use crate::store::{
     Coverage, Edit, Extent, Indexed, Located, Placement, Purpose, Store, TreeRow, bounds,
+    trace_bytes,
 };
 
 /// A root, with its row before and after.
@@ -43,6 +44,7 @@ impl Remnants {
             remnants.extend(copies_of(store, &row.publisher, &erased)?);
             traces.extend(erased.into_iter().filter(|(_, run)| !run.chunks.is_empty()));
         }
+        keep_what_fits(&mut traces, store.free_bytes().unwrap_or(0));
         if nameless.iter().next().is_none() {
             return Ok(Self { leaves: remnants, traces });
         }
@@ -76,6 +78,16 @@ impl Remnants {
         }
         Ok(())
     }
+}
+
+/// The commit that has the traces also frees the room, so they must not fail it on a full disk.
+fn keep_what_fits(traces: &mut Vec<Trace>, free_bytes: u64) {
+    let mut room = free_bytes / TRACES_ROOM_FACTOR;
+    traces.retain(|(_, run)| {
+        let left = room.checked_sub(trace_bytes(run.chunks.len()));
+        room = left.unwrap_or(room);
+        left.is_some()
+    });
 }
 
 /// The files that a change erases. A tree whose header does not read must go all the same.
@@ -169,4 +181,25 @@ fn nameless_bytes(store: &Store, changes: &[&Change]) -> Coverage<1> {
 
 fn extents(row: &TreeRow) -> impl Iterator<Item = Extent> {
     row.stored.iter().flat_map(|copy| copy.extents())
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_upload::Chunk;
+
+    use super::*;
+    use crate::limits::{PURGE_ROOM_BYTES_MAX, REVIEW_BATCH};
+
+    #[test]
+    fn the_traces_of_a_large_purge_leave_a_full_disk_room_to_commit_it() {
+        let id = Fingerprint::of(b"chunk");
+        let run = RunSketch { id, bytes: 8 << 20, chunks: vec![Chunk { id, bytes: 1 << 14 }; 512] };
+        let kept_with = |free_bytes| {
+            let mut traces = vec![(Hash::of(b"file"), run.clone()); REVIEW_BATCH];
+            keep_what_fits(&mut traces, free_bytes);
+            traces.len() as u64
+        };
+        assert!(kept_with(PURGE_ROOM_BYTES_MAX) * trace_bytes(512) < PURGE_ROOM_BYTES_MAX / 4);
+        assert_eq!(kept_with(1 << 30), REVIEW_BATCH as u64);
+    }
 }

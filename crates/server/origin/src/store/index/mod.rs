@@ -24,6 +24,7 @@ pub use self::disputes::Dispute;
 pub use self::edit::{Changes, Edit};
 pub use self::handovers::Handovers;
 pub use self::snapshot::Snapshot;
+pub use self::traces::trace_bytes;
 use super::row::TreeRow;
 use crate::limits::INDEX_CACHE_BYTES;
 

@@ -17,6 +17,11 @@ pub(super) const TRACE_ORDER: TableDefinition<u64, Bytes32> = TableDefinition::n
 /// What a trace takes in both tables beside its fingerprints.
 const KEY_BYTES: u64 = 80;
 
+/// What a trace of so many chunks takes.
+pub fn trace_bytes(chunks: usize) -> u64 {
+    KEY_BYTES + (chunks * size_of::<Fingerprint>()) as u64
+}
+
 impl Snapshot {
     /// The chunks that files with these digests are known to have had.
     pub fn traces_of(&self, digests: &HashSet<Hash>) -> Indexed<HashSet<Fingerprint>> {
@@ -34,9 +39,9 @@ impl Snapshot {
 impl Edit<'_> {
     /// Notes chunks of a file that is erased, and forgets the oldest beyond `bytes_max`.
     pub fn trace(&mut self, digest: Hash, chunks: &[Fingerprint], bytes_max: u64) -> Indexed<()> {
-        let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| chunk.0));
         let last = self.trace_order.last()?.map_or(0, |(number, _)| number.value());
-        let number = last + KEY_BYTES + chunks.len() as u64;
+        let number = last + trace_bytes(chunks.len());
+        let chunks = Vec::from_iter(chunks.iter().flat_map(|chunk| chunk.0));
         self.traces.insert((&digest.0, number), &chunks[..])?;
         self.trace_order.insert(number, &digest.0)?;
         let oldest = ..=number.saturating_sub(bytes_max);
@@ -62,7 +67,7 @@ mod tests {
         let digests = [0, 1, 2, 3, 4].map(|number| Hash::of(&[number]));
         for digest in digests {
             let chunks = [Fingerprint::of(&digest.0)];
-            index.write(|edit| edit.trace(digest, &chunks, 3 * (KEY_BYTES + 8))).unwrap();
+            index.write(|edit| edit.trace(digest, &chunks, 3 * trace_bytes(1))).unwrap();
         }
         digests.map(|digest| {
             let found = index.read(|index| index.traces_of(&[digest].into())).unwrap();
