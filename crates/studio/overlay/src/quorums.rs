@@ -153,6 +153,16 @@ mod tests {
     }
 
     #[test]
+    fn two_replicas_stop_delivery_only_if_no_origin_witnesses() {
+        let three = layout(&[3]);
+        let before = Quorums::planned(&three, None).seating;
+        for (last, what) in [(None, "all delivery"), (before.as_ref(), "all changes")] {
+            let warning = &weak_points(&three[1..], last)[0];
+            assert!(warning.contains(&format!("losing either stops {what}")), "{warning}");
+        }
+    }
+
+    #[test]
     fn a_plan_names_the_region_that_has_too_many_witnesses() {
         let risks = |groups: &[usize]| {
             let mut all = weak_points(&layout(groups), None);

@@ -12,11 +12,16 @@ use crate::Quorums;
 pub fn weak_points(members: &[Member], last: Option<&Seating>) -> Vec<String> {
     let quorums = Quorums::planned(members, last);
     let votes = |it: &&Member| (it.role, it.standing) == (Role::Registry, Standing::Active);
-    let replicas = match members.iter().filter(votes).count() {
-        1 => Some(
-            "the registry has one replica: losing its disk loses every name since the last backup",
+    let replicas = match Vec::from_iter(members.iter().filter(votes))[..] {
+        [_] => Some(
+            "the registry has one replica: losing its disk loses every name since the last backup"
+                .to_owned(),
         ),
-        2 => Some("the registry has two replicas, and delivery stops when either is down"),
+        // Origins that began to witness beside three replicas keep delivery going.
+        [first, _] => quorums
+            .service(|id| *id != first.id)
+            .lack()
+            .map(|what| format!("the registry has two replicas, and losing either stops {what}")),
         _ => None,
     };
     let mut groups = BTreeMap::new();
@@ -40,7 +45,6 @@ pub fn weak_points(members: &[Member], last: Option<&Seating>) -> Vec<String> {
         _ => None,
     });
     replicas
-        .map(str::to_owned)
         .into_iter()
         .chain(origins)
         .map(|weak| weak + "; use three")
