@@ -467,8 +467,7 @@ fn a_purge_reaches_a_disk_that_is_rolled_back_afterwards() {
     eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
 }
 
-#[test]
-fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
+fn with_a_purge_and_two_restores_missed() -> Overlay {
     let mut overlay = with_a_slow_origin_down();
     overlay.line("retire /studio/leak --now").succeeds();
     for _ in 0..2 {
@@ -476,8 +475,38 @@ fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
         overlay.restore_registry();
         fs::remove_file(overlay.path("backup")).unwrap();
     }
+    overlay
+}
+
+#[test]
+fn a_purge_from_before_two_restores_reaches_an_origin_that_was_down() {
+    let mut overlay = with_a_purge_and_two_restores_missed();
     overlay.revive("origin-0");
     eventually("it is erased", || !overlay.stores("origin-0", "/studio/leak"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a new index cannot date an old order")]
+fn a_purge_from_before_two_restores_reaches_an_origin_that_has_lost_its_index() {
+    let mut overlay = with_a_purge_and_two_restores_missed();
+    fs::remove_file(overlay.store("origin-0").join("index.redb")).unwrap();
+    overlay.revive("origin-0");
+    std::thread::sleep(super::evidence::TIME_TO_COLLECT);
+    let is_kept = overlay.stores("origin-0", "/studio/leak");
+    assert!(!is_kept, "known issue: a new index cannot date an old order");
+}
+
+/// Its own hold is longer than the others', so that it cannot run out during the test.
+#[test]
+#[should_panic(expected = "known issue: an origin holds a name again")]
+fn an_origin_that_was_down_for_a_whole_hold_deletes_when_it_is_back() {
+    let mut overlay = with_a_slow_origin_down();
+    overlay.line("retire /studio/leak").succeeds();
+    overlay.settle(&ORIGINS[1..], 0);
+    overlay.revive("origin-0");
+    std::thread::sleep(super::evidence::TIME_TO_COLLECT);
+    let is_kept = overlay.stores("origin-0", "/studio/leak");
+    assert!(!is_kept, "known issue: an origin holds a name again");
 }
 
 #[test]
