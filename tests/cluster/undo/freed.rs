@@ -46,7 +46,6 @@ fn a_freed_name_is_resumed_only_by_a_client_that_names_its_version() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a compaction hides that a name was freed")]
 fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
     let mut overlay = free_and_publish_again();
     fs::create_dir(overlay.path("many")).unwrap();
@@ -60,6 +59,6 @@ fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
     });
     overlay.wipe("edge-0");
     overlay.revive("edge-0");
-    let status = resume(&overlay, FREED, "");
-    assert_eq!(status, 428, "known issue: a compaction hides that a name was freed");
+    assert_eq!(resume(&overlay, FREED, ""), 428);
+    assert_eq!(resume(&overlay, KEPT, ""), 206);
 }

@@ -4,11 +4,12 @@
 //! compactions, the later has all gaps of the earlier, and a relay that has dropped the earlier one's
 //! entries can still fill a child that asks by the later.
 
+use std::collections::HashSet;
 use std::io;
 
-use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::Gap;
+use ridgeline_proof::{Name, NameId};
 
 use crate::Catalogue;
 use crate::limits::{GAP_ENTRIES_MIN, SCAN_STEP_ENTRIES_MIN};
@@ -24,7 +25,7 @@ pub struct Fate {
 
 /// What a follower loses with an entry.
 enum Worth {
-    /// It is a live or held name's latest binding, or its hold.
+    /// It is a live or held name's latest binding, or its hold. Or it frees a name, or is a freed name's latest.
     Needed,
     /// Nothing, and keeping it would do no harm.
     Idle,
@@ -42,6 +43,9 @@ pub struct Scan {
     gaps: Vec<Gap>,
     /// Where the unneeded entries before `next` begin, and whether any of them must go.
     open: Option<(u64, bool)>,
+    frees_kept_from: Option<u64>,
+    /// The names whose freeing it has kept. No earlier gap hides one.
+    freed: HashSet<NameId>,
 }
 
 impl Scan {
@@ -53,7 +57,21 @@ impl Scan {
     /// The same for a catalogue as it was at `size`. The `earlier` scan must not be of a greater one.
     pub fn up_to(size: u64, earlier: &[Gap]) -> Self {
         let earlier = earlier.iter().rev().cloned().collect();
-        Self { earlier, next: 0, size, gaps: Vec::new(), open: None }
+        Self {
+            earlier,
+            next: 0,
+            size,
+            gaps: Vec::new(),
+            open: None,
+            frees_kept_from: None,
+            freed: HashSet::new(),
+        }
+    }
+
+    /// Keeps each [`Entry::Free`] from this position on, since nothing else shows that a name has had
+    /// other content. Every scan that reaches the position must be given it.
+    pub fn keeping_frees_from(self, position: Option<u64>) -> Self {
+        Self { frees_kept_from: position, ..self }
     }
 
     /// Reads a page. At the end, gives the gaps and the size from which they hold.
@@ -90,10 +108,20 @@ impl Scan {
             return Ok(Some((size, std::mem::take(&mut self.gaps))));
         }
         for entry in catalogue.entries(self.next..until)? {
+            if let Entry::Free(name) = &entry
+                && self.frees_kept_from.is_some_and(|first| self.next >= first)
+            {
+                self.freed.insert(name.id());
+                self.note(Worth::Needed, self.next + 1);
+                continue;
+            }
+            let is_freed = |name: &Name| !self.freed.is_empty() && self.freed.contains(&name.id());
             let worth = match entry.name().map(|name| fate(name, size)).transpose()? {
                 Some(fate) if fate.held_binding == Some(self.next) => Worth::Needed,
                 Some(fate) if fate.latest != self.next => Worth::Stale,
                 _ if matches!(entry, Entry::Bind(_) | Entry::Hold { .. }) => Worth::Needed,
+                // The freeing would otherwise pass for its name's latest entry.
+                _ if entry.name().is_some_and(is_freed) => Worth::Needed,
                 _ => Worth::Idle,
             };
             self.note(worth, self.next + 1);

@@ -13,6 +13,9 @@ use ridgeline_proof::{Binding, Name, Role, codec};
 
 const NAMES: usize = 3000;
 
+/// Where the rules of the catalogue's registry were raised.
+const FREES_KEPT_FROM: u64 = 2000;
+
 fn nth(number: usize) -> Name {
     name(&format!("/fern/{number}"))
 }
@@ -23,6 +26,7 @@ fn churn(seed: u64, count: usize) -> Vec<Bytes> {
     let entry = |&[low, high, kind]: &[u8; 3]| {
         let name = nth(usize::from(u16::from_le_bytes([low, high])) % NAMES);
         match kind % 4 {
+            0 if kind < 16 => Entry::Free(name),
             0 => Entry::Retire(name),
             1 => Entry::Hold { name, by: Act { key: None, unix_seconds: 0 } },
             _ => Entry::Bind(Binding { name, ..(*model).clone() }),
@@ -52,7 +56,7 @@ fn begin<'a>(whole: &'a Catalogue, earlier: &[Gap]) -> impl FnMut() -> Found + u
         }
         at_start.insert(name, Fate { latest, held_binding });
     }
-    let mut scan = Scan::new(whole, earlier);
+    let mut scan = Scan::new(whole, earlier).keeping_frees_from(Some(FREES_KEPT_FROM));
     move || scan.step(whole, |name, _| Ok(at_start[name])).unwrap()
 }
 
@@ -134,6 +138,28 @@ fn a_copy_stays_right_through_compactions_appends_and_restarts() {
     }
     assert!(copy.kept(copy.size()) < copy.size() / 2);
     assert_eq!(std::fs::read_dir(scratch.path()).unwrap().count(), 2);
+}
+
+/// The positions of the freeings that are in a gap after two scans.
+fn dropped_frees() -> Vec<u64> {
+    let scratch = tempfile::tempdir().unwrap();
+    let whole = Catalogue::open(scratch.path()).unwrap();
+    whole.append(&churn(0, 5000)).unwrap();
+    let first = finish(begin(&whole, &[]), &whole);
+    whole.append(&churn(1, 5000)).unwrap();
+    let dropped = finish(begin(&whole, first.gaps()), &whole).gaps().to_vec().into_iter().flatten();
+    dropped.filter(|&at| matches!(whole.entry(at).unwrap(), Entry::Free(_))).collect()
+}
+
+#[test]
+fn only_a_freeing_under_earlier_rules_is_dropped() {
+    assert!(dropped_frees().iter().max().unwrap() < &FREES_KEPT_FROM);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a freeing under earlier rules is dropped")]
+fn a_name_that_was_freed_before_an_upgrade_is_known_to_have_been() {
+    assert!(dropped_frees().is_empty(), "known issue: a freeing under earlier rules is dropped");
 }
 
 #[test]

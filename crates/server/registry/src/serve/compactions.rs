@@ -161,6 +161,7 @@ impl Compactor {
             return Ok(same.clone());
         }
         let scan = Scan::up_to(size, earlier.map_or(&[], |found| &found.gaps));
+        let scan = scan.keeping_frees_from(self.node.state.ledger().sections.frees_kept_from);
         let gaps = finish(&self.node, scan).await?;
         let found = blocking(move || Found::new(era, size, gaps)).await;
         self.scans.insert(size, found.clone());

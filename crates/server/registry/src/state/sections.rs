@@ -38,6 +38,9 @@ pub(crate) struct Sections {
     pub(super) fences: Arc<Vec<Fence>>,
     /// Names that a restore has lost, and that had been withdrawn.
     pub(super) barred: Arc<BTreeSet<NameId>>,
+    /// The size of the catalogue when a name was first freed under the rules of level 3. Compactions keep
+    /// the freeings from there on. Some seats may have dropped earlier ones, and all must find the same gaps.
+    pub(crate) frees_kept_from: Option<u64>,
 }
 
 /// New variants go at the end.
@@ -54,6 +57,7 @@ enum Section {
     Barred(Arc<BTreeSet<NameId>>),
     FormerSetters(Arc<BTreeMap<Name, BTreeSet<KeyId>>>),
     ReplacedKeys(Arc<BTreeSet<(KeyId, KeyId)>>),
+    FreesKeptFrom(u64),
 }
 
 impl Default for Sections {
@@ -70,6 +74,7 @@ impl Default for Sections {
             entries_before_seats: 0,
             fences: Arc::default(),
             barred: Arc::default(),
+            frees_kept_from: None,
         }
     }
 }
@@ -87,6 +92,7 @@ impl From<Vec<Section>> for Sections {
                 Section::AwaitedOrigins(origins) => sections.awaited_origins = origins,
                 Section::Fences(fences) => sections.fences = fences,
                 Section::Barred(names) => sections.barred = names,
+                Section::FreesKeptFrom(size) => sections.frees_kept_from = Some(size),
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -131,6 +137,7 @@ impl From<Sections> for Vec<Section> {
         if !sections.replaced_keys.is_empty() {
             stored.push(Section::ReplacedKeys(sections.replaced_keys));
         }
+        stored.extend(sections.frees_kept_from.map(Section::FreesKeptFrom));
         stored
     }
 }

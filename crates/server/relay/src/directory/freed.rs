@@ -1,5 +1,5 @@
-//! The names that have been freed for other content. The catalogue shows only a name's latest entry, and
-//! drops the others when it is compacted, so an edge keeps these in a file.
+//! The names that have been freed for other content. A look-up finds only a name's latest entry, so an
+//! edge notes these as it reads the catalogue, and keeps them in a file.
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};

@@ -74,6 +74,9 @@ impl Draft<'_> {
                 if let Some(key) = signers.find(|&key| !self.ledger.tables.is_revoked(key)) {
                     return Err(Refusal::StillSigned { name, key }.into());
                 }
+                if self.ledger.level() >= 3 {
+                    self.ledger.sections.frees_kept_from.get_or_insert(self.names.catalogue.size());
+                }
                 self.append(&name.publisher(), Entry::Free(name));
             }
         }
