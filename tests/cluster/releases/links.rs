@@ -60,3 +60,36 @@ fn a_release_cannot_write_through_a_link_to_the_players_documents() {
     overlay.update();
     assert_eq!(listing(&overlay.path("documents")), before);
 }
+
+#[test]
+fn a_folder_that_a_killed_update_has_made_can_be_moved_and_linked() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    overlay.release("2", &["dropped/a", "fresh/a", "game"].map(|path| (path, file("2"))));
+    overlay.kill_update_at("game/game");
+    for folder in ["dropped", "fresh"] {
+        fs::rename(overlay.path("game").join(folder), overlay.path(folder)).unwrap();
+        symlink(overlay.path(folder), overlay.path("game").join(folder)).unwrap();
+    }
+    overlay.release("3", &["fresh/a", "game"].map(|path| (path, file("3"))));
+    overlay.update();
+    assert!(!overlay.path("game/dropped/a").exists(), "a file of the killed update stays");
+    assert_eq!(fs::read(overlay.path("fresh/a")).unwrap(), b"3");
+}
+
+#[test]
+fn a_killed_update_opens_no_link_to_the_players_documents() {
+    let overlay = small();
+    overlay.release("1", &[("game", file("1"))]);
+    overlay.update();
+    make(&overlay.path("documents"), &[("known", file("2")), ("thesis", file("mine"))]);
+    let before = listing(&overlay.path("documents"));
+    symlink(overlay.path("documents"), overlay.path("game/saves")).unwrap();
+    overlay.release("2", &["game", "saves/known"].map(|path| (path, file("2"))));
+    overlay.kill_update_at("game/game");
+    assert!(overlay.path("game/saves").is_symlink());
+    overlay.release("3", &["game", "saves/hook"].map(|path| (path, file("3"))));
+    overlay.update();
+    assert_eq!(listing(&overlay.path("documents")), before);
+}

@@ -37,7 +37,10 @@ impl Links {
         once: &Origins,
     ) -> Result<Self, Error> {
         let is_folder = |row: &Row| row.shipped() == Some(&Shipped::Folder);
-        let recorded = rows.iter().filter(|(_, row)| is_folder(row)).map(|(path, _)| path);
+        // A killed update may have made such a folder, or may have yet to displace a link there.
+        let may_be_folder =
+            |row: &Row| is_folder(row) || row.incoming.as_deref() == Some(&Shipped::Folder);
+        let recorded = rows.iter().filter(|(_, row)| may_be_folder(row)).map(|(path, _)| path);
         let listed = wanted.entries().iter().filter(|entry| entry.node == Node::Folder);
         let is_ours = |path: &str| {
             ["", STATE_FOLDER].contains(&path)
@@ -58,7 +61,8 @@ impl Links {
                 continue;
             }
             let is_moved = leaves_the_install(&full, path)?
-                && (rows.get(path).is_some_and(is_folder) || is_spare(&full, path, wanted, once));
+                && (rows.get(path).is_some_and(is_folder)
+                    || is_spare(&full, path, rows, wanted, once));
             if is_moved {
                 check_link(&full)?;
                 let top = (path.as_str(), full.canonicalize().unwrap_or(full));
@@ -107,21 +111,23 @@ fn leaves_the_install(link: &Path, path: &str) -> Result<bool, Error> {
 }
 
 /// Whether the `link` at `path` leads to a folder that holds nothing but the game's.
-fn is_spare(link: &Path, path: &str, wanted: &Manifest, once: &Origins) -> bool {
+fn is_spare(link: &Path, path: &str, rows: &Rows, wanted: &Manifest, once: &Origins) -> bool {
     let is_the_games = |found: DirEntry| {
         let Some(inside) = found.path().strip_prefix(link).ok().and_then(portable) else {
             return false;
         };
         let path = format!("{path}/{inside}");
-        match wanted.get(&path) {
-            _ if once.was_written(&path) => true,
-            Some(Node::File { content, .. }) if found.file_type().is_file() => {
-                File::open(found.path()).and_then(digest).is_ok_and(|it| it == content.digest)
+        let is_found = |shipped: &Shipped| match shipped {
+            Shipped::File(expected, _) => {
+                found.file_type().is_file()
+                    && File::open(found.path()).and_then(digest).is_ok_and(|it| it == *expected)
             }
-            Some(Node::Folder) => found.file_type().is_dir(),
-            Some(Node::Link(_)) => found.file_type().is_symlink(),
-            _ => false,
-        }
+            Shipped::Folder => found.file_type().is_dir(),
+            Shipped::Link(_) => found.file_type().is_symlink(),
+        };
+        once.was_written(&path)
+            || wanted.get(&path).is_some_and(|node| is_found(&Shipped::of(node, None)))
+            || rows.get(&path).and_then(|row| row.incoming.as_deref()).is_some_and(is_found)
     };
     let counts = |found: &DirEntry| {
         found.depth() > 1 || ![LOCAL_FOLDER, "lost+found"].iter().any(|it| found.file_name() == *it)
