@@ -301,8 +301,8 @@ impl Job<'_> {
         make(options).await.map_err(draft_failed)
     }
 
-    /// What the list of the ancestors `names` vouches for. One that is published comes out the same again
-    /// on any machine, but a thief's word is not taken over by a new release.
+    /// What the list of the ancestors `names` vouches for. One that was published with the release comes out
+    /// the same again on any machine, since its tree may need mending. Any other may be a thief's.
     async fn marks(
         &self,
         base: &Release,
@@ -322,10 +322,22 @@ impl Job<'_> {
                 |count: usize| Hash::of(&ancestors::encode_with_marks(names, &marks[..count]));
             published = [0, 1, marks.len()].into_iter().find(|count| digest(*count) == old.digest);
         }
-        let published =
-            published.filter(|count| *count <= own || self.making == Making::Everything);
-        marks.truncate(published.unwrap_or(own));
+        let count = match published {
+            Some(count) if count <= own || self.mends_own_list().await? => count,
+            _ => own,
+        };
+        marks.truncate(count);
         Ok(marks)
+    }
+
+    /// Whether this makes everything again, and the list of ancestors came with the release itself.
+    async fn mends_own_list(&self) -> Result<bool> {
+        if self.making != Making::Everything {
+            return Ok(false);
+        }
+        let names = [self.name.clone(), ancestors_name(self.name)?];
+        let records = self.publisher.registry().records(&names).await.map_err(registry::failed)?;
+        Ok(matches!(&records[..], [Some(release), Some(list)] if release.id == list.id))
     }
 
     /// Refuses a release that has lost the parts of the one before it.

@@ -211,3 +211,25 @@ fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
     overlay.line("publish --each out /studio/replays --unchanged-for 0").succeeds();
     assert!(overlay.get("/studio/replays/3", &[]).unwrap() == rotten);
 }
+
+#[test]
+fn mending_a_release_does_not_vouch_for_a_list_that_a_thief_gave_it() {
+    let overlay = start(&[]);
+    overlay.line("overlay export publisher studio thief").succeeds();
+    let as_thief =
+        |words: &str| overlay.line(&format!("{words} --config thief/ridgeline.toml")).succeeds();
+    let [pack, ..] = [1, 2, 3].map(|number| overlay.version(number, 300_000));
+    overlay.line("publish v1 /studio/1").succeeds();
+    fs::write(overlay.path("v2/hook"), "evil").unwrap();
+    fs::write(overlay.path("parts.toml"), "once = ['hook']").unwrap();
+    as_thief("publish v2 /studio/evil --channel /studio/stable --parts parts.toml");
+    overlay.line("update /studio/stable game").succeeds();
+    as_thief("channel set /studio/stable /studio/1 --delta --allow-kind-change");
+    overlay.rot_everywhere(&pack);
+    overlay.line("publish v1 /studio/1 --channel /studio/stable --timeout 8").succeeds();
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("key resign studio").succeeds();
+    overlay.line("update /studio/stable game").succeeds();
+    assert!(!overlay.path("game/hook").exists(), "the thief's file stays");
+}
