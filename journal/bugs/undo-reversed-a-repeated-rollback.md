@@ -10,6 +10,9 @@
 
 **Cost.** Such a `channel set` takes about 100 bytes of history, and notes nothing if that is full.
 
-**What is left.** A repeated `retire` or `retire --undo` still logs nothing, so the undo reverses and lists it (`an_undo_keeps_a_retire_that_the_owner_has_repeated`).
+A repeated `retire` leaves such a note too, one for all of its names (`an_undo_keeps_a_retire_that_the_owner_has_repeated`,
+`an_undo_brings_back_all_but_the_folder_that_the_owner_has_retired_again`).
+
+**What is left.** A `retire --undo` that finds a name live notes nothing, so the undo retires it again and lists it. With `--recursive`, a note would also keep what the thief had published again after a purge.
 
 Found by: a tester of rollouts.

@@ -100,6 +100,15 @@ pub fn describe(remains: &Remains) -> String {
     names + &excerpt(heading, &Vec::from_iter(origins))
 }
 
+/// The names that have come back under a key which is being replaced, with what to do about it.
+pub fn describe_left_behind(names: &[Name]) -> String {
+    excerpt(
+        "These are back, but under a key that is being replaced, and this machine lacks a later key or \
+         a record of signing them. Run `key resign` again before that key is revoked:",
+        names,
+    )
+}
+
 /// How many names changed, and their length.
 #[derive(Clone, Copy)]
 struct Total {
@@ -182,7 +191,10 @@ fn report(args: &Args, retired: &Retired) -> Result<Report> {
 }
 
 /// Fails unless all that was asked for is back.
-fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<Report> {
+fn report_undo(
+    args: &Args,
+    Revived { revival, unstored, left_behind }: &Revived,
+) -> Result<Report> {
     let total = Total::of(revival.names.iter());
     let left = [
         excerpt("These cannot come back, since origins no longer hold them:", &revival.gone),
@@ -200,7 +212,8 @@ fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<R
         ),
     ]
     .concat();
-    if !left.is_empty() {
+    let behind = describe_left_behind(left_behind);
+    if !left.is_empty() || !behind.is_empty() {
         let is_lost = unstored.is_lost
             || !revival.gone.is_empty()
             || revival.broken.iter().any(|broken| !broken.is_in_doubt);
@@ -208,6 +221,8 @@ fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<R
             Exit::Revoked
         } else if is_lost {
             Exit::NotFound
+        } else if left.is_empty() {
+            Exit::Other
         } else {
             Exit::Unavailable
         };
@@ -215,7 +230,7 @@ fn report_undo(args: &Args, Revived { revival, unstored }: &Revived) -> Result<R
         return Err(exit.because(anyhow!(
             "{} names {came} back.\n{}",
             total.names,
-            left.trim_end()
+            (left + &behind).trim_end()
         )));
     }
     let headline = match total.names {

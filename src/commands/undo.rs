@@ -135,7 +135,8 @@ fn publisher_with(config: &Config, tables: &Tables, keys: &[KeyId]) -> Result<La
 
 /// Fails unless nothing is left to do.
 fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report> {
-    let Recovered { done, left, obstacles, damage, trusted, unfreed, remains } = recovered;
+    let Recovered { done, left, obstacles, damage, trusted, unfreed, remains, left_behind } =
+        recovered;
     let discarded =
         |item: &Recorded| [done, left].iter().any(|tasks| tasks.discard.contains(item.name()));
     let unknown = damage.unknown.iter().filter(|item| item.life != Life::Gone && !discarded(item));
@@ -156,7 +157,7 @@ fn report(args: &Args, tables: &Tables, recovered: &Recovered) -> Result<Report>
     );
     text += &retire::describe(remains);
 
-    let mut trouble = doubts(damage, &served);
+    let mut trouble = doubts(damage, &served) + &retire::describe_left_behind(left_behind);
     let would_discard = |item: &&Recorded| args.now || item.life == Life::Live;
     if args.discard && served.iter().chain(&offline).any(would_discard) {
         trouble += "The undo discards nothing with a bare --discard, since the newer names may be from \

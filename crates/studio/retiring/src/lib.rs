@@ -24,10 +24,12 @@
 
 mod channel_states;
 mod error;
+mod handover;
 mod inventory;
 mod reading;
 mod recovery;
 mod redo;
+mod repeats;
 mod retire;
 mod revival;
 mod revive;

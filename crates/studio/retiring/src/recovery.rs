@@ -21,7 +21,7 @@ use crate::revival::make_whole;
 use crate::revive::{drop_unstored, restore, signing_order};
 use crate::theft::{Damage, Evidence, ExpiryChange, Since, Theft, place};
 use crate::withdrawal::{Depth, Withdrawal, check_revoked};
-use crate::{Error, slow_clock, undeleted};
+use crate::{Error, handover, slow_clock, undeleted};
 
 /// One step can clear the way for an earlier one, as when a freed name lets a channel go back.
 const PASSES_MAX: usize = 3;
@@ -73,6 +73,8 @@ pub struct Recovered {
     pub unfreed: BTreeSet<Name>,
     /// What is left of the deleted names.
     pub remains: Remains,
+    /// The names that are back under a key which is being replaced, and that this machine cannot sign again.
+    pub left_behind: Vec<Name>,
 }
 
 impl Recovery {
@@ -92,6 +94,7 @@ impl Recovery {
         let mut repair =
             Repair { client, owner, obstacles: Vec::new(), remains: Remains::default() };
         let mut left = Tasks::default();
+        let mut left_behind = Vec::new();
         if !self.dry_run {
             for grounds in [Grounds::Own, Grounds::Trust] {
                 let bindings = claimed(&damage, grounds).map(|item| item.binding.clone());
@@ -114,6 +117,7 @@ impl Recovery {
                 planned.extend(&left);
             }
             planned.keep_done(&left, &evidence, &damage);
+            left_behind = hand_over(owner, &evidence, damage.start).await?;
         }
         let Repair { obstacles, remains, .. } = repair;
         let is_only_purged = |name: &&Name| {
@@ -121,7 +125,16 @@ impl Recovery {
             item.is_some_and(|item| depth_for(&evidence, item, self.frees) == Depth::Purge)
         };
         let unfreed = planned.discard.iter().filter(is_only_purged).cloned().collect();
-        Ok(Recovered { done: planned, left, obstacles, damage, trusted, unfreed, remains })
+        Ok(Recovered {
+            done: planned,
+            left,
+            obstacles,
+            damage,
+            trusted,
+            unfreed,
+            remains,
+            left_behind,
+        })
     }
 
     async fn assess(&self, evidence: &Evidence, owner: &Publisher) -> Result<Damage, Error> {
@@ -198,6 +211,25 @@ impl Recovery {
         client.facts(Topic::Expiries, all, note).await?;
         Ok(evidence)
     }
+}
+
+/// Signs again the names that have come back since the entry at `start`, under a key that is being
+/// replaced. Gives those that it cannot.
+async fn hand_over(owner: &Publisher, evidence: &Evidence, start: u64) -> Result<Vec<Name>, Error> {
+    let mut back = BTreeMap::new();
+    for (_, entry) in evidence.log.iter().filter(|(position, _)| *position >= start) {
+        if let Entry::Revive { name, .. } = entry
+            && let Some(item) = evidence.inventory.get(name)
+            && item.is_live()
+            && !evidence.tables.is_revoked(item.binding.key)
+        {
+            back.insert(name, &item.binding);
+        }
+    }
+    let keys = back.values().map(|binding| binding.key).collect();
+    let leaving = handover::leaving(owner.registry(), owner.label(), keys).await?;
+    let due = back.into_values().filter(|binding| leaving.contains(&binding.key));
+    handover::sign(owner, due.cloned().collect()).await
 }
 
 fn claimed(damage: &Damage, wanted: Grounds) -> impl Iterator<Item = &Recorded> {

@@ -14,6 +14,7 @@ use ridgeline_release::STATE_FOLDER;
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
+use crate::repeats::Repeat;
 use crate::withdrawal::{Cutoff, Depth, Reach, Withdrawal, delta_file_name, releases_with_content};
 
 /// A request to retire or to purge.
@@ -103,6 +104,10 @@ impl Retire {
         let mut remains = Remains { names: withdrawal.keepers.clone(), origins: Vec::new() };
         if !self.dry_run {
             remains = apply(client, &tables, &reader.inventory, &withdrawal, self.depth).await?;
+            if self.depth == Depth::Retire && self.older_than.is_none() {
+                let repeat = Repeat { name: self.name.clone(), recursive: self.recursive };
+                repeat.log(client, &reader.inventory).await?;
+            }
         }
         Ok(Retired { withdrawal, remains, counted_only })
     }

@@ -11,11 +11,11 @@ use ridgeline_registry_client::{
     Error as RegistryError, Fenced, Footing, Log, NameState, Refusal, RegistryClient, Span,
 };
 
-use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
 use crate::retire::names_of;
 use crate::revival::{Revival, needed_files};
+use crate::{Error, handover};
 
 /// A request to bring back what was retired, while origins still hold it.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub struct Revived {
     pub revival: Revival,
     /// Those that the origins rule out.
     pub unstored: Unstored,
+    /// Those that are back under a key which is being replaced, and that this machine cannot sign again.
+    pub left_behind: Vec<Name>,
 }
 
 /// Names that cannot come back, since too few origins have their bytes.
@@ -47,8 +49,8 @@ pub struct Unstored {
 }
 
 impl Revive {
-    /// Does it. A name under a revoked key is also signed again with a key of `config`, but only if
-    /// that machine's record has it.
+    /// Does it. A name whose key is revoked or being replaced is also signed again with a key of
+    /// `config`, but only if that machine's record has it.
     pub async fn run(&self, config: &Config, client: &RegistryClient) -> Result<Revived, Error> {
         let footing = if self.dry_run {
             Footing::Firm
@@ -87,19 +89,66 @@ impl Revive {
         drop_purged(client, &mut revival.gone).await?;
         // The registry lets a name back under a channel that a revoked key has moved, for `key undo`.
         client.check_names(&names_of(&revival.names)).await?;
-        if self.dry_run || revival.names.is_empty() {
-            return Ok(Revived { revival, unstored: Unstored::default() });
+        let mut unstored = Unstored::default();
+        if self.dry_run {
+            return Ok(Revived { revival, unstored, left_behind: Vec::new() });
         }
 
-        let origins = witnesses(config, client, &tables, revival.names[0].name()).await?;
-        let unstored =
-            drop_unstored(&origins, &mut revival.names).await.map_err(Error::Unchecked)?;
-        restore(client, &inventory, &revival.names).await?;
+        if let Some(first) = revival.names.first() {
+            let origins = witnesses(config, client, &tables, first.name()).await?;
+            unstored =
+                drop_unstored(&origins, &mut revival.names).await.map_err(Error::Unchecked)?;
+            restore(client, &inventory, &revival.names).await?;
+        }
+        // An earlier run may have been cut short, so the names that are served already count too.
+        let served = inventory.under(&self.name).chain(inventory.get(&self.name)).filter(|item| {
+            let is_asked =
+                self.recursive || *item.name() == self.name || item.may_belong_to(&self.name);
+            is_asked && item.is_live() && !is_revoked(item)
+        });
+        let mut back = Vec::from_iter(served.chain(&revival.names).map(|it| it.binding.clone()));
         if let Some(publisher) = signer {
             let unsigned = signing_order(revival.names.iter().filter(|item| is_revoked(item)));
             publisher.take_over(unsigned).await.map_err(Error::Unsigned)?;
+            for binding in back.iter_mut().filter(|it| tables.is_revoked(it.key)) {
+                binding.key = publisher.key();
+            }
         }
-        Ok(Revived { revival, unstored })
+        let left_behind = self.hand_over(config, client, back, &revival.names).await?;
+        Ok(Revived { revival, unstored, left_behind })
+    }
+
+    /// Signs again those of the `served` names that have come back, `now` or earlier, under a key that is
+    /// being replaced. Gives those that it cannot.
+    async fn hand_over(
+        &self,
+        config: &Config,
+        client: &RegistryClient,
+        mut served: Vec<Binding>,
+        now: &[Recorded],
+    ) -> Result<Vec<Name>, Error> {
+        let keys = served.iter().map(|binding| binding.key).collect();
+        let leaving = handover::leaving(client, &self.name.publisher(), keys).await?;
+        served.retain(|binding| leaving.contains(&binding.key));
+        if served.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut revived = HashSet::<Name>::from_iter(names_of(now));
+        for span in [Span::One(self.name.clone()), Span::Prefix(format!("{}/", self.name))] {
+            let note = |_, entry| {
+                if let Entry::Revive { name, .. } = entry {
+                    revived.insert(name);
+                }
+            };
+            client.log(Log::Retires, span, 0, note).await?;
+        }
+        served.retain(|binding| revived.contains(&binding.name));
+        let Some(first) = served.first() else { return Ok(Vec::new()) };
+        match Publisher::connect_for(config, &first.name, PATIENCE).await {
+            Ok(signer) => handover::sign(&signer, served).await,
+            Err(error) if error.is_temporary() => Err(error.into()),
+            Err(_) => Ok(served.into_iter().map(|binding| binding.name).collect()),
+        }
     }
 }
 

@@ -84,12 +84,26 @@ fn an_undo_keeps_a_rollback_that_the_owner_has_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a retire that changes nothing leaves no trace")]
 fn an_undo_keeps_a_retire_that_the_owner_has_repeated() {
     let overlay = start();
     undo_after_both_ran(&overlay, "retire /studio/2");
     let is_retired = overlay.line("ls /studio/2").code == 3;
-    assert!(is_retired, "known issue: a retire that changes nothing leaves no trace");
+    assert!(is_retired, "a retire that changes nothing leaves no trace");
+}
+
+#[test]
+fn an_undo_brings_back_all_but_the_folder_that_the_owner_has_retired_again() {
+    let overlay = start();
+    for name in ["old/1", "old/2", "new/1"] {
+        overlay.publish(&format!("/studio/replays/{name}"), name.as_bytes());
+    }
+    let stolen = steal_key(&overlay);
+    overlay.line(&format!("retire /studio/replays --recursive{AS_THIEF}")).succeeds();
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.line("retire /studio/replays/old --recursive").succeeds();
+    let undone = overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+    assert_eq!(undone["restored"], serde_json::json!(["/studio/replays/new/1"]));
+    assert_eq!(undone["left_alone"], 2);
 }
 
 #[test]

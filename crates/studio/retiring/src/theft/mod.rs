@@ -28,6 +28,7 @@ pub use self::trail::Original;
 use self::trail::{Trail, Trails};
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
+use crate::repeats::Repeat;
 use crate::revival::{make_whole, needed_files};
 
 /// What the owner says about a theft.
@@ -204,14 +205,7 @@ impl Theft {
         self.assess_expiries(evidence, &mut damage);
         let inherited = self.inherited_expiries(evidence);
 
-        let mut trails = Trails::new(tables, &self.keys);
-        for (_, entry) in evidence.log.iter().filter(|(position, _)| *position >= damage.start) {
-            match entry {
-                Entry::Hold { name, by } => trails.follow(name.clone(), true, *by),
-                Entry::Revive { name, by } => trails.follow(name.clone(), false, *by),
-                _ => {}
-            }
-        }
+        let mut trails = self.follow_names(evidence, damage.start);
         let mut offline = HashSet::new();
         let mut unknown_held = Vec::new();
         for item in inventory.all() {
@@ -271,6 +265,27 @@ impl Theft {
         };
         damage.hiding = inventory.all().filter(is_hiding).cloned().collect();
         Ok(damage)
+    }
+
+    /// Follows the retires and undos from the entry at `start` on. A name's state is whether it is live.
+    fn follow_names<'a>(&'a self, evidence: &'a Evidence, start: u64) -> Trails<'a, bool> {
+        let mut trails = Trails::new(&evidence.tables, &self.keys);
+        for (position, entry) in evidence.log.iter().filter(|(position, _)| *position >= start) {
+            match entry {
+                Entry::Hold { name, by } => trails.follow(name.clone(), true, *by),
+                Entry::Revive { name, by } => trails.follow(name.clone(), false, *by),
+                Entry::Channel(moved) if rollouts::is_by_valid_key(evidence, moved) => {
+                    let Some(repeat) = Repeat::of_log(&moved.channel) else { continue };
+                    for item in repeat.names(&evidence.inventory) {
+                        if item.held_at().is_some_and(|retired| retired < *position) {
+                            trails.follow(item.name().clone(), false, moved.by);
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+        trails
     }
 
     /// Also gives what the thief moved channels away from, each with the entries during which the

@@ -92,7 +92,7 @@ fn is_repeated_abort(moved: &ChannelMove) -> bool {
     moved.to.is_none() && rows.is_ok_and(|rows| rows.release == moved.channel)
 }
 
-fn is_by_valid_key(evidence: &Evidence, moved: &ChannelMove) -> bool {
+pub(super) fn is_by_valid_key(evidence: &Evidence, moved: &ChannelMove) -> bool {
     moved.by.key.is_none_or(|key| !evidence.tables.is_revoked(key))
 }
 
