@@ -10,6 +10,6 @@
 
 **Cost.** A revocation looks at each expiry that was handed over.
 
-**Still open.** A key for the whole publisher becomes an expiry's only owner, so its revocation stops that expiry.
+A key for the whole publisher at first became an expiry's only owner. Now it does only when it changes the time (`an_expiry_goes_back_from_keys_for_the_whole_publisher`).
 
 Found by: a tester of keys.

@@ -39,7 +39,7 @@ impl Ledger {
                 && expiry.key == Some(revoked)
             {
                 expiry.key = Some(heir);
-                former.remove(&heir);
+                former.retain(|key| *key != heir && !self.tables.is_revoked(*key));
             }
             !former.is_empty()
         });

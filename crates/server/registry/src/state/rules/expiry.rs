@@ -17,7 +17,7 @@ impl Draft<'_> {
         if self.ledger.level() >= 2 {
             self.check_within_others(&folder, seconds)?;
             self.log_change(&folder, seconds)?;
-            self.note_former_setters(&folder);
+            self.note_former_setters(&folder, seconds);
             Arc::make_mut(&mut self.ledger.sections.paused_expiries).remove(&folder);
         }
         let share = if self.is_folder_key() { FOLDER_KEY_SHARE as usize } else { 1 };
@@ -68,9 +68,9 @@ impl Draft<'_> {
     }
 
     /// A handover only keeps an expiry running. It stays the earlier key's too, until that is revoked.
-    fn note_former_setters(&mut self, folder: &Name) {
+    fn note_former_setters(&mut self, folder: &Name, seconds: Option<u64>) {
         let mut former = BTreeSet::new();
-        if self.is_folder_key() {
+        if self.is_folder_key() || self.keeps_running(folder, seconds) {
             former.extend(self.other_owners(folder).into_iter().flatten());
         }
         let all = Arc::make_mut(&mut self.ledger.sections.former_setters);
@@ -78,6 +78,17 @@ impl Draft<'_> {
             true => all.remove(folder),
             false => all.insert(folder.clone(), former),
         };
+    }
+
+    /// Whether a key sets a running expiry as it is, which is its own or an earlier valid key's.
+    fn keeps_running(&self, folder: &Name, seconds: Option<u64>) -> bool {
+        let Some(was) = self.ledger.raised.expiries.get(folder) else { return false };
+        self.ledger.level() >= 3
+            && self.by.key.is_some()
+            && seconds == Some(was.seconds)
+            && !self.ledger.sections.paused_expiries.contains(folder)
+            && self.may_succeed(was.key)
+            && was.key.is_some_and(|key| !self.ledger.tables.is_revoked(key))
     }
 
     /// Whether a key for one folder takes over a running expiry as it is, from an earlier key that
