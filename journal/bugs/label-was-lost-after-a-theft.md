@@ -10,7 +10,8 @@
 
 **Cost.** A round trip for a publish to a channel with no `--game`.
 
-**Still open.** If the thief moved the channel to another of the studio's games, a release inherits that one's label until `key undo` has run
-(`a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_game`). One key made every move, and only the owner knows when the theft began.
+**Another game's label.** If the thief had moved the channel to another of the studio's games, a release inherited that one's label. One key made every move, and only the owner
+knows when the theft began, so either label may be wrong. Such a publish now exits 1 and asks for `--game`
+(`a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_game`). A label that the studio itself published to the channel is not in doubt.
 
 Found by: a review.

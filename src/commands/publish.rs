@@ -133,11 +133,35 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     if args.follow {
         return publish_loose::follow(publisher, &args.path, &args.name, &args.release).await;
     }
+    let mut publisher = publisher;
     let mut announcement = None;
-    if let Some(channel) = &args.channel {
+    loop {
+        match publish_with(args, config, &publisher, &mut announcement, began).await {
+            Err(error) if Exit::of(&error) == Exit::Revoked => {
+                let next = publisher.renewed().await;
+                if next.key() == publisher.key() {
+                    return Err(error);
+                }
+                publisher = next;
+                announcement = announcement.map(|it| it.by(publisher.registry()));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// The `announcement` outlasts a change of key, so that a move of the channel meanwhile still counts.
+async fn publish_with(
+    args: &Args,
+    config: &Config,
+    publisher: &Publisher,
+    announcement: &mut Option<Announcement>,
+    began: Instant,
+) -> Result<Report> {
+    if let Some(channel) = args.channel.as_ref().filter(|_| announcement.is_none()) {
         let begun =
             Announcement::begin(publisher.registry(), channel, &args.name, args.if_at.as_ref());
-        announcement = Some(begun.await.map_err(registry::move_failed)?);
+        *announcement = Some(begun.await.map_err(registry::move_failed)?);
     }
     let Args { path, name, channel, release, dry_run, .. } = args;
     // The checks of a large build take seconds, in which this may be killed.
@@ -147,7 +171,7 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
             None => Ok(()),
         }
     };
-    let checked = args.checks.check(&publisher, path, name, channel.as_ref(), release);
+    let checked = args.checks.check(publisher, path, name, channel.as_ref(), release);
     let (traced, checked) = tokio::join!(traced, checked);
     let checked @ Checked { build, outlook, .. } = &checked?;
     traced?;
@@ -159,7 +183,14 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
                 previous = publisher.last_own_release(channel, target).await.map_err(failed)?;
             }
             let bases = Vec::from_iter(previous.into_iter().chain(release.delta_from.clone()));
-            publisher.inherited_game(name, &bases).await.map_err(failed)?
+            let game = publisher.inherited_game(name, &bases).await.map_err(failed)?;
+            let mover = announcement.as_ref().and_then(Announcement::last_mover);
+            if let Some(channel) = channel
+                && mover.is_some_and(|key| key != publisher.key())
+            {
+                publisher.check_game(name, channel, game.as_ref()).await.map_err(failed)?;
+            }
+            game
         }
         game => game.clone(),
     };
@@ -169,15 +200,15 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         is_live: args.live,
         ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
-    let sending = send_or_mend(args, config, checked, &publisher, &statement);
-    let (published, summary) = beside(sending, warn_of_quotas(&publisher, outlook)).await?;
+    let sending = send_or_mend(args, config, checked, publisher, &statement);
+    let (published, summary) = beside(sending, warn_of_quotas(publisher, outlook)).await?;
     let was_bound = matches!(outlook.states.first(), Some(NameState::Bound(_)));
     if (was_bound || published.new_names == 0) && !args.dry_run {
-        check_still_served(&publisher, args).await.map_err(registry::failed)?;
+        check_still_served(publisher, args).await.map_err(registry::failed)?;
     }
-    match announcement {
+    match announcement.as_ref() {
         Some(it) if args.dry_run => it.foresee()?,
-        Some(announcement) => announce(args, announcement, &publisher).await?,
+        Some(announcement) => announce(args, announcement, publisher).await?,
         None => {}
     }
     let left_out = build.as_ref().map_or(&[][..], |it| &it.left_out);
@@ -197,15 +228,11 @@ async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<(), Re
     }
 }
 
-async fn announce(
-    args: &Args,
-    mut announcement: Announcement,
-    publisher: &Publisher,
-) -> Result<()> {
+async fn announce(args: &Args, announcement: &Announcement, publisher: &Publisher) -> Result<()> {
     let mut made = announcement.make(args.checks.allow_kind_change).await;
     if let Err(MoveError::Registry(RegistryError::Refused(Refusal::KeyRevoked(_)))) = made {
-        announcement = announcement.by(publisher.renewed().await.registry());
-        made = announcement.make(args.checks.allow_kind_change).await;
+        let renewed = announcement.clone().by(publisher.renewed().await.registry());
+        made = renewed.make(args.checks.allow_kind_change).await;
     }
     made.map_err(|error| match error {
         MoveError::Registry(error) => {

@@ -153,7 +153,6 @@ fn a_release_that_follows_a_thiefs_keeps_its_games_label() {
 
 /// One key made every move, so nothing shows which was the thief's first.
 #[test]
-#[should_panic(expected = "known issue: another game's label is inherited")]
 fn a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_game() {
     let overlay = small();
     overlay.line("overlay export publisher studio thief").succeeds();
@@ -163,7 +162,23 @@ fn a_release_keeps_its_label_though_a_thief_had_moved_its_channel_to_another_gam
     overlay.line(&format!("{stray} --config thief/ridgeline.toml")).succeeds();
     overlay.revoke_key();
     overlay.line("key add studio").succeeds();
-    overlay.line("publish racer /studio/racer-2 --channel /studio/racer --no-delta").succeeds();
-    let label = overlay.get("/studio/racer-2/.ridgeline/game", &[]).unwrap();
-    assert_eq!(label, b"racer", "known issue: another game's label is inherited");
+    let publish = "publish racer /studio/racer-2 --channel /studio/racer --no-delta";
+    let refused = overlay.line(publish).fails_with(1);
+    assert!(refused.contains("game racer") && refused.contains("--game"), "{refused}");
+    overlay.line("ls /studio/racer-2").fails_with(3);
+    overlay.line(&format!("{publish} --game racer")).succeeds();
+    assert_eq!(overlay.get("/studio/racer-2/.ridgeline/game", &[]).unwrap(), b"racer");
+}
+
+#[test]
+fn a_release_inherits_the_label_that_the_studio_published_to_its_channel_under_a_former_key() {
+    let overlay = small();
+    overlay.publish_alike("racer", " --game racer");
+    let renamed =
+        "publish racer /studio/2 --channel /studio/racer --game rally --allow-kind-change";
+    overlay.line(renamed).succeeds();
+    overlay.revoke_key();
+    overlay.line("key add studio").succeeds();
+    overlay.line("publish racer /studio/3 --channel /studio/racer --no-delta").succeeds();
+    assert_eq!(overlay.get("/studio/3/.ridgeline/game", &[]).unwrap(), b"rally");
 }

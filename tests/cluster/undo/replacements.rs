@@ -1,11 +1,12 @@
 //! Replacing keys that are limited to a folder, and keys beside those.
 
 use std::fs;
+use std::io::Write;
 
 use serde_json::json;
 
 use super::start;
-use crate::common::Overlay;
+use crate::common::{Overlay, run, text};
 
 const REPLAYS: &str = "--folder /studio/replays";
 
@@ -167,4 +168,98 @@ fn an_expiry_goes_back_to_its_valid_key_if_a_replacement_is_given_up() {
     let listed = after_a_replacement_was_given_up().line("expire /studio").succeeds();
     let is_stopped = listed["expiries"][0]["stopped"].as_bool().unwrap();
     assert!(!is_stopped, "it stops with the key that took it over");
+}
+
+#[test]
+fn an_expiry_goes_back_from_keys_for_the_whole_publisher() {
+    let overlay = start();
+    let first = equip(&overlay, "first", REPLAYS);
+    overlay.on("first", "expire /studio/replays --after 30d").succeeds();
+    let mut holder = first.clone();
+    let later = ["second", "third"].map(|machine| {
+        let key = equip(&overlay, machine, "");
+        overlay.on(machine, &format!("key resign --from {holder}")).succeeds();
+        holder.clone_from(&key);
+        key
+    });
+    for key in later {
+        overlay.line(&format!("key revoke {key}")).succeeds();
+    }
+    let expiry = overlay.line("expire /studio").succeeds()["expiries"][0].take();
+    assert_eq!([&expiry["key_id"], &expiry["stopped"]], [&json!(first), &json!(false)]);
+    overlay.on("first", "expire /studio/replays --after 60d").succeeds();
+}
+
+#[test]
+fn a_release_that_comes_back_after_a_resign_outlasts_the_old_key() {
+    let overlay = start();
+    overlay.build("one");
+    overlay.line("publish one /studio/1").succeeds();
+    overlay.line("retire /studio/1").succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --from {}", overlay.key)).succeeds();
+    overlay.line("retire /studio/1 --undo").succeeds();
+    assert_revocation_takes_nothing(&overlay);
+    assert_eq!(overlay.get("/studio/1/game", &[]).unwrap(), b"one");
+}
+
+#[test]
+fn an_undo_that_cannot_leave_a_replaced_key_fails_and_can_be_run_again() {
+    let overlay = start();
+    overlay.export("old");
+    overlay.publish("/studio/replays/1", b"one");
+    overlay.line("retire /studio/replays/1").succeeds();
+    equip(&overlay, "stranger", "");
+    overlay.line(&format!("key resign --from {}", overlay.key)).succeeds();
+    let undo = "retire /studio/replays --recursive --undo";
+    // One lacks the new key, and the other the record.
+    for machine in ["old", "stranger"] {
+        let left = overlay.on(machine, undo).fails_with(1);
+        assert!(left.contains("key resign") && left.contains("/studio/replays/1"), "{left}");
+    }
+    overlay.line(undo).succeeds();
+    assert_revocation_takes_nothing(&overlay);
+}
+
+#[test]
+fn a_name_that_a_thief_had_retired_during_a_resign_outlasts_the_old_key() {
+    let overlay = start();
+    overlay.publish("/studio/game", b"game");
+    let stolen = equip(&overlay, "thief", "");
+    overlay.on("thief", "retire /studio/game").succeeds();
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.add_key("");
+    overlay.line(&format!("key resign --from {}", overlay.key)).succeeds();
+    let undone = overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+    assert_eq!(undone["restored"], json!(["/studio/game"]));
+    assert_revocation_takes_nothing(&overlay);
+}
+
+#[track_caller]
+fn assert_revocation_takes_nothing(overlay: &Overlay) {
+    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+    assert_eq!(revoked["offline"]["names"], 0);
+}
+
+#[test]
+fn a_publish_whose_key_is_revoked_before_its_upload_goes_on_with_the_next() {
+    let overlay = start();
+    overlay.build("one");
+    let pipe = overlay.path("parts.toml");
+    run("mkfifo", &[text(&pipe)]);
+    let parts = "once = ['game']";
+    let publish = "publish one /studio/1 --channel /studio/stable --parts parts.toml";
+    std::thread::scope(|scope| {
+        let publishing = scope.spawn(|| overlay.line(publish));
+        // This returns once the publish has chosen its key, and waits for the file.
+        let mut writer = fs::File::options().write(true).open(&pipe).unwrap();
+        let new = overlay.add_key("");
+        overlay.revoke_key();
+        fs::remove_file(&pipe).unwrap();
+        fs::write(&pipe, parts).unwrap();
+        writer.write_all(parts.as_bytes()).unwrap();
+        drop(writer);
+        assert_eq!(publishing.join().unwrap().succeeds()["key_id"], new);
+    });
+    assert_eq!(overlay.installed("/studio/stable"), "one");
 }

@@ -29,6 +29,11 @@ pub enum Error {
     )]
     LeftBehind { name: Name, key: KeyId, cause: Box<Self> },
     #[error(
+        "a key that is now revoked has moved {channel} away from the game {earlier}, and may have \
+         been a thief's; give --game to say which game this release is"
+    )]
+    GameInDoubt { channel: Name, earlier: Label },
+    #[error(
         "key {0} is revoked, so it cannot be trusted; publish its names again from their sources"
     )]
     Untrusted(KeyId),

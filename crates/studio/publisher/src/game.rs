@@ -2,8 +2,9 @@
 
 use std::collections::HashSet;
 
+use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Binding, Label, Name};
-use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span};
+use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span, Statement};
 use ridgeline_release::game_name;
 
 use crate::{Error, Publisher};
@@ -59,6 +60,51 @@ impl Publisher {
             }
         }
         Ok(None)
+    }
+
+    /// Fails if a new `release` would inherit a `game` that only revoked keys have moved its channel to.
+    /// Nothing shows whether such a move was the owner's or a thief's.
+    pub async fn check_game(
+        &self,
+        release: &Name,
+        channel: &Name,
+        game: Option<&Label>,
+    ) -> Result<(), Error> {
+        let tables = self.tables().await?;
+        let is_revoked = |moved: &ChannelMove| moved.by.key.is_some_and(|it| tables.is_revoked(it));
+        let seen = self.registry().see_channel(channel).await?;
+        if !seen.last_move.is_some_and(|(_, moved)| is_revoked(&moved))
+            || self.registry().known(release).await?.is_some()
+        {
+            return Ok(());
+        }
+        let mut moves = Vec::new();
+        self.registry().channel_log(Span::One(channel.clone()), |_, it| moves.push(it)).await?;
+        // What the channel has pointed to since a valid key last moved it, the latest first.
+        let doubted = moves.into_iter().rev().take_while(is_revoked);
+        let targets = doubted.flat_map(|moved| [moved.to, moved.from]).flatten();
+        let mut files = Vec::from_iter(targets.filter_map(|target| game_name(&target).ok()));
+        files.dedup();
+        let records = match self.registry().records(&files).await {
+            Err(RegistryError::Refused(Refusal::NotUpgraded)) => return Ok(()),
+            records => records?,
+        };
+        for (file, record) in files.iter().zip(records) {
+            let Some(Statement { game: Some(label), channel: start, .. }) =
+                record.and_then(|record| record.statement)
+            else {
+                continue;
+            };
+            let is_other = Some(&label) != game;
+            let was_meant_for_it = start.is_some_and(|start| start.channel == *channel);
+            if (is_other || was_meant_for_it) && self.is_own_name(file).await? {
+                if is_other {
+                    return Err(Error::GameInDoubt { channel: channel.clone(), earlier: label });
+                }
+                break;
+            }
+        }
+        Ok(())
     }
 
     async fn is_own_name(&self, name: &Name) -> Result<bool, Error> {

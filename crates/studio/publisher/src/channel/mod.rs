@@ -16,7 +16,7 @@
 
 mod rerun;
 
-use ridgeline_proof::{Hash, Kind, Name};
+use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_registry_client::{
     ChannelStart, Error as RegistryError, Life, Log, NameState, Refusal, RegistryClient, Run,
     Sighting, Span, starts_log,
@@ -179,6 +179,7 @@ pub fn check_at(seen: &Sighting, expected: Option<&Name>) -> Result<(), MoveErro
 
 /// The move that ends a publish. It is made only if nobody has moved the channel since the publish
 /// began, and a rerun began with the first run. So running a publish again overwrites no rollback.
+#[derive(Clone)]
 pub struct Announcement {
     client: RegistryClient,
     release: Name,
@@ -241,6 +242,11 @@ impl Announcement {
     /// The channel as it was when this run began.
     pub fn start(&self) -> ChannelStart {
         start_of(&self.at_start)
+    }
+
+    /// The key that had moved the channel last by then. `None` also stands for the root key.
+    pub fn last_mover(&self) -> Option<KeyId> {
+        self.at_start.last_move.as_ref().and_then(|(_, moved)| moved.by.key)
     }
 
     /// Records that the publish has begun, for its rerun to find if it dies before its first commit.
