@@ -11,6 +11,6 @@ The first version counted the whole link's silence. It gave up the very connecti
 Windows cannot ask for them, so there the edge's host still needs MTU probing, as it does for browsers.
 
 **Tests.** `a_new_address_costs_a_download_by_tcp_under_a_second`, `a_path_that_drops_large_packets_fails_no_download_from_a_near_edge`.
-`each_of_two_new_addresses_in_a_minute_costs_half_a_second` is expected to fail.
+[A second change](a-second-new-address-cost-two-seconds.md) has its own entry.
 
 Found by: a tester of networks.

@@ -193,6 +193,10 @@ pub const SILENCE_ROUND_TRIPS: u32 = 3;
 /// Once in [`DETOUR_FOR`], a silent connection is replaced without that wait.
 pub const RECONNECT_AFTER: Duration = Duration::from_secs(2);
 
+/// The further connections that may be replaced so ahead of their time, if each had been answered. A
+/// player who leaves a wireless network and returns needs one.
+pub const EARLY_RECONNECTS_MAX: u32 = 2;
+
 /// Links that are opened because others are late, before each further one doubles those waits. It
 /// is enough to leave a dark region, for content and for records.
 pub const ALARMS_FREE: u32 = 10;

@@ -34,11 +34,11 @@ use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
-    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, DETOUR_FOR, EDGES_AT_ONCE_MAX,
-    HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, NEAR, OUTRUN_GAIN, PATIENCE_DOUBLINGS_MAX,
-    RACE_SEGMENTS, RECONNECT_AFTER, REDIAL_PAUSE, REST_DOUBLINGS_MAX, REST_FIRST, ROUND_TRIP_GUESS,
-    ROUND_TRIP_MAX, SMALL_DIAL_EVERY, STRIKES_FORGOTTEN, SURVEYED_EDGES, TWICE_FREE_BYTES,
-    TWICE_SHARE_MAX,
+    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, DETOUR_FOR, EARLY_RECONNECTS_MAX,
+    EDGES_AT_ONCE_MAX, HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, NEAR, OUTRUN_GAIN,
+    PATIENCE_DOUBLINGS_MAX, RACE_SEGMENTS, RECONNECT_AFTER, REDIAL_PAUSE, REST_DOUBLINGS_MAX,
+    REST_FIRST, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY, STRIKES_FORGOTTEN,
+    SURVEYED_EDGES, TWICE_FREE_BYTES, TWICE_SHARE_MAX,
 };
 
 /// What an edge is needed for.
@@ -120,7 +120,7 @@ struct Edge {
     rests_until: Time,
     /// Until then other edges are preferred for records.
     tardy_until: Time,
-    /// Until then a silent connection to it is replaced only after [`RECONNECT_AFTER`].
+    /// Each replaced link puts this off. See [`RECONNECT_AFTER`] and [`EARLY_RECONNECTS_MAX`].
     spared_until: Time,
 }
 
@@ -272,7 +272,13 @@ impl Choice {
         }
         let (first, tried) = (trying[0].0, Vec::from_iter(trying.iter().map(|(edge, _)| *edge)));
         let reconnect_after = self.patience(now, RECONNECT_AFTER);
-        let may_hurry = now >= self.edges[first].spared_until
+        let was_answered = |(_, link): &(usize, Traffic)| {
+            link.is_greeted && link.connected_at.is_some_and(|at| now - at > link.silent)
+        };
+        let advance_max = DETOUR_FOR * EARLY_RECONNECTS_MAX;
+        let advance = if trying.iter().all(was_answered) { advance_max } else { Duration::ZERO };
+        let spared_until = self.edges[first].spared_until;
+        let may_hurry = now + advance >= spared_until
             && trying.iter().all(|(edge, link)| self.is_connection_silent(now, *edge, link));
         let edge = match self.choose(now, want, &tried) {
             Some(edge) if self.region(edge) == self.region(first) => edge,
@@ -288,7 +294,7 @@ impl Choice {
             })?,
         };
         if edge == first {
-            self.edges[edge].spared_until = now + DETOUR_FOR;
+            self.edges[edge].spared_until = spared_until.clamp(now, now + advance_max) + DETOUR_FOR;
             self.forget_link(edge);
         }
         if self.link(edge).is_none() {
@@ -558,23 +564,38 @@ mod tests {
         assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: a second dead connection is replaced late")]
-    fn each_of_two_new_addresses_in_a_minute_costs_half_a_second() {
+    /// Whether a connection that has been silent for half a second is replaced, at each of these times.
+    fn replacements<const N: usize>(is_greeted: bool, seconds: [u64; N]) -> [bool; N] {
         let mut choice = Choice::new(0, Capacity::default());
         choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
         let link = Traffic {
             handshake: Some(Duration::ZERO),
-            is_greeted: true,
+            is_greeted,
             connected_at: Some(Time::ZERO),
             silent: Duration::from_millis(500),
             ..Traffic::default()
         };
-        let mut is_replaced_at = |second| {
+        seconds.map(|second| {
             let now = Time::ZERO + Duration::from_secs(second);
             choice.relieve(now, Want::Record(None), &[(0, link)]).is_some()
-        };
-        assert!(is_replaced_at(10) && is_replaced_at(100));
-        assert!(is_replaced_at(130), "known issue: a second dead connection is replaced late");
+        })
+    }
+
+    #[test]
+    fn each_of_two_new_addresses_in_a_minute_costs_half_a_second() {
+        assert_eq!(replacements(true, [10, 100, 130]), [true; 3]);
+    }
+
+    #[test]
+    fn an_edge_that_answers_no_connection_gets_only_one_early() {
+        assert_eq!(replacements(false, [10, 11, 70]), [true, false, true]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a fourth dead connection is replaced late")]
+    fn each_of_four_new_addresses_in_a_minute_costs_half_a_second() {
+        let [earlier @ .., fourth] = replacements(true, [10, 20, 30, 40]);
+        assert_eq!(earlier, [true; 3]);
+        assert!(fourth, "known issue: a fourth dead connection is replaced late");
     }
 }
