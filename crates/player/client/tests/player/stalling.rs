@@ -1,10 +1,9 @@
 //! An edge that keeps answering, and never with anything that brings the download nearer its end.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use ridgeline_client::limits::SILENCE_ROUND_TRIPS;
 use ridgeline_client::{Client, Error};
-use ridgeline_proof::codec;
+use ridgeline_proof::{Time, codec};
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 use tokio::time::timeout;
 
@@ -101,29 +100,44 @@ async fn a_cache_that_withholds_one_run_and_sends_the_others_is_left() {
     assert!(cache.take_segments().contains(&0));
 }
 
-#[tokio::test]
+/// Runs `work` on a clock of its own, for less than a second of that. The clock all but stands still
+/// unless the client `waits_in_vain`, so the machine's speed does not count.
+async fn within_a_second<T>(
+    work: impl Future<Output = T>,
+    waits_in_vain: impl Fn() -> bool,
+) -> Option<T> {
+    let step = Duration::from_millis(10);
+    let clock = async {
+        for _ in 0..90 {
+            let real = Duration::from_millis(if waits_in_vain() { 1 } else { 500 });
+            // A paused runtime's clock does not move by itself during this.
+            tokio::task::spawn_blocking(move || std::thread::sleep(real)).await.unwrap();
+            Time::simulate(Some(Time::now() + step));
+            tokio::time::advance(step).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        done = work => Some(done),
+        () = clock => None,
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
+    // Leases need a clock that has a past.
+    Time::simulate(Some(Time::ZERO + Duration::from_hours(1)));
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
     let (name, bytes) = overlay.publish("/studio/f", 100);
     let client = client(&[&edge]);
-    let began = Instant::now();
-    let file = client.open(&name).await.unwrap();
-    // The client allows for round trips as long as its handshake, which a busy machine stretches.
-    let round_trips = SILENCE_ROUND_TRIPS * began.elapsed();
+    let file = within_a_second(client.open(&name), || false).await.expect("it opens").unwrap();
     let links = client.usage().connections;
     edge.state().loses_path = true;
-    // A second of the client's own runtime. How soon the edge then answers is up to the machine.
-    let is_replaced_in_time = async {
-        tokio::time::sleep(round_trips).await;
-        for _ in 0..90 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-        client.usage().connections > links
-    };
-    let (read, is_replaced) = tokio::join!(file.read(..).unwrap().to_vec(), is_replaced_in_time);
-    assert_eq!(read.unwrap(), bytes);
-    assert!(is_replaced, "the dead connection was still in use");
+    let has_only_a_dead_link = || !edge.state().loses_path && client.usage().connections == links;
+    let read = within_a_second(file.read(..).unwrap().to_vec(), has_only_a_dead_link).await;
+    assert_eq!(read.expect("the dead connection is still in use").unwrap(), bytes);
+    assert!(client.usage().connections > links);
 }
 
 #[tokio::test]
