@@ -23,6 +23,15 @@ pub(super) struct Flow {
     pub is_held_down: bool,
 }
 
+/// A trial that is due.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Trial {
+    /// The bytes a second that the connection must bring.
+    pub bar: f64,
+    /// Whether the path drops so much that datagrams spare not even an overloaded edge any work.
+    pub is_urgent: bool,
+}
+
 #[derive(Debug)]
 pub(super) struct Doubt {
     /// For how much longer datagrams must flow before a trial that nothing calls for.
@@ -43,14 +52,15 @@ impl Default for Doubt {
 }
 
 impl Doubt {
-    /// Takes a time in which a download wanted all that it could get. If a trial is due, gives the bytes
-    /// a second that the connection must bring.
-    pub fn weigh(&mut self, before: Flow, now: Flow) -> Option<f64> {
+    /// Takes a time in which a download wanted all that it could get.
+    pub fn weigh(&mut self, before: Flow, now: Flow) -> Option<Trial> {
         let time = now.at - before.at;
         let bytes = now.bytes - before.bytes;
         let lost = now.lost_bytes - before.lost_bytes;
         let is_lossy = lost * 50 > bytes.max(1 << 19);
-        let is_policed = now.is_held_down && is_lossy;
+        // A quarter of all frames. That needs no estimate of the line, which a busy host can spoil.
+        let is_wasteful = lost * 3 > bytes.max(1 << 18);
+        let is_policed = is_wasteful || (now.is_held_down && is_lossy);
         let was_policed = std::mem::replace(&mut self.was_policed, is_policed);
         self.routine_in = self.routine_in.saturating_sub(time);
         let bar = if is_policed && was_policed && now.at >= self.policed_trial_at {
@@ -60,7 +70,7 @@ impl Doubt {
         } else {
             return None;
         };
-        Some(bar * bytes as f64 / time.as_secs_f64())
+        Some(Trial { bar: bar * bytes as f64 / time.as_secs_f64(), is_urgent: is_wasteful })
     }
 
     /// Puts the next trial off as one begins, so that it is not repeated however it ends.
@@ -96,5 +106,10 @@ mod tests {
         for (lost, is_held_down) in [(0, false), (30_000, false), (1000, true)] {
             assert!(matches!(trials(lost, is_held_down)[..], [60..=120]));
         }
+    }
+
+    #[test]
+    fn a_path_that_drops_a_quarter_is_tested_at_once_however_slow_its_line_seems() {
+        assert_eq!(trials(350_000, false), [2, 122, 242, 362]);
     }
 }

@@ -18,6 +18,7 @@ use ridgeline_wire::frame::{
 use ridgeline_wire::{Ask, Voucher};
 use tokio::sync::watch;
 
+use super::doubt::Trial;
 use super::trickle::Trickle;
 use super::{Tally, Transport};
 use crate::choice::Traffic;
@@ -45,8 +46,8 @@ pub(super) struct Exchange {
     pub has_new_lengths: bool,
     /// Whether frames that anyone could have sent have turned out false.
     pub suspects_forgery: bool,
-    /// Set while datagrams are to make way for a connection, to the bytes a second that it must bring.
-    pub trial: Option<f64>,
+    /// Set while datagrams are to make way for a connection.
+    pub trial: Option<Trial>,
     /// Whether they have done so in vain.
     pub has_tried_connection: bool,
     pub trickle: Trickle,

@@ -22,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::carry::Carrier;
 use super::datagrams::{Ending, Greeted, Pace, greet};
-use super::doubt::Doubt;
+use super::doubt::{Doubt, Trial};
 use super::exchange::Exchange;
 use super::opening::Opening;
 use super::{Plan, Transport};
@@ -87,7 +87,7 @@ impl Journey<'_> {
             if has_worked || Time::now() - began >= DETOUR_FOR {
                 sessions_lost = 0;
             }
-            let bar = exchange.trial.take();
+            let bar = exchange.trial.take().map(|trial| trial.bar);
             if bar.is_some() && ending == Ending::Outgrown {
                 self.plan.datagrams.doubt.lock().dispel(Time::now());
             }
@@ -236,7 +236,7 @@ impl Journey<'_> {
             let trial = if !is_hungry || pace.lock().has_reached_limit() {
                 None
             } else if self.plan.datagrams.are_outgrown() {
-                Some(0.0)
+                Some(Trial::default())
             } else {
                 doubt.lock().weigh(flow_before, flow)
             };

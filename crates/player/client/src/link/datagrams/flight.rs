@@ -11,7 +11,10 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 use ridgeline_wire::datagram::{Label, Pacing};
 
-use super::limits::{BACKOFFS_MAX, JOINED_WITHIN, LATENESS_MIN, REORDERING_FIRST};
+use super::limits::{
+    BACKOFFS_MAX, HELLO_LATENESS_MAX, JOINED_WITHIN, LATENESS_MIN, PROBE_AFTER, PROBE_AFTER_WAITS,
+    PROBES_MAX, REORDERING_FIRST,
+};
 use super::pace::{Loss, Stamp};
 use super::wanted::{Stretch, overlap};
 
@@ -37,6 +40,7 @@ pub(super) struct Sent {
     pub fetched_until: Time,
     /// A bit for each frame that has yet to come.
     missing: u128,
+    pub first_sent: Time,
     /// When it was last sent, and the highest number by then.
     at: Time,
     order: u32,
@@ -80,6 +84,7 @@ impl Sent {
             stamp: None,
             in_line_until: Time::ZERO,
             fetched_until: Time::ZERO,
+            first_sent: now,
             at: now,
             order: number,
             heard: None,
@@ -229,6 +234,8 @@ pub(super) struct Flight {
     pub least: Duration,
     pub usual: Duration,
     pub variation: Duration,
+    /// What the hello took beyond `usual`, until a round trip is measured.
+    hello_wait: Duration,
     reordering: Duration,
     /// When the request that is being answered should have its last burst, and the longest recent pause
     /// between two frames of one burst.
@@ -237,21 +244,36 @@ pub(super) struct Flight {
     /// Time-outs since a round trip was last measured, and when the latest was.
     backoffs: u32,
     timed_out: Time,
+    /// The longest recent wait for frames that were in line, and the probes since frames last came.
+    line_wait: Duration,
+    probes: u32,
 }
 
 impl Flight {
-    pub fn new(round_trip: Duration) -> Self {
+    /// `handshake` is the link's first round trip. A hello that took far longer may have waited at an edge
+    /// that stood still, which says nothing of how soon a request is lost.
+    pub fn new(hello_time: Duration, handshake: Option<Duration>) -> Self {
+        let likely_max = handshake.map_or(hello_time, |it| 2 * it + HELLO_LATENESS_MAX);
+        let round_trip = hello_time.min(likely_max);
         Self {
             requests: VecDeque::new(),
             least: round_trip,
             usual: round_trip,
             variation: round_trip / 4,
+            hello_wait: hello_time - round_trip,
             reordering: REORDERING_FIRST,
             flowed: Time::ZERO,
             pause: round_trip / 2,
             backoffs: 0,
             timed_out: Time::ZERO,
+            line_wait: Duration::ZERO,
+            probes: 0,
         }
+    }
+
+    /// How long an answer may well take. The hello may also have waited in a queue that still stands.
+    pub fn slow_round_trip(&self) -> Duration {
+        self.usual + self.variation + self.hello_wait
     }
 
     /// The frames that are on the line, and those that wait at an overloaded edge.
@@ -305,6 +327,10 @@ impl Flight {
                 arrival.round_trip = Some(taken);
             }
             arrival.needed_repeat = sent.repeats > 0 && taken >= self.least;
+            if matches!(sent.state, State::InLine(_)) {
+                let wait = now - sent.at.max(self.flowed);
+                self.line_wait = wait.max(self.line_wait * 7 / 8);
+            }
             if !matches!(sent.state, State::Passed(_)) {
                 sent.state = State::OnTheWay;
             }
@@ -312,6 +338,7 @@ impl Flight {
         }
         if !self.requests[place].is_record {
             self.flowed = now + self.requests[place].pauses_left();
+            self.probes = 0;
         }
         if self.requests[place].missing == 0 {
             self.requests.remove(place);
@@ -328,6 +355,7 @@ impl Flight {
             self.variation = (self.variation * 3 + self.usual.abs_diff(round_trip)) / 4;
             self.usual = (self.usual * 7 + round_trip) / 8;
             self.backoffs = 0;
+            self.hello_wait = Duration::ZERO;
         }
         let is_repair = stretch.is_repair;
         for earlier in self.requests.range_mut(..place) {
@@ -381,6 +409,25 @@ impl Flight {
             State::Fetching(until) | State::InLine(until) => Some(until + lateness),
             State::Unanswered | State::AwaitsLength => None,
         }
+    }
+
+    /// When to send a probe, if all content that is awaited is said to be in line. The edge does not say
+    /// when they have left it, so only a later answer can show that theirs was lost.
+    pub fn probe_due(&self) -> Option<Time> {
+        let mut latest = None;
+        for sent in self.requests.iter().filter(|sent| !sent.is_record) {
+            match sent.state {
+                State::InLine(_) => latest = latest.max(Some(sent.at)),
+                State::Unanswered | State::AwaitsLength => {}
+                State::OnTheWay | State::Passed(_) | State::Fetching(_) => return None,
+            }
+        }
+        let wait = (PROBE_AFTER + self.least).max(self.line_wait * PROBE_AFTER_WAITS);
+        Some(latest?.max(self.flowed) + wait).filter(|_| self.probes < PROBES_MAX)
+    }
+
+    pub fn note_probe(&mut self) {
+        self.probes += 1;
     }
 
     /// Takes note that a request had no answer in time. Says whether that is news: one that was sent

@@ -33,6 +33,16 @@ pub const FETCHING_FOR: Duration = ALIVE_EVERY.saturating_mul(2);
 /// twice in this time.
 pub const NEXT_TURN_WITHIN: Duration = IN_LINE_FOR.checked_div(2).unwrap();
 
+/// How long requests are in line, at least, before one more is sent to see whether the edge has served
+/// them and the path has dropped them. Its answer then passes them.
+pub const PROBE_AFTER: Duration = Duration::from_millis(150);
+
+/// The same against the longest recent wait in line, so that a long line gets no probes.
+pub const PROBE_AFTER_WAITS: u32 = 3;
+
+/// The most such requests until frames come again.
+pub const PROBES_MAX: u32 = 2;
+
 /// If none of at least this many frames comes, it is the request that was lost.
 pub const WHOLE_LOSS_FRAMES_MIN: u32 = 3;
 
@@ -48,6 +58,13 @@ pub const COPIES_APART: Duration = Duration::from_micros(400);
 
 /// While copies are needed, a session repeats a request this many times as often.
 pub const FLOOD_PATIENCE: u8 = 4;
+
+/// It does so for frames only this long after the first try. The edge may have served that, and a
+/// policer dropped the answer.
+pub const FLOOD_PATIENCE_FOR: Duration = Duration::from_millis(300);
+
+/// A hello that takes this much longer than twice the link's handshake has waited somewhere.
+pub const HELLO_LATENESS_MAX: Duration = Duration::from_millis(100);
 
 /// The requests that are answered in a row, after which one copy fewer is sent.
 pub const COPIES_FADE_AFTER: u32 = 48;

@@ -17,8 +17,9 @@ use ridgeline_wire::{Ask, Refusal, Voucher};
 
 use super::flight::{Flight, Sent, State};
 use super::limits::{
-    FETCHING_FOR, FLOOD_PATIENCE, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP, NEXT_TURN_WITHIN,
-    OUTGROWN_BYTES, REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE, WHOLE_LOSS_FRAMES_MIN,
+    FETCHING_FOR, FLOOD_PATIENCE, FLOOD_PATIENCE_FOR, IDLE_MAX, KEEP_ALIVE_EVERY, NEAR_ROUND_TRIP,
+    NEXT_TURN_WITHIN, OUTGROWN_BYTES, REPEATS_MAX, REQUESTS_OPEN_MAX, SESSION_SILENCE,
+    WHOLE_LOSS_FRAMES_MIN,
 };
 use super::outbox::Outbox;
 use super::pace::{BURST_MAX, Pace, Share, Turn};
@@ -36,7 +37,7 @@ pub(in crate::link) enum Ending {
     Silent,
     /// The same while a flood was displacing requests, which a connection would bear worse.
     Flooded,
-    /// The path is one on which a connection does better. Nothing is left on its way.
+    /// The path is one on which a connection does better.
     Outgrown,
     /// Hardly anything comes, and the edge gives no reason.
     Starved,
@@ -75,16 +76,17 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// `round_trip` is the hello's. The exchange must have been [restarted](Exchange::restart).
-    pub fn new(at: &mut Surroundings<'_>, outbox: Outbox, round_trip: Duration) -> Self {
+    /// The exchange must have been [restarted](Exchange::restart).
+    pub fn new(at: &mut Surroundings<'_>, outbox: Outbox, hello_time: Duration) -> Self {
         // The outbox has the credential.
         let _ = frame::decode_hello(&mut at.exchange.output);
+        let flight = Flight::new(hello_time, at.exchange.traffic.handshake);
         Self {
             outbox,
             may_doze: None,
             wanted: BTreeMap::new(),
-            flight: Flight::new(round_trip),
-            share: at.pace.join(round_trip),
+            share: at.pace.join(flight.least),
+            flight,
             last_number: 0,
             voucher_key: None,
             is_leaving: false,
@@ -100,13 +102,15 @@ impl Session {
 
     /// Begins to leave a download to TCP: for a trial, or if it is large and the edge is on the player's
     /// own network or the line is faster than `rate_max` bytes a second. The system's TCP then costs both
-    /// ends less. It stays while the edge is flooded or has a line, since TCP does worse there.
+    /// ends less. It stays while the edge is flooded or has a line, since TCP does worse there, but
+    /// a line holds back no urgent trial.
     pub fn leave_if_outgrown(&mut self, at: &Surroundings<'_>, rate_max: f64) {
         let is_near = self.flight.least < NEAR_ROUND_TRIP && !at.pace.is_limited();
         let is_outgrown = (is_near || at.pace.bytes_per_second() > rate_max)
             && !at.exchange.has_tried_connection
             && at.exchange.has_to_bring(OUTGROWN_BYTES);
-        let is_on_trial = at.exchange.trial.is_some() && !at.pace.is_crowded(at.now);
+        let is_on_trial =
+            at.exchange.trial.is_some_and(|trial| trial.is_urgent || !at.pace.is_crowded(at.now));
         self.is_leaving |= (is_outgrown || is_on_trial) && !self.outbox.copies.are_needed();
     }
 
@@ -280,20 +284,21 @@ impl Session {
             at.exchange.note_line();
             self.request_repairs(at.now);
         }
-        if self.is_leaving && self.has_finished_segments() {
+        let is_urgent = at.exchange.trial.is_some_and(|trial| trial.is_urgent);
+        if self.is_leaving && (is_urgent || self.has_finished_segments()) {
             return Err(Ending::Outgrown);
         }
         let turn = self.request_bursts(at);
+        let probe = self.probe_the_line(at.now);
         let is_routine = turn.is_some() && self.flight.requests.iter().all(|sent| !sent.is_record);
         self.may_doze = if is_routine { at.pace.doze() } else { None };
         let deadlines = self.flight.requests.iter().filter_map(|sent| self.flight.deadline(sent));
-        let next = deadlines.chain(turn).min();
+        let next = deadlines.chain(turn).chain(probe).min();
         if self.wanted.is_empty() {
             let idle_until = self.outbox.last_sent + IDLE_MAX;
             return if at.now < idle_until { Ok(idle_until) } else { Err(Fault::Closed.into()) };
         }
-        let silent_until =
-            self.silent_from + SESSION_SILENCE + (self.flight.usual + self.flight.variation) * 2;
+        let silent_until = self.silent_from + SESSION_SILENCE + self.flight.slow_round_trip() * 2;
         if at.now >= silent_until {
             if self.outbox.copies.are_needed() {
                 return Err(Ending::Flooded);
@@ -317,8 +322,11 @@ impl Session {
             && !self.wanted.values().any(Wanted::has_part_of_a_segment)
     }
 
-    fn patience(&self) -> u8 {
-        if self.outbox.copies.are_needed() { FLOOD_PATIENCE } else { 1 }
+    /// How often a request may be repeated under its own number.
+    fn repeats_max(&self, now: Time, sent: &Sent) -> u8 {
+        let can_wait = sent.is_record || now - sent.first_sent < FLOOD_PATIENCE_FOR;
+        let is_patient = can_wait && self.outbox.copies.are_needed();
+        if is_patient { REPEATS_MAX * FLOOD_PATIENCE } else { REPEATS_MAX }
     }
 
     /// Takes what the link's users have asked, cancelled and learned since the last call.
@@ -398,7 +406,7 @@ impl Session {
 
     /// Removes an overdue request, or sets it aside.
     fn give_up(&mut self, at: &mut Surroundings<'_>, place: usize) {
-        let repeats_max = REPEATS_MAX * self.patience();
+        let repeats_max = self.repeats_max(at.now, &self.flight.requests[place]);
         let is_line_to_blame = at.pace.is_overflowing() && !self.outbox.copies.are_needed();
         let sent = &mut self.flight.requests[place];
         let wanted = self.wanted.get_mut(&sent.ask).expect("its requests go when an ask does");
@@ -472,6 +480,17 @@ impl Session {
         {
             room = room.saturating_sub(sent.expected);
         }
+    }
+
+    /// Requests one more frame, whatever the window, if a probe is due. Otherwise says when one is.
+    fn probe_the_line(&mut self, now: Time) -> Option<Time> {
+        let due = self.flight.probe_due()?;
+        if now < due {
+            return Some(due);
+        }
+        self.flight.note_probe();
+        self.request(now, self.next_wanted()?, 1, Pacing::default());
+        None
     }
 
     /// Requests up to `most` frames of one ask.

@@ -36,9 +36,22 @@ fn wait_after_loss(hello_time: Duration) -> Duration {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hello's wait counts as distance")]
 fn a_lost_request_is_soon_repeated_after_a_hello_that_waited_three_seconds() {
     assert!(wait_after_loss(millis(40)) < millis(200));
     let wait = wait_after_loss(millis(3000));
-    assert!(wait < millis(2000), "known issue: a hello's wait counts as distance: {wait:?}");
+    assert!(wait < millis(2000), "a hello's wait counts as distance: {wait:?}");
+}
+
+#[test]
+fn a_session_outlasts_the_queue_that_its_hello_waited_in() {
+    let exchange = &mut Exchange::new(&[], Duration::MAX, Arc::default());
+    exchange.traffic.handshake = Some(millis(40));
+    exchange.ask(Ask::Entry { name: NameId([7; 32]), catalogue_size: 1, page: 0 });
+    let at = &mut Surroundings { now: Time::ZERO, exchange, pace: &mut Pace::default() };
+    let outbox = Outbox::new(at.now, Header::hello(1), Bytes::new(), Copies::new(1));
+    let mut session = Session::new(at, outbox, millis(3000));
+    while at.now < Time::ZERO + millis(6000) {
+        session.poll(at).unwrap();
+        at.now += millis(10);
+    }
 }

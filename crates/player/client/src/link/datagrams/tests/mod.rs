@@ -7,6 +7,7 @@ mod hostile;
 mod late;
 mod line;
 mod near;
+mod policed;
 mod rival;
 mod turns;
 mod world;
