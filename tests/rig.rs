@@ -16,10 +16,10 @@ use nix::sys::socket::{setsockopt, sockopt};
 use ridgeline_proof::Role;
 use ridgeline_traffic::attack::{FULL_FLOOD, Flood, Sources};
 use ridgeline_traffic::cores::{Layout, Needs};
-use ridgeline_traffic::http;
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::rig::{self, Kind, LastMile, Lines, Options, Rig};
 use ridgeline_traffic::stage::{Stage, Venue};
+use ridgeline_traffic::{framing, http, native};
 
 fn lab(options: &str) -> Command {
     let mut command = Command::new(BINARY);
@@ -101,6 +101,22 @@ fn a_flood_has_its_links_before_it_starts() {
     let _aimed = Flood::aim(&plan, Sources::Botnet).unwrap();
     let links = fs::read_to_string("/proc/thread-self/net/dev").unwrap();
     assert_eq!(links.matches("flood").count(), 2 * plan.threads, "{links}");
+}
+
+#[test]
+fn a_warm_edge_has_framed_its_files_before_real_players_come() {
+    let venue = Venue::open(&Options::nic(), Needs { server: 1, attackers: 0, cached: true });
+    let stage =
+        Stage::start_shaped(venue.unwrap(), Role::Edge, &[], |plan| plan.binary = BINARY.into());
+    let stage = stage.unwrap();
+    let library = Library::new("patch", 1, &[24 << 20], 1.0);
+    let trial = stage.publish(library, 1, Duration::ZERO).unwrap();
+    let by_tcp = native::Habits { via: native::Via::Tcp, ..Default::default() };
+    trial.warm(&native::players(&stage, by_tcp).unwrap()).unwrap();
+    let framed = || stage.cluster.metrics("edge-0").unwrap().sum("relay_framed_bytes") as u64;
+    assert_eq!(framed(), 0);
+    framing::warm(&stage, &trial.library).unwrap();
+    eventually("the file to be framed", || framed() >= trial.library.bytes());
 }
 
 /// A rig with one receiving core and no wire core, which would poll without pause.

@@ -19,7 +19,7 @@ use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Comparison, Figures, Trial};
-use ridgeline_traffic::{http, native, rig};
+use ridgeline_traffic::{framing, http, native, rig};
 use serde::Serialize;
 
 use crate::peers::{Defended, Traffic};
@@ -294,6 +294,9 @@ impl Setting<'_> {
         let Self { args, stage, step, .. } = self;
         if args.cache == Cache::Warm {
             trial.warm(players)?;
+            if args.real_players && args.via == Via::Direct {
+                framing::warm(stage, &trial.library)?;
+            }
         }
         trial.late_percent = args.late;
         trial.turnover = args.turnover;

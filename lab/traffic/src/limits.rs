@@ -54,6 +54,9 @@ pub const FAILURE_PAUSE: Duration = Duration::from_millis(50);
 /// Players that fill a cache before a trial. More would only queue.
 pub const WARMING_PLAYERS_MAX: usize = 16;
 
+/// An edge that has framed nothing more for this long is warm. Its gauge lags by about a second.
+pub const FRAMING_SETTLED_AFTER: Duration = Duration::from_secs(3);
+
 /// Files in one call to the publisher, which holds their bindings in memory.
 pub const FILES_PER_PUBLISH: usize = 20_000;
 
