@@ -28,6 +28,7 @@ mod player;
 #[cfg(feature = "program-tests")]
 mod power_cut;
 mod replaced;
+mod reused_channels;
 pub mod rollouts;
 pub mod secret_files;
 mod secrets;

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join, try_join_all, try_join3};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::game_name;
 use serde::{Deserialize, Serialize};
@@ -86,9 +86,14 @@ impl Game {
             // Anyone can name another publisher's game or releases.
             Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
             Some(installed) => {
-                let ours = self.family(fetcher, installed);
-                let (ours, theirs) = try_join(ours, Family::of(fetcher, release)).await?;
-                ours.relation_to(&theirs)
+                let (mut own, followed, theirs) = try_join3(
+                    Family::of(fetcher, installed),
+                    self.followed(fetcher),
+                    Family::of(fetcher, release),
+                )
+                .await?;
+                own.ids.extend(self.id);
+                own.relation_with(followed, &theirs)
             }
         };
         Ok(Kinship { id, relation })
@@ -110,18 +115,16 @@ impl Game {
         Ok(if is_same { Relation::SameGame } else { Relation::Relabelled })
     }
 
-    /// The families of `installed`, and of what the followed channels point to now.
-    async fn family(&self, fetcher: &Fetcher, installed: &Name) -> Result<Family, Error> {
+    /// The families of what the followed channels point to now.
+    async fn followed(&self, fetcher: &Fetcher) -> Result<Family, Error> {
         let of_channel = async |channel| match optional(
             fetcher.client().channel(channel).await.map_err(Error::from),
         )? {
             Some(release) => Family::of(fetcher, &release).await,
             None => Ok(Family::default()),
         };
-        let of_channels = try_join_all(self.channels.iter().map(of_channel));
-        let (mut family, others) = try_join(Family::of(fetcher, installed), of_channels).await?;
-        family.ids.extend(self.id);
-        for other in others {
+        let mut family = Family::default();
+        for other in try_join_all(self.channels.iter().map(of_channel)).await? {
             family.ids.extend(other.ids);
             family.releases.extend(other.releases);
         }
@@ -135,6 +138,19 @@ impl Family {
             try_join(id_of(fetcher, release), deltas::ancestors(fetcher, release)).await?;
         let releases = ancestors.into_iter().chain([release.clone()]).collect();
         Ok(Self { ids: id.into_iter().collect(), releases })
+    }
+
+    /// The studio may use a `followed` channel for another game by now. So their labels count only if this
+    /// has none, and then prove no kinship.
+    fn relation_with(mut self, followed: Self, other: &Self) -> Relation {
+        self.releases.extend(followed.releases);
+        if !self.ids.is_empty() {
+            return self.relation_to(other);
+        }
+        match (Self { ids: followed.ids, ..self }).relation_to(other) {
+            Relation::SameGame => Relation::CommonPredecessor,
+            relation => relation,
+        }
     }
 
     /// Labels decide where both have one, since a sequel may be published as a delta from its game.
