@@ -134,6 +134,33 @@ fn a_preload_outlasts_a_hotfix_of_the_installed_release() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a preload is fetched again")]
+fn a_secret_preload_fetches_little_more_after_a_hotfix() {
+    let overlay = before_a_secret_launch(HD);
+    overlay.line(PRELOAD).succeeds();
+    publish(&overlay, 3, HD, "--channel /studio/stable");
+    overlay.update();
+    let before = bytes_preloaded(&overlay, "game");
+    overlay.line(PRELOAD).succeeds();
+    let more = bytes_preloaded(&overlay, "game") - before;
+    assert!(more < 50_000, "known issue: a preload is fetched again");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a later part is left for the launch")]
+fn a_secret_preload_brings_a_part_that_has_yet_to_come() {
+    let overlay = small();
+    let parts = "part.hd = { paths = ['hd'], default = true, later = true }";
+    overlay.line("secret new secret").succeeds();
+    publish(&overlay, 1, parts, "--channel /studio/stable");
+    overlay.line("update /studio/stable game --first-parts").succeeds();
+    publish(&overlay, 2, parts, "--channel /studio/next --delta-from /studio/1 --secret secret");
+    overlay.line(PRELOAD).succeeds();
+    let left = launch(&overlay, " --secret secret");
+    assert!(left < 50_000, "known issue: a later part is left for the launch");
+}
+
+#[test]
 fn a_preloaded_release_that_is_retired_before_its_commit_is_not_installed() {
     let overlay = small();
     overlay.release("1", &[("game", file("1"))]);
