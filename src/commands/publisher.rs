@@ -223,10 +223,19 @@ fn set(
 /// What hides an account from strangers, once no node is left that could not read it then.
 fn salt(context: &Context, name: &Label) -> Result<Option<Hash>> {
     let config = context.config()?;
-    if config.seating()?.is_none_or(|seating| !seating.is_upgraded()) {
-        return Ok(None);
+    if config.seating()?.is_some_and(|seating| seating.is_upgraded()) {
+        return Ok(Some(Publisher::salt_for(&config.root_key()?, name)));
     }
-    Ok(Some(Publisher::salt_for(&config.root_key()?, name)))
+    if config.outbox.is_some() {
+        let signed = ridgeline_overlay::Operator::open(config.clone())?.seating()?;
+        ensure!(
+            signed.is_none_or(|seating| !seating.is_upgraded()),
+            "this folder does not know whether the upgrade is finished, so anyone could read this \
+             account. Once `overlay submit` has taken what `overlay seat` wrote, run \
+             `ridgeline overlay seat --in-force`"
+        );
+    }
+    Ok(None)
 }
 
 /// The registry cannot tell this command from the redo, since both hold the root key.

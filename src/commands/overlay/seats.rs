@@ -94,6 +94,10 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
     }
     let seats = Vec::from_iter(seating.seats.iter().map(|seat| seat.id.as_str()));
     let next = match in_force {
+        Some(_) if !is_online && is_pending(&operator) => {
+            "Once that is submitted, run `ridgeline overlay seat --in-force`. Then export launchers \
+             again, and copy each node's seats.toml to its host."
+        }
         Some(_) => {
             "Once that is in force, export launchers again and copy each node's seats.toml to its host."
         }

@@ -254,6 +254,23 @@ fn the_upgrade_of_a_seating_waits_for_an_old_node_with_the_root_key_offline_too(
 
 #[cfg(feature = "planted-bugs")]
 #[test]
+fn no_account_is_left_readable_after_an_upgrade_with_the_root_key_offline() {
+    let overlay = half_upgraded();
+    eventually("the folder has the seating", || {
+        overlay.line("overlay sync");
+        overlay.config().seating().unwrap().is_some()
+    });
+    overlay.take_the_root_key_offline();
+    let set = "publisher set studio --quota-bytes 1000000000 --quota-names 1000";
+    overlay.line(set).succeeds();
+    overlay.line("overlay seat").succeeds();
+    assert!(overlay.line(set).fails_with(1).contains("overlay seat --in-force"));
+    overlay.line("overlay seat --in-force").succeeds();
+    overlay.line(set).succeeds();
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
 fn the_upgrade_of_a_seating_waits_for_every_old_node() {
     let mut overlay = half_upgraded();
     for old in ["origin-2", "edge-0"] {
