@@ -88,6 +88,22 @@ fn a_secret_preload_brings_a_part_that_is_patched_as_it_joins_the_base_game() {
     assert!(launch(&overlay, " --secret secret") < 50_000);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a widened part gets no patch")]
+fn a_player_who_has_a_part_gets_its_patch_as_it_joins_a_secret_base_game() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    publish(&overlay, 1, HD, "--channel /studio/stable");
+    overlay.line("update /studio/stable game --with hd").succeeds();
+    let mut pack = noise(10, MIB);
+    pack.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1);
+    make(&overlay.path("2"), &[("game", file("2")), ("hd/pack", Thing::File(pack))]);
+    let options = "--delta-from /studio/1 --secret secret --allow-kind-change";
+    overlay.line(&format!("publish 2 /studio/2 --channel /studio/next {options}")).succeeds();
+    let bytes = launch(&overlay, " --secret secret");
+    assert!(bytes < MIB / 2, "known issue: a widened part gets no patch");
+}
+
 /// The sale covers all but the manifest, as if it had begun once that was read.
 #[test]
 fn a_secret_preload_that_lacks_a_ticket_says_so() {

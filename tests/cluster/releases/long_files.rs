@@ -497,6 +497,25 @@ fn has_passed_alone() -> bool {
     true
 }
 
+/// Only reading the whole install at each update would show it.
+#[test]
+#[cfg(feature = "program-tests")]
+#[should_panic(expected = "known issue: rot outlives an update")]
+fn an_update_leaves_no_rot_in_a_file_that_it_does_not_change() {
+    let overlay = small();
+    let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
+    let pack = noise(1, LONG);
+    let build = |version| [("game", file(version)), ("pack", Thing::File(pack.clone()))];
+    overlay.release("1", &build("1"));
+    overlay.update();
+    overlay.release("2", &build("2"));
+    overlay.line("verify game").succeeds();
+    rot_under_the_disk(&overlay);
+    overlay.update();
+    let is_whole = fs::read(overlay.path("game/pack")).unwrap() == pack;
+    assert!(is_whole, "known issue: rot outlives an update");
+}
+
 #[test]
 #[cfg(feature = "program-tests")]
 fn an_update_mends_rot_in_a_pack_that_it_changes_though_the_times_show_nothing() {

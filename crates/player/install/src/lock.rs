@@ -85,4 +85,13 @@ mod tests {
         let error = take(&temporary.path().join("missing")).unwrap_err();
         assert!(error.to_string().contains("TMPDIR"), "{error}");
     }
+
+    #[test]
+    #[should_panic(expected = "known issue: each host has a lock of its own")]
+    fn two_hosts_cannot_both_lock_an_install_on_a_disk_without_locks() {
+        let hosts = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let take = |host: &tempfile::TempDir| Lock::elsewhere("game/lock".as_ref(), host.path());
+        let locks = hosts.each_ref().map(|host| take(host).unwrap());
+        assert!(locks[1].is_none(), "known issue: each host has a lock of its own");
+    }
 }
