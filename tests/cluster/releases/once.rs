@@ -149,6 +149,22 @@ fn parts_that_are_new_or_renamed_take_no_file_from_a_player() {
 }
 
 #[test]
+fn a_game_that_replaces_another_does_not_get_its_choice_of_parts() {
+    let overlay = small();
+    let parts = "part.en = { paths = ['en'], default = true }\npart.hd.paths = ['hd']";
+    fs::write(overlay.path("parts.toml"), parts).unwrap();
+    for game in ["fern", "moss"] {
+        make(&overlay.path(game), &["en", "game", "hd"].map(|path| (path, file(game))));
+        let names = format!("/studio/{game}-1 --channel /studio/{game} --game {game}");
+        overlay.line(&format!("publish {game} {names} --parts parts.toml")).succeeds();
+    }
+    overlay.line("update /studio/fern game --with hd --without en").succeeds();
+    overlay.line("update /studio/moss game --replace").succeeds();
+    fs::remove_file(overlay.path("moss/hd")).unwrap();
+    overlay.assert_installed("moss");
+}
+
+#[test]
 fn settings_behind_a_link_that_is_displaced_are_written() {
     let overlay = small();
     overlay.release_in_parts("1", "game user/settings", ONCE);
@@ -480,4 +496,71 @@ fn an_edit_stays_if_a_killed_update_had_put_the_file_in_a_folders_place() {
     fs::write(overlay.path("game/engine"), "mine").unwrap();
     overlay.update();
     assert_eq!([overlay.text_at("engine"), overlay.text_at("game")], ["mine", "2"]);
+}
+
+impl Overlay {
+    fn update_to(&self, version: &str) {
+        self.line(&format!("channel set {CHANNEL} /studio/{version} --allow-kind-change"))
+            .succeeds();
+        self.update();
+    }
+
+    /// Publishes a release with no channel, and so with no list of ancestors.
+    fn stage(&self, version: &str, parts: &str) {
+        make(&self.path(version), &["game", "settings"].map(|path| (path, file(version))));
+        fs::write(self.path("parts.toml"), parts).unwrap();
+        let option = if parts.is_empty() { "" } else { " --parts parts.toml" };
+        self.line(&format!("publish {version} /studio/{version}{option}")).succeeds();
+    }
+}
+
+#[test]
+fn a_release_that_drops_the_mark_gets_its_file_also_after_a_rollback() {
+    let overlay = small();
+    for (version, parts) in [("1", ONCE), ("2", ""), ("3", "")] {
+        overlay.release_in_parts(version, "game settings", parts);
+        overlay.update();
+    }
+    for version in ["3", "2"] {
+        overlay.update_to("1");
+        fs::write(overlay.path("game/settings"), "mine").unwrap();
+        overlay.update_to(version);
+        overlay.assert_installed(version);
+    }
+}
+
+/// What changed settings are after a rollback to release 1, in an install that has had these.
+fn settings_after_promotions(installed: &[&str]) -> String {
+    let overlay = small();
+    for (version, parts) in [("1", ""), ("2", ONCE), ("3", ONCE), ("4", ONCE)] {
+        overlay.stage(version, parts);
+    }
+    installed.iter().for_each(|version| overlay.update_to(version));
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.update_to("1");
+    overlay.text_at("settings")
+}
+
+#[test]
+fn the_players_settings_outlast_a_rollback_over_releases_that_name_no_ancestor() {
+    assert_eq!(settings_after_promotions(&["1", "2", "3", "4"]), "mine");
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing shows which release is the earlier")]
+fn the_players_settings_outlast_a_rollback_to_an_unlisted_release_that_they_never_had() {
+    let settings = settings_after_promotions(&["2"]);
+    assert_eq!(settings, "mine", "known issue: nothing shows which release is the earlier");
+}
+
+#[test]
+fn a_release_that_was_taken_back_gets_its_file_after_a_hotfix() {
+    let overlay = small();
+    for (version, parts) in [("1", ONCE), ("2", ""), ("hotfix", ONCE)] {
+        overlay.stage(version, parts);
+    }
+    ["1", "2", "1", "hotfix"].iter().for_each(|version| overlay.update_to(version));
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.update_to("2");
+    overlay.assert_installed("2");
 }

@@ -571,6 +571,7 @@ impl Call {
                 || kept.record.parts.lacks_a_later_part(manifest)
         };
         if let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref())
+            && provenance.is_rollback
             && may_change(&fetched.manifest)
         {
             let root = site.root.clone();
@@ -589,7 +590,8 @@ impl Call {
             provenance.mark(&fetcher, &mut origins, kept.record.release.as_ref()).await?;
         }
         let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
-        Ok(History { origins, provenance, is_other_game })
+        let starts_afresh = is_other_game && kinship.relation == Relation::OtherGame;
+        Ok(History { origins, provenance, is_other_game, starts_afresh })
     }
 
     /// Gives what the install is to have of the release.
@@ -605,6 +607,7 @@ impl Call {
             Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
                 Selection::all(whole)
             }
+            _ if history.starts_afresh => Selection::first(whole, &self.options.parts)?,
             _ => Selection::next(
                 &site.root,
                 &manifests.kept,

@@ -136,6 +136,14 @@ pub(crate) struct Facts<'a> {
     pub provenance: &'a Provenance,
 }
 
+/// Which releases ship one path once.
+struct Marks {
+    /// The wanted one does.
+    is_once: bool,
+    /// A later one may.
+    is_rollback: bool,
+}
+
 impl Facts<'_> {
     /// Blocks.
     pub fn decide(&self, Origins { files: mut known, marker }: Origins) -> Once {
@@ -178,7 +186,10 @@ impl Facts<'_> {
                 if origins.is_empty() {
                     origins.extend(self.likely_origin(&path, was_once));
                 }
-                match self.reclaim(&origins, found.len(), || *digest, content, is_once) {
+                let is_rollback =
+                    self.provenance.is_rollback && !(was_once && self.provenance.goes_forward);
+                let marks = Marks { is_once, is_rollback };
+                match self.reclaim(&origins, found.len(), || *digest, content, marks) {
                     Some(row) => _ = once.reclaimed.insert(path.clone(), row),
                     None => _ = once.staying.insert(path.clone()),
                 }
@@ -248,7 +259,7 @@ impl Facts<'_> {
         length: u64,
         digest: impl Fn() -> Option<Hash>,
         wanted: Option<&Content>,
-        is_once: bool,
+        Marks { is_once, is_rollback }: Marks,
     ) -> Option<Row> {
         let is_disowned = |origin: &Origin| self.provenance.disowned.contains(&origin.source);
         let is_from = |origin: &&Origin| origin.length == length && digest() == Some(origin.digest);
@@ -261,7 +272,7 @@ impl Facts<'_> {
         if wanted.is_some() && !is_once {
             return match origins.iter().find(is_from) {
                 Some(origin) => row(origin.owner),
-                None if !self.provenance.is_rollback || is_wanted() => row(Owner::Player),
+                None if !is_rollback || is_wanted() => row(Owner::Player),
                 None if digest().is_some_and(|it| self.provenance.defaults.contains(&it)) => {
                     row(Owner::Player)
                 }
