@@ -48,6 +48,7 @@ impl DataDir {
 
     /// The same for a folder that may hold other users' files. Only `part` of it is closed to them.
     pub fn claim_part(path: &Path, part: &str, anchor: &PublicKey, id: &Label) -> Result<Self> {
+        check_unused(path, &owner_line(anchor, id))?;
         let claim = Self::lock(path, anchor, id, Duration::ZERO)?;
         let part = path.join(part);
         fs::create_dir_all(&part).with_context(|| format!("cannot make {}", part.display()))?;
@@ -90,6 +91,26 @@ pub fn check_owner(path: &Path, anchor: &PublicKey, id: &Label) -> Result<()> {
 
 fn owner_line(anchor: &PublicKey, id: &Label) -> String {
     format!("{id} of the overlay {anchor}\n")
+}
+
+/// Fails if a claim would overwrite a file that is neither `ours` nor what a crash has left of it.
+fn check_unused(folder: &Path, ours: &str) -> Result<()> {
+    let read = |name| fs::read(folder.join(name)).unwrap_or_default();
+    let [line, copy] = [OWNER, OWNER_COPY].map(read);
+    check_line(folder, &line, ours)?;
+    let is_torn = |found: &[u8]| {
+        found
+            .iter()
+            .enumerate()
+            .all(|(at, byte)| *byte == 0 || ours.as_bytes().get(at) == Some(byte))
+    };
+    let is_ours = line == ours.as_bytes() || copy == ours.as_bytes();
+    ensure!(
+        is_ours || is_torn(&line) && is_torn(&copy),
+        "{} has a file `{OWNER}` or `{OWNER_COPY}` of something else; move it, or use another folder",
+        folder.display()
+    );
+    Ok(())
 }
 
 /// Fails if the line that was `found` names another node. Says whether its copy is `ours`.
@@ -144,6 +165,19 @@ mod tests {
             fs::write(folder.path().join(file), line).unwrap();
             claim("edge-0").unwrap();
             claim("edge-1").unwrap_err();
+        }
+    }
+
+    #[test]
+    fn in_a_shared_folder_only_a_torn_line_of_its_own_is_overwritten() {
+        let anchor = SecretKey::generate().public();
+        for (found, is_torn) in [("Call the front desk", false), ("cache o", true), ("\0\0", true)]
+        {
+            let folder = tempfile::tempdir().unwrap();
+            fs::write(folder.path().join(OWNER), found).unwrap();
+            let claim = DataDir::claim_part(folder.path(), "a", &anchor, &"cache".parse().unwrap());
+            assert_eq!(claim.is_ok(), is_torn);
+            assert_eq!(fs::read(folder.path().join(OWNER)).unwrap() != found.as_bytes(), is_torn);
         }
     }
 
