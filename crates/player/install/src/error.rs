@@ -55,7 +55,7 @@ pub enum Error {
     #[error("{0} is not what its release's manifest says")]
     Inconsistent(Name),
     /// The folder has no install to verify.
-    #[error("nothing is installed in {0}")]
+    #[error("nothing is installed in {0}, or its record is damaged; `update` mends either")]
     NotInstalled(PathBuf),
     /// The folder's path is empty, as that of a setting which was never made.
     #[error("the install's folder is an empty path")]
