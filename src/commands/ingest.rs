@@ -52,9 +52,8 @@ pub struct Args {
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let texts = read_all(&args.token_keys);
     let (new_keys, keys) = watch::channel(Keys::load(&args.public_key, &args.token_keys)?);
-    let given = args.public_key.clone();
     let files = args.token_keys.clone();
-    std::thread::spawn(move || follow_keys(&given, &files, texts, &new_keys));
+    std::thread::spawn(move || follow_keys(&files, texts, &new_keys));
     let mut certificate = None;
     if args.certificate.is_some() {
         let files = HttpSettings { certificate: args.certificate, private_key: args.private_key };
@@ -98,19 +97,15 @@ fn read_all(files: &[PathBuf]) -> Vec<Option<Vec<u8>>> {
 }
 
 /// Loads the keys again whenever their `files` no longer have these `texts`.
-fn follow_keys(
-    given: &[PublicKey],
-    files: &[PathBuf],
-    mut texts: Vec<Option<Vec<u8>>>,
-    keys: &watch::Sender<Keys>,
-) {
+fn follow_keys(files: &[PathBuf], mut texts: Vec<Option<Vec<u8>>>, keys: &watch::Sender<Keys>) {
     loop {
         std::thread::sleep(Duration::from_secs(1));
         let earlier = std::mem::replace(&mut texts, read_all(files));
         if texts != earlier {
-            match Keys::load(given, files) {
-                Ok(loaded) => _ = keys.send_replace(loaded),
-                Err(error) => tracing::warn!("keeping the keys for tokens: {error}"),
+            let (loaded, errors) = keys.borrow().reloaded(files);
+            keys.send_replace(loaded);
+            for error in errors {
+                tracing::warn!("{error}; keeping that file's earlier keys");
             }
         }
     }

@@ -44,11 +44,13 @@ struct Key {
     /// The only algorithm that it may check, if its set names one (RFC 8725, section 3.1).
     algorithm: Option<Algorithm>,
     key: DecodingKey,
+    /// The file that it was loaded from.
+    file: Option<PathBuf>,
 }
 
 impl Key {
     fn bare(key: DecodingKey) -> Self {
-        Self { id: None, algorithm: None, key }
+        Self { id: None, algorithm: None, key, file: None }
     }
 
     fn checks(&self, algorithm: Algorithm) -> bool {
@@ -69,11 +71,30 @@ impl Keys {
 
     /// Those keys, and the ones in `files`. Each file is public keys in PEM or a JSON Web Key Set.
     pub fn load(ed25519: &[PublicKey], files: &[PathBuf]) -> Result<Self, KeyError> {
-        let mut keys = Self::ed25519(ed25519);
-        for path in files {
-            keys.0.extend(read(path)?);
+        let (keys, errors) = Self::ed25519(ed25519).reloaded(files);
+        errors.into_iter().next().map_or(Ok(keys), Err)
+    }
+
+    /// With the keys that `files` have now. One that cannot be used keeps its earlier keys, since it may
+    /// be half written, and gives an error.
+    pub fn reloaded(&self, files: &[PathBuf]) -> (Self, Vec<KeyError>) {
+        let from = |file| self.0.iter().filter(move |key| key.file.as_ref() == file).cloned();
+        let (mut keys, mut errors) = (Vec::from_iter(from(None)), Vec::new());
+        for (_, path) in files.iter().enumerate().filter(|(at, path)| !files[..*at].contains(path))
+        {
+            match read(path) {
+                Ok(found) => {
+                    keys.extend(
+                        found.into_iter().map(|key| Key { file: Some(path.clone()), ..key }),
+                    );
+                }
+                Err(error) => {
+                    keys.extend(from(Some(path)));
+                    errors.push(error);
+                }
+            }
         }
-        Ok(keys)
+        (Self(keys), errors)
     }
 
     /// The keys in a publisher's account. Text that has none gives none.
@@ -85,7 +106,7 @@ impl Keys {
     /// from the parsed keys, and has none of the file's own text.
     pub fn text_for_account(path: &Path) -> Result<String, KeyError> {
         let mut keys = Vec::new();
-        for Key { id, algorithm, key } in read(path)? {
+        for Key { id, algorithm, key, .. } in read(path)? {
             let mut jwk = Jwk::from_decoding_key(&key, algorithm)
                 .map_err(|cause| KeyError::Unusable(path.into(), cause.to_string()))?;
             jwk.common.key_id = id;
@@ -205,7 +226,7 @@ fn from_jwk(mut jwk: Value) -> Result<Key, Unfit> {
         Some(algorithm) if algorithm.family() != key.family() => {
             Err(Unfit::Faulty(format!("is of another type than its alg, {algorithm:?}, needs")))
         }
-        _ => Ok(Key { id: jwk.common.key_id, algorithm, key }),
+        _ => Ok(Key { id: jwk.common.key_id, algorithm, key, file: None }),
     }
 }
 

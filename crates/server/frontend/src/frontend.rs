@@ -266,10 +266,10 @@ impl Frontend {
 
     /// Reads the certificate and the ticket keys again. What cannot be read stays as it was.
     pub fn reload(&self) {
-        let keys = self.serve.read_ticket_keys();
-        let keys = keys.map(|keys| self.shared.ticket_keys.store(Arc::new(keys)));
-        let certificate = self.certificate.as_ref().map_or(Ok(()), |it| it.reload());
-        for error in [keys, certificate].into_iter().filter_map(Result::err) {
+        let (keys, errors) = self.shared.ticket_keys.load().reloaded(&self.serve.ticket_key_files);
+        self.shared.ticket_keys.store(Arc::new(keys));
+        let certificate = self.certificate.as_ref().and_then(|it| it.reload().err());
+        for error in errors.into_iter().map(StartError::from).chain(certificate) {
             tracing::warn!("{error}; keeping what was read before");
         }
     }

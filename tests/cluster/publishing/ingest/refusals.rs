@@ -87,6 +87,25 @@ fn a_key_that_leaves_the_file_of_token_keys_counts_no_more() {
 }
 
 #[test]
+fn a_file_of_token_keys_that_is_gone_holds_back_no_change_of_another() {
+    let overlay = start(&[]);
+    let [gone, old, new] = ["gone", "old", "new"].map(|key| {
+        overlay.line(&format!("ticket key {key}.pem --public {key}.pub")).succeeds();
+        let mint = format!("ticket mint --key {key}.pem --names /studio/replays --upload");
+        overlay.line(&mint).succeeds()["ticket"].as_str().unwrap().to_owned()
+    });
+    let files = ["gone.pub", "old.pub"].map(|file| overlay.path(file));
+    let gateway =
+        overlay.gateway(&["--token-keys", text(&files[0]), "--token-keys", text(&files[1])]);
+    let send = |token| put(&format!("{}/studio/replays/1", gateway.url), token, b"1", &[]);
+    assert_eq!(send(&old), 201);
+    fs::remove_file(&files[0]).unwrap();
+    fs::rename(overlay.path("new.pub"), &files[1]).unwrap();
+    eventually("the old key is refused", || send(&old) == 401);
+    assert_eq!([send(&new), send(&gone)], [200, 200]);
+}
+
+#[test]
 fn two_gateways_with_keys_of_their_own_take_one_upload_at_once() {
     let mut overlay = start(&[]);
     let gateways = ["one", "two"].map(|folder| {
