@@ -105,7 +105,7 @@ async fn set(
         if seen.release.as_ref() != Some(&release) {
             check_at(&seen, if_at.as_ref())?;
         }
-        tidily(context, deltas.publish(config, &release, seen.release.as_ref())).await?;
+        tidily(context, deltas.publish(config, &channel, &release, seen.release.as_ref())).await?;
         // That was slow, and must not overwrite a move that was made meanwhile.
         if_at = seen.release;
     }

@@ -61,10 +61,11 @@ impl DeltaArgs {
         self.delta || !self.delta_from.is_empty()
     }
 
-    /// Publishes the missing deltas to `release`. The channel points to `present`.
+    /// Publishes the missing deltas to `release`. The `channel` points to `present`.
     pub async fn publish(
         &self,
         config: &Config,
+        channel: &Name,
         release: &Name,
         present: Option<&Name>,
     ) -> Result<()> {
@@ -82,7 +83,7 @@ impl DeltaArgs {
             if is_served(&publisher, delta_name(release, Some(base))?).await? {
                 continue;
             }
-            let added = add_delta(&publisher, &releases, base, release).await;
+            let added = add_delta(&publisher, &releases, channel, base, release).await;
             added.with_context(|| {
                 format!("cannot make a delta from {base}, so the channel has not moved")
             })?;
@@ -180,6 +181,7 @@ impl DeltaArgs {
 async fn add_delta(
     publisher: &Publisher,
     releases: &Releases,
+    channel: &Name,
     base: &Name,
     release: &Name,
 ) -> Result<()> {
@@ -213,15 +215,17 @@ async fn add_delta(
         ),
         _ => publish::failed(error),
     })?;
-    if let Err(error) = add_ancestors(publisher, &base, &name, &manifest).await {
+    if let Err(error) = add_ancestors(publisher, channel, &base, &name, &manifest).await {
         tracing::warn!("players who skip {} will find no chain of deltas: {error:#}", base.name());
     }
     Ok(())
 }
 
-/// Publishes the list by which players find a chain of deltas, unless the release has had one.
+/// Publishes the list by which players find a chain of deltas, unless the release has had one. A way back
+/// gets none, since launchers take the listed releases for earlier ones.
 async fn add_ancestors(
     publisher: &Publisher,
+    channel: &Name,
     base: &Release,
     release: &Name,
     manifest: &Manifest,
@@ -230,8 +234,12 @@ async fn add_ancestors(
     if let [NameState::Unknown] =
         publisher.registry().look_up(std::slice::from_ref(&list)).await?[..]
     {
-        // After a rollback, the release is among those of its base.
-        let earlier = base.ancestors().await?.into_iter().take_while(|it| it != release);
+        let earlier = base.ancestors().await?;
+        if earlier.contains(release)
+            || goes_back(publisher.registry(), channel, base.name(), release).await?
+        {
+            return Ok(());
+        }
         let names = Vec::from_iter(std::iter::once(base.name().clone()).chain(earlier));
         let mut marks = super::lineage::marks_after(base, manifest).await?;
         marks.truncate(super::lineage::count_own(&marks, base, publisher).await?);
@@ -239,6 +247,19 @@ async fn add_ancestors(
         publisher.publish(vec![Item::bytes(list, bytes)]).await?;
     }
     Ok(())
+}
+
+/// Whether the channel has had `release` already, and `base` was published after that one.
+async fn goes_back(
+    client: &RegistryClient,
+    channel: &Name,
+    base: &Name,
+    release: &Name,
+) -> Result<bool, RegistryError> {
+    let Some((from, to)) = client.known(base).await?.zip(client.known(release).await?) else {
+        return Ok(false);
+    };
+    Ok(from.first > to.first && has_pointed(client, channel, release, to.first).await?)
 }
 
 fn explain(error: Error) -> anyhow::Error {

@@ -106,7 +106,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                     deltas.check_form(config, &client, channel, release).await?;
                 }
                 if deltas.any() {
-                    tidily(context, deltas.publish(config, release, present)).await?;
+                    tidily(context, deltas.publish(config, channel, release, present)).await?;
                 }
                 let started = rollout.start(release, *percent, *allow_kind_change).await;
                 if let Some(present) = present.filter(|_| started.is_ok() && !deltas.no_estimate) {

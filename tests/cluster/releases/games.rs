@@ -120,6 +120,18 @@ fn a_release_that_names_no_game_and_keeps_little_is_another_game_though_it_has_a
     }
 }
 
+/// It looks just like a beta of the same game, on a channel of its own.
+#[test]
+#[should_panic(expected = "known issue: a sequel inherits the label")]
+fn a_sequel_with_a_delta_and_no_label_of_its_own_replaces_no_game_unasked() {
+    let overlay = small();
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("moss", " --delta-from /studio/fern-1");
+    overlay.line("update /studio/fern game").succeeds();
+    let is_refused = overlay.line("update /studio/moss game").code == 1;
+    assert!(is_refused, "known issue: a sequel inherits the label");
+}
+
 #[test]
 fn a_followed_channel_that_goes_to_another_game_deletes_no_install() {
     let overlay = small();

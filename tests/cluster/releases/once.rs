@@ -425,9 +425,11 @@ fn a_list_that_a_thief_gave_the_studios_release_vouches_for_nothing() {
     overlay.release_in_parts("1", "game settings", ONCE);
     make(&overlay.path("evil"), &[("game", file("evil")), ("hook", file("evil"))]);
     fs::write(overlay.path("parts.toml"), "once = ['hook']").unwrap();
-    as_thief("publish evil /studio/evil --channel /studio/stable --parts parts.toml");
+    as_thief("publish evil /studio/evil --channel /studio/stable --parts parts.toml --no-delta");
     overlay.update();
-    as_thief("channel set /studio/stable /studio/1 --delta");
+    as_thief("channel set /studio/other /studio/1 --delta-from /studio/evil");
+    assert!(overlay.get("/studio/1/.ridgeline/ancestors", &[]).is_ok());
+    as_thief("channel set /studio/stable /studio/1");
     overlay.release_in_parts("2", "game settings", ONCE);
     overlay.replace_key();
     overlay.line("key resign studio").succeeds();
@@ -563,4 +565,19 @@ fn a_release_that_was_taken_back_gets_its_file_after_a_hotfix() {
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.update_to("2");
     overlay.assert_installed("2");
+}
+
+#[test]
+fn a_delta_for_the_way_back_does_not_make_the_next_release_an_earlier_one() {
+    for options in ["", " --delta-from /studio/1"] {
+        let overlay = small();
+        overlay.release_in_parts("1", "game settings", ONCE);
+        make(&overlay.path("2"), &["game", "settings"].map(|path| (path, file("2"))));
+        overlay.line(&format!("publish 2 /studio/2 --allow-kind-change{options}")).succeeds();
+        overlay.line("channel set /studio/stable /studio/1 --delta-from /studio/2").succeeds();
+        overlay.update();
+        fs::write(overlay.path("game/settings"), "mine").unwrap();
+        overlay.update_to("2");
+        overlay.assert_installed("2");
+    }
 }
