@@ -287,6 +287,21 @@ fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
 }
 
 #[test]
+fn a_replaced_file_outlasts_its_successor_becoming_the_players_while_the_record_is_damaged() {
+    let overlay = small();
+    let the_mod = noise(1, 300_000);
+    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone())), ("game", file("1"))]);
+    let successor = Thing::File([&the_mod[..], b"more"].concat());
+    overlay.release("2", &[("a", successor), ("game", file("1"))]);
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    overlay.release_in_parts("3", "a game", "once = ['a']");
+    overlay.update();
+    fs::write(overlay.path("game/a"), "saved").unwrap();
+    assert!(restored(&overlay, "a") == the_mod);
+}
+
+#[test]
 #[cfg(feature = "program-tests")]
 fn an_update_needs_no_room_for_what_the_player_has_deleted() {
     let overlay = small();

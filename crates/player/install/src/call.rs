@@ -672,16 +672,21 @@ impl Call {
         changes.ship_once(&scope.once, manifest);
 
         let mut replaced = Store::read(&site.root)?;
+        // With no record, the player's files have been read too.
+        let is_own = |path: &str| record.rows.contains_key(path) || manifest.get(path).is_some();
+        let own = || {
+            disk.found.iter().filter(|(path, _)| is_own(path)).filter_map(|(_, it)| it.content())
+        };
         // Staged files are deleted or overwritten only after this, and only by a call that commits.
         let may_have_been_killed = record.is_unfinished || record.release.is_none();
         if may_have_been_killed && self.mode.commits() {
             site.tidy();
-            replaced.rescue_staged(site, &disk)?;
+            replaced.rescue_staged(site, own())?;
         }
         if self.mode.commits() {
             // These become the player's, and so may change at any time.
             let given = scope.once.staying.iter().filter(|it| kept.record.rows.contains_key(*it));
-            replaced.rescue(given.map(|it| site.root.join(it)).filter(|it| it.is_file()), &disk)?;
+            replaced.rescue(given.map(|it| site.root.join(it)).filter(|it| it.is_file()), own())?;
             settle_stage(site)?;
         }
         let choose = if self.mode.commits() { Layout::choose_to_fit } else { Layout::choose };

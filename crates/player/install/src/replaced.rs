@@ -147,19 +147,23 @@ impl Store {
     }
 
     /// A killed commit may have left a chunk only in a staged file, which the next update may delete.
-    pub fn rescue_staged(&mut self, site: &Site, disk: &Disk) -> Result<(), Error> {
+    pub fn rescue_staged<'a>(
+        &mut self,
+        site: &Site,
+        own: impl Iterator<Item = &'a Content>,
+    ) -> Result<(), Error> {
         if self.is_empty() {
             return Ok(());
         }
         let staged = site.all_staged()?.into_iter().filter(|found| found.file_type().is_file());
-        self.rescue(staged.map(walkdir::DirEntry::into_path), disk)
+        self.rescue(staged.map(walkdir::DirEntry::into_path), own)
     }
 
-    /// Stores the chunks that a recipe needs from these files, and that the install's own do not have.
-    pub fn rescue(
+    /// Stores the chunks that a recipe needs from these files, and that the install's `own` do not have.
+    pub fn rescue<'a>(
         &mut self,
         paths: impl Iterator<Item = PathBuf>,
-        disk: &Disk,
+        own: impl Iterator<Item = &'a Content>,
     ) -> Result<(), Error> {
         if self.is_empty() {
             return Ok(());
@@ -170,8 +174,8 @@ impl Store {
             files.push((path, content));
         }
         let leaving = files.iter().map(|(_, content)| content);
-        let staying = disk.found.values().filter_map(Found::content);
-        let chunks = self.needed(&[], leaving, staying.flat_map(|content| &content.chunks));
+        let own = Vec::from_iter(own);
+        let chunks = self.needed(&[], leaving, own.iter().flat_map(|content| &content.chunks));
         let sources = files.iter().map(|(path, content)| (path.clone(), placed(&content.chunks)));
         self.save(Batch { recipes: Vec::new(), chunks }, &Places::new(sources))
     }
