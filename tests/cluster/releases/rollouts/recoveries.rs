@@ -92,6 +92,33 @@ fn an_undo_keeps_a_retire_that_the_owner_has_repeated() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an undo that changes nothing leaves no trace")]
+fn an_undo_keeps_the_return_of_a_name_that_the_owner_has_repeated() {
+    let overlay = start();
+    overlay.line("retire /studio/2").succeeds();
+    undo_after_both_ran(&overlay, "retire /studio/2 --undo");
+    let is_live = overlay.line("ls /studio/2").code == 0;
+    assert!(is_live, "known issue: an undo that changes nothing leaves no trace");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a thief's abort counts as an attempt")]
+fn a_rollout_that_an_undo_has_put_back_goes_on_as_the_same_attempt() {
+    let overlay = start();
+    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 10"], "");
+    let stolen = steal_key(&overlay);
+    take_steps(&overlay, &["abort /studio/stable"], AS_THIEF);
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
+    let set = "rollout set /studio/stable /studio/2 --percent 50";
+    let code = overlay.line(set).code;
+    if code != 0 {
+        overlay.line(&format!("{set} --attempt 2")).succeeds();
+    }
+    assert!(code == 0, "known issue: a thief's abort counts as an attempt");
+}
+
+#[test]
 fn an_undo_brings_back_all_but_the_folder_that_the_owner_has_retired_again() {
     let overlay = start();
     for name in ["old/1", "old/2", "new/1"] {
