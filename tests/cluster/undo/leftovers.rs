@@ -193,6 +193,42 @@ fn an_undo_misses_no_retire_that_a_slow_clock_dated() {
     check_undo_after_a_slow_clock(|_| {}, "a retire is left");
 }
 
+/// The clocks start behind only so that the publish need not be a minute old.
+#[cfg(feature = "program-tests")]
+#[test]
+fn an_undo_takes_no_old_entry_for_young_because_other_replicas_have_new_disks() {
+    use ridgeline_check::clock;
+
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let folder = tempfile::tempdir().unwrap();
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
+        for replica in REPLICAS.map(|id| id.parse().unwrap()) {
+            plan.tweaks.push(clock::preload(folder.path(), &replica).unwrap());
+            clock::set(folder.path(), &replica, -2).unwrap();
+        }
+    });
+    overlay.publish("/studio/a", b"a");
+    overlay.export("thief");
+    REPLICAS.iter().for_each(|id| clock::set(folder.path(), &id.parse().unwrap(), 0).unwrap());
+    // The recovery loses up to 10 s of that age, and as long as the replica is stopped.
+    eventually("the name is old", || {
+        overlay.line("retire /studio/a --recursive --older-than 30s --dry-run").succeeds()["names"]
+            == 1
+    });
+    let since = next_second();
+    overlay.on("thief", "retire /studio/a").succeeds();
+    overlay.revoke_key();
+    overlay.add_key("");
+    overlay.kill(REPLICAS[0]).unwrap();
+    REPLICAS[1..].iter().for_each(|id| overlay.wipe(id));
+    overlay.line("registry recover cluster/nodes/registry-0/node.toml --force").succeeds();
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("delivery may resume", || overlay.line("registry redo").code == 0);
+    overlay.line(&format!("key undo {} --since {since}", overlay.key)).succeeds();
+    assert_eq!(overlay.names("/studio"), ["/studio/a"]);
+}
+
 #[cfg(feature = "program-tests")]
 #[test]
 #[should_panic(expected = "known issue: a slow clock has left no trace")]

@@ -37,7 +37,8 @@ pub(crate) async fn check(
     if expected.is_zero() {
         return Ok(());
     }
-    let ages = client.older_than(expected).await?;
+    // Seats with new disks agree to no age, which would make every entry seem young. A refusal needs no quorum.
+    let ages = client.clone().with_seating(None).older_than(expected).await?;
     if ages.counted >= expected && entry >= ages.position {
         return Err(Error::Misdated { entry });
     }
