@@ -189,3 +189,25 @@ impl RegistryClient {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::catalogue::Cosignature;
+    use ridgeline_proof::era;
+    use ridgeline_proof::testing::{seating, secret};
+
+    use super::*;
+
+    /// The first replica began the era, and the seats have changed many times since.
+    #[test]
+    #[should_panic(expected = "known issue: the era's replica is believed alone")]
+    fn the_replica_that_began_an_era_confirms_nothing_alone_once_the_others_have_joined() {
+        let seating = seating(era::SIGNED_START, 100, &[0, 1, 2]);
+        let finding = Finding::Done(vec![ChangeId([1; 16])]);
+        let signatures = Cosignatures(vec![Cosignature::sign(&secret("registry-0"), &finding)]);
+        let said = Confirmation { finding, seating: seating.clone(), signatures };
+        assert!(!said.suffices(&seating, Backing::Quorum));
+        let is_believed = said.suffices(&seating, Backing::QuorumOrErasReplica);
+        assert!(!is_believed, "known issue: the era's replica is believed alone");
+    }
+}

@@ -47,7 +47,8 @@ async fn client_of_a_thief(group: &Group, lie: fn(&mut Answer)) -> RegistryClien
             tokio::spawn(serve(listener.accept().await));
         }
     });
-    client.with_seating(seating).with_patience(Duration::from_secs(3))
+    // A single answer must never take this long, or its time-out would be the error.
+    client.with_seating(seating).with_patience(Duration::from_secs(15))
 }
 
 fn falsify(answer: &mut Answer) {
@@ -156,7 +157,8 @@ async fn nor_is_the_denial_of_a_name_in_a_long_look_up() {
     let group = Group::start(3).await;
     let names = vec![group.publish("/studio/a").await.name; 4000];
     let states = client_of_a_thief(&group, falsify).await.look_up(&names).await;
-    assert!(is_unconfirmed(states), "one replica can deny a name");
+    let error = states.map(drop).expect_err("one replica can deny a name");
+    assert!(error.to_string().contains("too few of its seats confirm"), "{error}");
 }
 
 /// A new publish has only such names, and the leader would have to pass them all on.
