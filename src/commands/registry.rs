@@ -5,13 +5,16 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result, bail, ensure};
+use futures_util::FutureExt;
 use indicatif::DecimalBytes;
 use ridgeline_config::file::{self, Access};
+use ridgeline_control::Identity;
 use ridgeline_durable::if_present;
 #[cfg(unix)]
 use ridgeline_node::NodeFile;
-use ridgeline_overlay::{ERA_MAX, Operator};
-use ridgeline_proof::{EraPermit, EraRequest, Hash};
+use ridgeline_overlay::{ERA_MAX, EraTerms, Operator};
+use ridgeline_proof::{EraPermit, EraRequest, Hash, Label, Role};
+use ridgeline_publisher::stored_seatings;
 #[cfg(unix)]
 use ridgeline_registry::recovery::{self, Summary};
 use serde_json::json;
@@ -71,20 +74,39 @@ enum Action {
         #[arg(short, long, value_name = "FILE")]
         output: PathBuf,
         #[command(flatten)]
-        above: AboveEra,
+        terms: TermsArgs,
     },
 }
 
 #[derive(clap::Args)]
-struct AboveEra {
+struct TermsArgs {
     /// Begin an era above this one, which nodes log if the operator's folder has missed a restore
     #[arg(long, value_name = "ERA", value_parser = clap::value_parser!(u64).range(..ERA_MAX))]
     above_era: Option<u64>,
+    /// Go on though the operator's folder has missed a change of this node, as when its record is lost
+    #[arg(long, value_name = "ID")]
+    missed: Vec<Label>,
 }
 
-impl AboveEra {
+impl TermsArgs {
     fn sign(&self, request: &EraRequest, context: &Context) -> Result<EraPermit> {
-        Operator::open(context.config()?.clone())?.begin_era(request, self.above_era.unwrap_or(0))
+        let config = context.config()?;
+        let operator = Operator::open(config.clone())?;
+        let mut origins = operator.members()?;
+        origins.retain(|node| node.role == Role::Origin && !node.is_expelled());
+        let mut stored = Vec::new();
+        if config.outbox.is_none() {
+            let root = Identity::operator(config.root_key()?);
+            stored = context.block_on(stored_seatings(&root, &origins).map(Ok))?;
+        }
+        if stored.is_empty() {
+            tracing::warn!(
+                "no origin has shown its seats. If the operator's folder is from a backup, first copy in \
+                 the latest seats.toml that any node has"
+            );
+        }
+        let above_era = self.above_era.unwrap_or(0);
+        operator.begin_era(request, &EraTerms { above_era, stored, missed: self.missed.clone() })
     }
 }
 
@@ -92,10 +114,10 @@ impl AboveEra {
 #[derive(clap::Args)]
 struct EraArgs {
     /// The answer of `registry begin-era`, if the root key is on another machine
-    #[arg(long, value_name = "FILE", conflicts_with = "above_era")]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["above_era", "missed"])]
     era: Option<PathBuf>,
     #[command(flatten)]
-    above: AboveEra,
+    terms: TermsArgs,
 }
 
 #[cfg(unix)]
@@ -113,7 +135,7 @@ impl EraArgs {
         let lack = match context.config().and_then(|config| Ok((config.anchor, config.root_key()?)))
         {
             Ok((anchor, _)) if anchor == node.anchor() => {
-                let signed = self.above.sign(request, context);
+                let signed = self.terms.sign(request, context);
                 return signed.map_err(|error| io::Error::other(format!("{error:#}")));
             }
             Ok(_) => "the config file is another overlay's".to_owned(),
@@ -137,8 +159,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
         }
         Action::Redo(args) => super::redo::run(&args, context),
-        Action::BeginEra { request, output, above } => {
-            begin_era(&request, &output, &above, context)
+        Action::BeginEra { request, output, terms } => {
+            begin_era(&request, &output, &terms, context)
         }
         #[cfg(unix)]
         Action::Found { node_file } => {
@@ -182,10 +204,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
 }
 
-fn begin_era(request: &Path, output: &Path, above: &AboveEra, context: &Context) -> Result<Report> {
+fn begin_era(
+    request: &Path,
+    output: &Path,
+    terms: &TermsArgs,
+    context: &Context,
+) -> Result<Report> {
     let request: EraRequest = file::read_toml(request)?;
     ensure!(!output.exists(), "{} exists already", output.display());
-    let permit = above.sign(&request, context)?;
+    let permit = terms.sign(&request, context)?;
     let comment = "An era for `ridgeline registry restore` or `recover`. It is not secret.";
     file::write_toml(output, comment, &permit, Access::Shared)?;
     let era = permit.seating.era_number();

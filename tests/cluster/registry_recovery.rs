@@ -103,7 +103,10 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     fs::write(&latest, before).unwrap();
     overlay.wipe("registry-0");
     let file = "cluster/nodes/registry-0/node.toml";
+    // It would tell the command of that era.
+    overlay.pause("origin-0").unwrap();
     overlay.ridgeline(&["registry", "restore", "backup", file]).succeeds();
+    overlay.resume("origin-0").unwrap();
     overlay.restart("registry-0").unwrap();
     let log = overlay.path("cluster/logs/registry-0.log");
     let cure = format!("--above-era {ahead}");
@@ -112,6 +115,19 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     restore(&mut overlay, &["--above-era", &ahead.to_string()]);
     overlay.publish("/studio/later", b"later");
     assert_eq!(overlay.get("/studio/later", &[]).unwrap(), b"later");
+}
+
+#[test]
+fn a_folder_that_has_missed_a_restore_learns_the_era_from_an_origin() {
+    let mut overlay = one_replica();
+    overlay.line("registry backup backup").succeeds();
+    let files = ["cluster/seats-latest.toml", "cluster/seats.toml"].map(|it| overlay.path(it));
+    let before = files.each_ref().map(|file| fs::read(file).unwrap());
+    let ahead = restore(&mut overlay, &["--above-era", &(7_u64 << 50).to_string()]);
+    overlay.publish("/studio/lost", b"lost");
+
+    files.iter().zip(before).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    assert!(restore(&mut overlay, &[]) > ahead);
 }
 
 #[test]

@@ -228,18 +228,77 @@ fn a_folder_from_a_backup_takes_no_seat_from_a_replica_that_it_lacks() {
     assert_eq!(offered_seats(&overlay), ["registry-0"]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: the new era leaves out a replica")]
-fn a_folder_from_a_backup_begins_no_era_without_a_replica_that_it_lacks() {
+const RESTORE: &str = "registry restore backup cluster/nodes/registry-0/node.toml";
+
+/// Its folder and its backup lack `registry-2`, which still runs. Also gives that replica's record.
+fn lose_all_but_an_added_replica() -> (Overlay, Vec<u8>) {
     let mut overlay = start(2, 1);
     let folder = FolderBackup::take(&overlay);
     overlay.line("registry backup backup").succeeds();
     overlay.add_node("registry-2", "--role registry --region region-0");
+    // It gets a vote only once the origin has stored its seat.
     wait_for_voters(&overlay, 3.0);
+    let record = fs::read(overlay.path("cluster/nodes/registry-2/credential.toml")).unwrap();
     folder.put_back(&overlay);
     ["registry-0", "registry-1"].iter().for_each(|id| overlay.wipe(id));
-    let restore = overlay.line("registry restore backup cluster/nodes/registry-0/node.toml");
-    assert!(restore.code != 0, "known issue: the new era leaves out a replica");
+    (overlay, record)
+}
+
+#[test]
+fn a_folder_from_a_backup_begins_no_era_without_a_replica_that_it_lacks() {
+    let (overlay, record) = lose_all_but_an_added_replica();
+    let refusal = overlay.line(RESTORE).fails_with(1);
+    assert!(refusal.contains("registry-2 has been added"), "{refusal}");
+
+    fs::write(overlay.path("cluster/members/registry-2.toml"), record).unwrap();
+    overlay.line(RESTORE).succeeds();
+    assert_eq!(seats_in(&overlay, "cluster/seats-latest.toml").unwrap().len(), 3);
+}
+
+#[test]
+fn a_replica_whose_record_is_lost_is_a_former_witness_of_the_new_era() {
+    let (mut overlay, _) = lose_all_but_an_added_replica();
+    overlay.line(&format!("{RESTORE} --missed registry-2")).succeeds();
+    let departed = |overlay: &Overlay| {
+        let seating = overlay.operator().seating().unwrap().unwrap();
+        Vec::from_iter(seating.departed.iter().map(|seat| seat.id.to_string()))
+    };
+    assert_eq!(departed(&overlay), ["registry-2"]);
+
+    overlay.kill("registry-2").unwrap();
+    ["registry-0", "registry-1"].iter().for_each(|id| overlay.restart(id).unwrap());
+    let has_two_voters = |it: ridgeline_watch::Metrics| it.sum("registry_voters") == 2.0;
+    eventually("the other has joined", || overlay.metrics("registry-0").is_ok_and(has_two_voters));
+    overlay.line("overlay stopped registry-2").succeeds();
+    assert!(departed(&overlay).is_empty());
+    eventually("delivery may resume", || overlay.line("registry redo").code == 0);
+    overlay.publish("/studio/a", b"a");
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the new era leaves out a replica")]
+fn nor_does_one_that_reaches_no_origin_begin_an_era_without_it() {
+    let (mut overlay, _) = lose_all_but_an_added_replica();
+    overlay.kill("origin-0").unwrap();
+    assert!(overlay.line(RESTORE).code != 0, "known issue: the new era leaves out a replica");
+}
+
+#[test]
+fn a_folder_from_a_backup_begins_no_era_with_a_replica_that_was_expelled_or_its_old_key() {
+    let mut overlay = start(3, 1);
+    let folder = FolderBackup::take(&overlay);
+    overlay.line("registry backup backup").succeeds();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay expel registry-2 --force").succeeds();
+    overlay.line("overlay rotate registry-1 --force").succeeds();
+    let latest = overlay.path("cluster/seats-latest.toml");
+    let latest = fs::read(latest).unwrap();
+    folder.put_back(&overlay);
+    overlay.wipe("registry-0");
+    fs::write(overlay.path("cluster/seats.toml"), latest).unwrap();
+    let refusal = overlay.line(RESTORE).fails_with(1);
+    assert!(refusal.contains("registry-1 has another key, registry-2 has no seat"), "{refusal}");
 }
 
 #[test]

@@ -117,7 +117,9 @@ fn switch(args: &Args, context: &Context) -> Result<Report> {
 /// Signs that former witnesses are stopped for good, so that no change waits for them.
 pub fn declare_stopped(ids: &[Label], context: &Context) -> Result<Report> {
     let (operator, roster) = super::open_with_roster(Turn::Wait, context)?;
-    for id in ids {
+    // An era may have begun without a witness whose record was lost.
+    let departed = operator.seating()?.map(|it| it.departed.clone()).unwrap_or_default();
+    for id in ids.iter().filter(|id| departed.iter().all(|seat| seat.id != **id)) {
         roster.latest(id)?;
     }
     let seating = operator.declare_stopped(ids)?;

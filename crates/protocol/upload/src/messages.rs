@@ -1,7 +1,8 @@
 //! The messages of upload and repair links.
 
 use ridgeline_proof::{
-    Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, UploadId, Weight,
+    Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, SignedSeating, UploadId,
+    Weight,
 };
 use serde::{Deserialize, Serialize};
 
@@ -149,6 +150,8 @@ pub enum Request {
         /// The group that they leave.
         from: Label,
     },
+    /// Gets [`Success::Seating`], also while the registry is down. Only the operator may ask. Since level 4.
+    Seating,
 }
 
 /// Content that the operator has purged.
@@ -231,6 +234,8 @@ pub enum Success {
     Keeps(Vec<bool>),
     /// About how many trees it has yet to copy. Zero only if it has all that were handed over.
     Uncopied(u64),
+    /// The latest that the origin has heard of.
+    Seating(Option<SignedSeating>),
 }
 
 /// What one publisher's trees take on an origin. A byte that several trees share counts once, in

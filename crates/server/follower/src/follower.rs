@@ -207,6 +207,11 @@ impl Follower {
         }
     }
 
+    /// The latest seating that it has heard of. The registry may not have it in force.
+    pub fn latest_seating(&self) -> Option<SignedSeating> {
+        self.0.rounds.lock().lease.seats.latest().cloned()
+    }
+
     /// Starts following, on a thread of its own. Call it once.
     pub fn start(&self, observer: Arc<dyn Observer>) -> io::Result<()> {
         let run = driver::run(self.0.clone(), observer);

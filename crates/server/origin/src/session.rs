@@ -97,6 +97,7 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             Request::Inherited { publisher, from } => {
                 handovers::uncopied(replica, publisher, from).await
             }
+            Request::Seating => Ok(Success::Seating(replica.follower.latest_seating())),
             request => account_for(replica, request).await,
         };
         link.send(&reply).await?;
@@ -192,6 +193,7 @@ impl Session<'_> {
             },
             Request::Unfinished { .. }
             | Request::Inherited { .. }
+            | Request::Seating
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
             | Request::DiscardLostChanges { .. }

@@ -5,6 +5,7 @@
 //! trusts the folder that it is given, and checks each record in it against the anchor.
 
 mod difference;
+mod eras;
 mod export;
 mod hazard;
 #[cfg(unix)]
@@ -18,10 +19,10 @@ mod spec;
 mod unstarted;
 
 pub use difference::{Step, difference, pace};
+pub use eras::{ERA_MAX, EraTerms};
 pub use hazard::{Condition, Departure, stand_ins};
 pub use operator::Operator;
 pub use place::{Hosts, Ports};
 pub use quorums::{Quorums, Service};
 pub use redundancy::weak_points;
-pub use seats::ERA_MAX;
 pub use spec::{FIRST_PORT_DEFAULT, NodeSpec, PORTS_PER_NODE, read_layout};

@@ -9,17 +9,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, bail, ensure};
 use ridgeline_config::{NodeSection, read_seating, write_seating};
 use ridgeline_proof::limits::{DEPARTED_MAX, FORMER_PANELS_MAX, SEATS_MAX};
-use ridgeline_proof::{
-    Era, EraPermit, EraRequest, Label, Member, Rank, Role, Seat, Seating, SignedSeating, era,
-};
+use ridgeline_proof::{Era, Label, Member, Rank, Role, Seat, Seating, SignedSeating};
 
 use crate::Operator;
 
 const LATEST: &str = "seats-latest.toml";
 const SETTLED: &str = "seats-settled.toml";
-
-/// Leaves room for later eras, also in a JSON number.
-pub const ERA_MAX: u64 = (1 << 53) - (1 << 48);
 
 /// What a new seating says beyond the last one and the records.
 #[derive(Default)]
@@ -63,35 +58,14 @@ impl Operator {
         self.sign_seating_with(spread.era, self.last_seating()?, terms)
     }
 
-    /// Answers a replica's request for an era, which is also above `above_era`.
-    pub fn begin_era(&self, request: &EraRequest, above_era: u64) -> Result<EraPermit> {
-        let _writing = self.lock_records();
-        let (replicas, mut origins): (Vec<_>, Vec<_>) =
-            self.members()?.into_iter().partition(|member| member.role == Role::Registry);
-        // An expulsion waits for `overlay sync`, which first looks for last copies.
-        origins.retain(|member| member.role == Role::Origin && !member.is_expelled());
-        let is_asker = |replica: &Member| {
-            replica.id == request.replica.id && replica.key == request.replica.key
-        };
-        ensure!(
-            replicas.iter().any(|replica| is_asker(replica) && !replica.is_expelled()),
-            "{} is expelled or has another key, or the operator's folder lacks its record",
-            request.replica.id
-        );
-        let last = self.last_seating()?;
-        let before = last.as_ref().map_or(0, |last| last.era_number());
-        let before = before.max(request.branch.era).max(above_era);
-        ensure!(before < ERA_MAX, "era {before} is beyond any that a registry reaches");
-        let era = Era {
-            number: era::after(before, request.draw),
-            branch: request.branch,
-            replica: request.replica.key,
-        };
-        let seating = self.sign_seating(Some(era), last)?;
-        Ok(EraPermit {
-            seating,
-            replicas: replicas.iter().chain(&origins).map(|member| self.sign(member)).collect(),
-        })
+    /// Signs the seating that an era begins with. Another folder may have signed the `last`.
+    pub(crate) fn sign_first_of_era(
+        &self,
+        era: Era,
+        last: Option<SignedSeating>,
+    ) -> Result<SignedSeating> {
+        let signed_changes = self.last_seating()?.is_some_and(|own| own.signed_changes);
+        self.sign_seating_with(Some(era), last, Terms { signed_changes, ..Terms::default() })
     }
 
     /// Keeps a seating that the registry has in force, for nodes that are issued and folders that are
@@ -144,7 +118,13 @@ impl Operator {
         let mut stopped = Vec::new();
         for id in ids {
             let member = members.iter().find(|member| member.id == *id);
-            let member = member.with_context(|| format!("the overlay has no node {id}"))?;
+            let Some(member) = member else {
+                // An era may have begun without a witness whose record was lost.
+                let before = stopped.len();
+                stopped.extend(last.departed.iter().filter(|seat| seat.id == *id).cloned());
+                ensure!(stopped.len() > before, "the overlay has no node {id}");
+                continue;
+            };
             let has_ended =
                 |seat: &&Seat| seat.id == *id && (member.is_expelled() || seat.key != member.key);
             let before = stopped.len();
@@ -205,13 +185,13 @@ impl Operator {
     }
 
     /// The latest that is known. A folder from a backup takes the era and the number from the registry.
-    fn last_seating(&self) -> Result<Option<SignedSeating>> {
+    pub(crate) fn last_seating(&self) -> Result<Option<SignedSeating>> {
         let signed = self.last_signed()?;
         let in_force = self.config().seating()?;
         Ok(in_force.filter(|in_force| in_force.is_later_than(signed.as_ref())).or(signed))
     }
 
-    fn last_signed(&self) -> Result<Option<SignedSeating>> {
+    pub(crate) fn last_signed(&self) -> Result<Option<SignedSeating>> {
         Ok(read_seating(&self.latest_file(), &self.config().anchor)?)
     }
 

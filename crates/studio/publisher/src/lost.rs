@@ -6,12 +6,12 @@ use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_durable::state_file;
 use ridgeline_proof::catalogue::lost::{FirstFormat, KnownAccounts, LostChanges};
-use ridgeline_proof::{Label, Member, Role, Tables};
+use ridgeline_proof::{Label, Member, Role, SignedSeating, Tables};
 use ridgeline_upload::{Request, Success};
 use tokio::time::timeout;
 
 use crate::Fault;
-use crate::limits::PATIENCE;
+use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
 use crate::line::{Line, Lines};
 
 /// Each origin's answer, in every group. One that has not run through the restore, or has lost its
@@ -35,6 +35,21 @@ pub async fn known_accounts(
     let request = |offset| Request::KnownAccounts { offset };
     let decode = |bytes: &[u8]| state_file::decode(bytes, KnownAccounts::FORMAT);
     ask_each(operator, tables, async |line| read_file(line, request, decode).await).await
+}
+
+/// The latest seating of each of these origins that answers and has one. The caller must check them. It
+/// takes the `operator`'s identity.
+pub async fn stored_seatings(operator: &Identity, origins: &[Member]) -> Vec<SignedSeating> {
+    let lines = Lines::default();
+    let ask = async |origin: &Member| {
+        let mut line = lines.open(operator, origin).await.ok()?;
+        match line.call(&Request::Seating, QUESTION_TIME_MAX).await {
+            Ok(Success::Seating(seating)) => seating,
+            _ => None,
+        }
+    };
+    let answers = join_all(origins.iter().map(|it| timeout(2 * QUESTION_TIME_MAX, ask(it)))).await;
+    answers.into_iter().flatten().flatten().collect()
 }
 
 async fn read_file<T>(

@@ -394,6 +394,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
         encode_each(fetches),
         encode_each(of_level_3),
         encode_each(fetches_of_level_3),
+        encode_each([upload::Request::Seating]),
     ]
     .concat()
 }
@@ -428,8 +429,15 @@ fn upload_replies() -> Vec<Vec<u8>> {
             ..receipt().peek_unverified().expect("it was just encoded")
         }))),
     ];
-    [encode_each(replies), encode_each([Some((layout(), sketch()))]), encode_each(of_level_3)]
-        .concat()
+    let seating = ridgeline_proof::testing::seating(0, 1, &[0, 1, 2]);
+    let of_level_4: [upload::Reply; 1] = [Ok(Success::Seating(Some(seating)))];
+    [
+        encode_each(replies),
+        encode_each([Some((layout(), sketch()))]),
+        encode_each(of_level_3),
+        encode_each(of_level_4),
+    ]
+    .concat()
 }
 
 fn upload_reply(bytes: &[u8]) -> bool {
