@@ -60,9 +60,6 @@ impl Source {
     }
 }
 
-/// The most releases that a [`Marker`] lists. A rollback may read the manifest of each.
-const EARLIER_MAX: usize = 32;
-
 /// The latest release that an install with such files has had.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Marker {
@@ -83,10 +80,9 @@ impl Marker {
         self.source.release == other.release || self.ancestors.contains(&other.release)
     }
 
-    /// The releases that it lists as earlier than this one.
+    /// The ancestors that it lists as earlier than this one.
     fn before(&self, release: &Name) -> &[Name] {
         match self.ancestors.iter().position(|it| it == release) {
-            _ if *release == self.source.release => &self.ancestors,
             Some(at) => &self.ancestors[at + 1..],
             None => &[],
         }
@@ -103,8 +99,6 @@ pub(crate) struct Provenance {
     pub is_rollback: bool,
     /// Yet it is later than the installed one, whose own marks so protect nothing.
     pub goes_forward: bool,
-    /// The marker that the wanted release has passed.
-    passed: Option<Marker>,
     /// What other releases have shipped at the paths that a rollback [cannot trace](Origins::untraced).
     pub defaults: BTreeSet<Hash>,
 }
@@ -119,7 +113,6 @@ impl Provenance {
             disowned: BTreeSet::new(),
             is_rollback: true,
             goes_forward: false,
-            passed: None,
             defaults: BTreeSet::new(),
         }
     }
@@ -155,8 +148,7 @@ impl Provenance {
                 None => _ = disowned.insert(source.clone()),
             }
         }
-        origins.marker.take_if(|it| disowned.contains(&it.source));
-        let passed = origins.marker.take_if(|it| !it.covers(&wanted));
+        origins.marker.take_if(|it| disowned.contains(&it.source) || !it.covers(&wanted));
         let later = origins.marker.as_ref().filter(|it| it.source.release != wanted.release);
         let goes_forward = later.zip(installed.as_ref()).is_some_and(|(marker, installed)| {
             marker.before(&wanted.release).contains(&installed.release)
@@ -164,7 +156,6 @@ impl Provenance {
         Ok(Self {
             is_rollback: later.is_some(),
             goes_forward,
-            passed,
             wanted,
             installed,
             disowned,
@@ -201,7 +192,8 @@ impl Provenance {
     }
 
     /// Notes that the wanted release ships files once, unless a later one has. The release that it `replaces`
-    /// counts as an ancestor, with those before that, since one that was promoted may name none.
+    /// counts as an ancestor, since that of a rollout or a beta may name none. That is a guess, so it is not
+    /// handed on to the next release.
     pub async fn mark(
         &self,
         fetcher: &Fetcher,
@@ -210,13 +202,9 @@ impl Provenance {
     ) -> Result<(), Error> {
         if origins.marker.is_none() {
             let mut marker = Marker::of(fetcher, &self.wanted).await?;
-            let earlier = self.passed.as_ref().zip(replaces).map(|(it, last)| it.before(last));
-            for release in replaces.into_iter().chain(earlier.unwrap_or_default()) {
-                if !marker.ancestors.contains(release) {
-                    marker.ancestors.push(release.clone());
-                }
+            if let Some(last) = replaces.filter(|it| !marker.ancestors.contains(it)) {
+                marker.ancestors.insert(0, last.clone());
             }
-            marker.ancestors.truncate(EARLIER_MAX);
             origins.marker = Some(marker);
         }
         Ok(())
