@@ -590,8 +590,7 @@ impl Call {
             provenance.mark(&fetcher, &mut origins, kept.record.release.as_ref()).await?;
         }
         let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
-        let starts_afresh = is_other_game && kinship.relation == Relation::OtherGame;
-        Ok(History { origins, provenance, is_other_game, starts_afresh })
+        Ok(History { origins, provenance, is_other_game })
     }
 
     /// Gives what the install is to have of the release.
@@ -607,7 +606,6 @@ impl Call {
             Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
                 Selection::all(whole)
             }
-            _ if history.starts_afresh => Selection::first(whole, &self.options.parts)?,
             _ => Selection::next(
                 &site.root,
                 &manifests.kept,

@@ -78,13 +78,6 @@ impl Selection {
         Self { choices: BTreeMap::new(), installed: manifest.parts().map(|_| names.collect()) }
     }
 
-    /// What a player who is new to the game is to have of a release.
-    pub fn first(manifest: &Manifest, wish: &Wish) -> Result<Self, Error> {
-        let had = BTreeSet::new();
-        let first = Self::default().decide(list_of(manifest), &had, wish, std::env::consts::OS)?;
-        Ok(Self { installed: manifest.parts().and(first.installed), ..first })
-    }
-
     /// What the install at `root` is to have of a release. Blocks.
     pub fn next(
         root: &Path,

@@ -26,8 +26,6 @@ pub(crate) struct History {
     pub provenance: Provenance,
     /// The release replaces another game, whose settings are not its own.
     pub is_other_game: bool,
-    /// That is certain, so the player's choice of parts was not meant for it either.
-    pub starts_afresh: bool,
 }
 
 impl Scope {
@@ -37,7 +35,7 @@ impl Scope {
         kept: &Kept,
         whole: &Arc<Manifest>,
         parts: Selection,
-        History { origins, provenance, is_other_game, .. }: History,
+        History { origins, provenance, is_other_game }: History,
     ) -> Result<Self, Error> {
         let mut manifest = whole.clone();
         if whole.parts().is_some() {
