@@ -1,13 +1,13 @@
 //! A relay on free ports, and a client small enough to misbehave with.
 
-use std::io::{self, BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, ErrorKind, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ridgeline_control::{Credential, Identity};
 use ridgeline_filter::{Filter, TokenKey};
-use ridgeline_frontend::{Frontend, HttpSettings, Ports, ServeSettings};
+use ridgeline_frontend::{Frontend, HttpSettings, Ports, ServeSettings, StartError};
 use ridgeline_metrics::Registry;
 use ridgeline_proof::Role;
 use ridgeline_proof::testing::{content, member, operator, secret};
@@ -47,12 +47,30 @@ impl Edge {
         Self::start_on(role, address, (&ServeSettings::default(), http), MEMORY_MIB_MIN)
     }
 
+    /// The kernel picks a port that is free for TCP, and another test may be using it for UDP.
     fn start_on(
+        role: Role,
+        address: &str,
+        settings: (&ServeSettings, &HttpSettings),
+        memory_mib: u64,
+    ) -> Self {
+        loop {
+            match Self::try_start(role, address, settings, memory_mib) {
+                Err(StartError::Listen(at, error))
+                    if address.ends_with(":0")
+                        && at.port() != 0
+                        && error.kind() == ErrorKind::AddrInUse => {}
+                started => return started.unwrap(),
+            }
+        }
+    }
+
+    fn try_start(
         role: Role,
         address: &str,
         (serve, http): (&ServeSettings, &HttpSettings),
         memory_mib: u64,
-    ) -> Self {
+    ) -> Result<Self, StartError> {
         // As a node does. The usual limit of 1,024 is below what some tests hold.
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let (shelf, mut registry) = (Arc::new(Shelf::default()), Registry::default());
@@ -83,7 +101,7 @@ impl Edge {
             serve,
             http,
         };
-        Self { shelf, frontend: Frontend::start(parts, &mut registry).unwrap(), relay, registry }
+        Ok(Self { shelf, frontend: Frontend::start(parts, &mut registry)?, relay, registry })
     }
 
     pub fn http(&self) -> SocketAddr {
