@@ -12,4 +12,5 @@ spares it the test of resemblance.
 
 **Test.** `a_reused_channel_lets_no_other_game_replace_the_install`.
 
-**Cost.** An install with no label that has little in common with a labelled beta must first update by its own channel.
+**Cost.** An install with no label that has little in common with a labelled beta must first update by its own channel. So must
+one whose game has been given another label since it was last updated.

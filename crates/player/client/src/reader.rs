@@ -365,17 +365,25 @@ impl Reader {
         // So it does with these, if another edge has shown us a binding from before the name was freed.
         let may_be_freed = !self.file.is_witnessed()
             && matches!(fault, Fault::Lied(_) | Fault::Refused(Refusal::PastEnd));
+        let mut is_unheard = false;
         if may_be_freed || matches!(fault.refusal(), Some(Refusal::Revoked | Refusal::NotFound)) {
             let (now, mut file) = (lease_clock(), self.file.clone());
             effort.want = Want::RecordFrom(blamed.edge);
             file.key.refresh(effort, now).await?;
             file.find_again(effort, now).await?;
+            // The edge that showed the binding has only repeated it.
+            is_unheard = may_be_freed
+                && file.voucher == self.file.voucher
+                && file.voucher != Some(blamed.edge);
             if self.adopt(file) {
                 return Ok(());
             }
         }
         if matches!(fault, Fault::Lied(_)) {
             self.window.distrust(&blamed);
+            if is_unheard {
+                fault = Fault::Withheld;
+            }
         }
         effort.setback(&blamed, fault).await?;
         self.window.recover(Time::now(), &self.file.shared.edges);

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use ridgeline_client::{Client, Error, Name};
 use ridgeline_wire::{Ask, Refusal};
 
-use crate::edge::{TestEdge, client, fetch, honestly};
+use crate::edge::{TestEdge, client, fetch, honestly, impatient};
 use crate::overlay::{Overlay, SEGMENT};
 use crate::region::region;
 
@@ -90,6 +90,26 @@ async fn a_file_that_was_opened_by_the_old_binding_is_worth_opening_again() {
     let (first, second) = open_and_read(Duration::from_secs(2)).await;
     assert!(matches!(first, Ok(_) | Err(Error::Unavailable { .. })), "{first:?}");
     assert_eq!(second.unwrap(), NEW);
+}
+
+#[tokio::test]
+async fn an_edge_with_the_new_bytes_is_not_called_a_liar_before_it_is_heard() {
+    let overlay = Overlay::default();
+    let (liar, honest) = (TestEdge::start(&overlay, "a"), TestEdge::start(&overlay, "b"));
+    let name = free(&overlay, &liar, 100, 1, false);
+    honest.behave(|overlay, ask| match ask {
+        Ask::Entry { .. } => Some(Err(Refusal::Busy)),
+        _ => honestly(overlay, ask),
+    });
+    // The first edge then sends neither bytes nor refusals, so the error is about the second.
+    let file = impatient(&[&liar, &honest]).open(&name).await.unwrap();
+    liar.behave(|overlay, ask| match ask {
+        Ask::Entry { catalogue_size, .. } => Some(overlay.entry(0, *catalogue_size)),
+        Ask::Run { .. } => None,
+        _ => honestly(overlay, ask),
+    });
+    let error = file.read(..).unwrap().to_vec().await.unwrap_err().to_string();
+    assert!(!error.contains("false data"), "{error}");
 }
 
 #[tokio::test]
