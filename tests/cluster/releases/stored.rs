@@ -60,8 +60,9 @@ fn every_stored_release_installs_by_its_frames_its_deltas_and_its_preload() {
         let update = |release: &str, folder: &str| {
             let set = format!("channel set /studio/stable /studio/{release} --allow-kind-change");
             overlay.line(&set).succeeds();
-            let done =
-                overlay.line(&format!("update /studio/stable {folder} --secret secret")).succeeds();
+            // A late segment would be asked for by both transports, and counted twice.
+            let update = format!("update /studio/stable {folder} --secret secret --via tcp");
+            let done = overlay.line(&update).succeeds();
             assert_eq!(listing(&overlay.path(folder)), listing(&overlay.path(release)));
             // More than was planned means that something could not be read, and was fetched again.
             assert!(
