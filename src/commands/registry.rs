@@ -245,6 +245,12 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
             beside.display()
         );
     }
+    if ends_with(file.as_file_mut(), b"ridgeline served partial\n")? {
+        tracing::warn!(
+            "the figures of `usage` may lack what was served before the leader's disk was new, since \
+             a replica that may have more is silent. Back up again once it is back or expelled"
+        );
+    }
     ridgeline_durable::replace(path, file)?;
     let path = path.to_string_lossy();
     Ok(Report::new(
@@ -255,11 +261,14 @@ fn backup(context: &Context, path: &Path) -> Result<Report> {
 
 /// Whether a backup ends with the frame that holds no page of figures: its length, checksum and body.
 fn lacks_usage(backup: &mut File) -> io::Result<bool> {
-    let empty_frame = [&1_u64.to_le_bytes()[..], &Hash::of(&[0]).0, &[0]].concat();
+    ends_with(backup, &[&1_u64.to_le_bytes()[..], &Hash::of(&[0]).0, &[0]].concat())
+}
+
+fn ends_with(backup: &mut File, wanted: &[u8]) -> io::Result<bool> {
     let mut end = Vec::new();
-    backup.seek(SeekFrom::End(-(empty_frame.len() as i64)))?;
+    backup.seek(SeekFrom::End(-(wanted.len() as i64)))?;
     backup.read_to_end(&mut end)?;
-    Ok(end == empty_frame)
+    Ok(end == wanted)
 }
 
 /// Whether there is nothing at `path` to lose but an earlier backup, of any version.
@@ -298,7 +307,7 @@ fn report(summary: &Summary, done: bool) -> Report {
         _ => "Expiries are paused. Check them with `expire /PUBLISHER`, and set each again.\n",
     };
     let usage = match summary.lacks_usage {
-        true => "The backup has no figures for `usage`. Copy in an old served.redb to keep them.\n",
+        true => "The backup lacks figures of `usage`. Copy in an old served.redb to keep them.\n",
         false => "",
     };
     let text = format!(

@@ -372,6 +372,42 @@ fn a_restore_brings_back_usage_and_counts_nothing_twice() {
 }
 
 #[test]
+fn a_leader_with_a_new_disk_backs_up_anothers_usage() {
+    const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
+    let mut overlay = Overlay::start_with(|it| (it.origins, it.cores, it.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", &[7; 1000]);
+    download(&overlay, &REPLICAS, 2000.0);
+    REPLICAS.iter().for_each(|id| await_copy(&overlay, id));
+    overlay.kill("edge-0").unwrap();
+    overlay.kill("core-0").unwrap();
+    for id in &REPLICAS[..2] {
+        overlay.stop(id).unwrap();
+        let data = overlay.node(id).unwrap().data_dir.clone();
+        std::fs::remove_file(data.join("served.redb")).unwrap();
+        // It can never begin its copy.
+        std::fs::create_dir(data.join("served.copy")).unwrap();
+        overlay.revive(id);
+    }
+    overlay.stop("registry-2").unwrap();
+    overlay.leader(&REPLICAS[..2]);
+    overlay.line("registry backup partial").succeeds();
+    overlay.revive("registry-2");
+    overlay.line("registry backup whole").succeeds();
+
+    let restore = |overlay: &mut Overlay, backup| {
+        overlay.wipe("registry-0");
+        let line = format!("registry restore {backup} cluster/nodes/registry-0/node.toml");
+        overlay.line(&line).succeeds()["state"]["lacks_usage"].take()
+    };
+    REPLICAS[1..].iter().for_each(|id| overlay.wipe(id));
+    assert_eq!(restore(&mut overlay, "partial"), true);
+    assert_eq!(restore(&mut overlay, "whole"), false);
+    REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    REPLICAS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
+    assert_eq!(usage(&overlay), 1000.0);
+}
+
+#[test]
 fn names_go_on_ageing_though_the_only_replica_is_recovered_again_and_again() {
     let mut overlay = one_replica();
     overlay.publish("/studio/replays/a", b"a");

@@ -43,7 +43,7 @@ pub struct Summary {
     pub revoked: Vec<KeyId>,
     /// The folders whose expiry is paused, since a change of it may have been lost.
     pub paused_expiries: usize,
-    /// Whether it came from a backup that has no sums of what was served.
+    /// Whether it came from a backup that lacks some or all of the sums of what was served.
     pub lacks_usage: bool,
     /// The other replicas that are not expelled.
     pub other_replicas: Vec<Label>,

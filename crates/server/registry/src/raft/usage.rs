@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 
+use futures_util::future::join_all;
 use ridgeline_control::{Link, LinkError};
 use ridgeline_durable::blocking;
 use ridgeline_proof::Member;
@@ -39,17 +40,7 @@ async fn copy_from_fullest(
     joined: &Joined,
     has_waited: bool,
 ) -> Result<bool, LinkError> {
-    let (ledger, ask) = (node.state.ledger(), Request::Raft(joined.era, Call::Served));
-    let (mut offers, mut all_have_answered) = (Vec::new(), true);
-    for (_, other) in ledger.membership.nodes().filter(|(id, _)| **id != node.me.id) {
-        if let Ok((_, offer)) = node.peers.call::<Option<i64>>(other, TRANSFER_TIMEOUT, &ask).await
-        {
-            offers.extend(offer.map(|bytes| (bytes, other)));
-        } else {
-            all_have_answered = false;
-        }
-    }
-    let source = offers.into_iter().max_by_key(|(bytes, _)| *bytes);
+    let Offers { fullest: source, all_have_answered } = Offers::ask(node, joined.era).await;
     // One that stays silent may be the replica that this one replaces.
     if !(all_have_answered || has_waited && source.is_some()) {
         return Ok(false);
@@ -57,11 +48,65 @@ async fn copy_from_fullest(
     let book = node.clone();
     match source {
         Some((bytes, source)) if lacks(node, bytes, has_waited).await? => {
-            copy(node, joined, source).await?;
+            copy(node, joined, &source).await?;
         }
         _ => blocking(move || book.served.mark_whole()).await?,
     }
     Ok(true)
+}
+
+/// What the other replicas say of their sums.
+struct Offers {
+    /// Of those whose sums are whole, the one that has counted most, with its bytes.
+    fullest: Option<(i64, Member)>,
+    all_have_answered: bool,
+}
+
+impl Offers {
+    async fn ask(node: &Node, era: u64) -> Self {
+        let (ledger, ask) = (node.state.ledger(), Request::Raft(era, Call::Served));
+        let others = ledger.membership.nodes().filter(|(id, _)| **id != node.me.id);
+        let others = Vec::from_iter(others.map(|(_, other)| other));
+        let mut calls = Vec::new();
+        for other in &others {
+            calls.push(node.peers.call::<Option<i64>>(other, TRANSFER_TIMEOUT, &ask));
+        }
+        let mut offers = Self { fullest: None, all_have_answered: true };
+        for (other, answer) in others.iter().zip(join_all(calls).await) {
+            match answer {
+                Ok((_, Some(bytes))) if offers.fullest.as_ref().is_none_or(|it| it.0 <= bytes) => {
+                    offers.fullest = Some((bytes, (*other).clone()));
+                }
+                Ok(_) => {}
+                Err(_) => offers.all_have_answered = false,
+            }
+        }
+        offers
+    }
+}
+
+/// For a backup: a link that brings the [pages](next_page) of another replica's sums, if this one's are
+/// partial and that one's are not.
+pub(crate) async fn better_sums(node: &Arc<Node>) -> Option<Link> {
+    let book = node.clone();
+    if !blocking(move || book.served.is_partial()).await {
+        return None;
+    }
+    let era = node.state.ledger().era;
+    let Offers { fullest, all_have_answered } = Offers::ask(node, era).await;
+    if let Some((_, source)) = fullest {
+        return node.peers.begin(&source, &Request::Raft(era, Call::CopyServed)).await.ok();
+    }
+    if all_have_answered {
+        let book = node.clone();
+        // If this fails, the backup says that they are partial.
+        let _ = blocking(move || book.served.mark_whole()).await;
+    }
+    None
+}
+
+pub(crate) async fn next_page(link: &mut Link) -> Result<Page, LinkError> {
+    link.meter().while_moving(TRANSFER_TIMEOUT, link.recv()).await
 }
 
 /// Whether its own sums are partial, or stay below the `bytes` that another has.
@@ -84,7 +129,7 @@ async fn copy(node: &Arc<Node>, joined: &Joined, from: &Member) -> Result<(), Li
     let copy = Arc::new(blocking(move || book.served.begin_copy()).await?);
     let mut is_whole = false;
     while !is_whole {
-        let page: Page = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv()).await?;
+        let page = next_page(&mut link).await?;
         is_whole = page.is_last();
         let copy = copy.clone();
         blocking(move || copy.take_page(&page)).await?;

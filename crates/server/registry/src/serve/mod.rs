@@ -104,14 +104,28 @@ pub(crate) async fn send_image(
     mut image: ImageWriter,
 ) -> Result<(), LinkError> {
     let state = state.clone();
-    send_pieces(link, move || state.image_piece(&mut image)).await
+    send_pieces(link, move || state.image_piece(&mut image)).await?;
+    send_end(link).await
 }
 
-/// The same for a whole image, followed by this replica's sums of what was served.
+/// The same for a whole image, followed by the sums of what was served.
 async fn send_backup(link: &mut Link, node: Arc<Node>) -> Result<(), LinkError> {
-    let (mut image, mut sums) = (ImageWriter::new(node.state.ledger(), 0), SumsWriter::New);
-    let next = move || Ok(node.state.image_piece(&mut image)?.or_else(|| sums.next(&node.served)));
-    send_pieces(link, next).await
+    let state = node.state.clone();
+    let mut image = ImageWriter::new(state.ledger(), 0);
+    send_pieces(link, move || state.image_piece(&mut image)).await?;
+    if let Some(mut source) = raft::usage::better_sums(&node).await {
+        send_piece(link, SumsWriter::START.into()).await?;
+        let mut has_more = true;
+        while has_more {
+            let page = raft::usage::next_page(&mut source).await;
+            has_more = page.as_ref().is_ok_and(|page| !page.is_last());
+            send_piece(link, SumsWriter::piece(page).into()).await?;
+        }
+    } else {
+        let mut sums = SumsWriter::New;
+        send_pieces(link, move || Ok(sums.next(&node.served))).await?;
+    }
+    send_end(link).await
 }
 
 async fn send_pieces(
@@ -121,11 +135,18 @@ async fn send_pieces(
     loop {
         let piece;
         (piece, next) = blocking(move || (next(), next)).await;
-        let Some(piece) = piece?.map(Bytes::from) else {
-            return link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await;
-        };
-        for chunk in piece.chunks(CHUNK_BYTES) {
-            link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
-        }
+        let Some(piece) = piece? else { return Ok(()) };
+        send_piece(link, piece.into()).await?;
     }
+}
+
+async fn send_piece(link: &mut Link, piece: Bytes) -> Result<(), LinkError> {
+    for chunk in piece.chunks(CHUNK_BYTES) {
+        link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
+    }
+    Ok(())
+}
+
+async fn send_end(link: &mut Link) -> Result<(), LinkError> {
+    link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await
 }

@@ -2,8 +2,10 @@
 //! writing and reading.
 //!
 //! After [`MAGIC`] come frames like the image's, each with one [`Page`], up to the last. A frame with
-//! none says that the sums could not be read, which must not keep the state from being backed up.
+//! none says that the sums could not be read, which must not keep the state from being backed up. [`PARTIAL`]
+//! may follow the last page.
 
+use std::fmt::Display;
 use std::fs;
 use std::io::{self, Read};
 
@@ -15,44 +17,59 @@ use crate::state::image::{damaged, frame, read_frame};
 
 const MAGIC: &[u8] = b"ridgeline served 1\n";
 
+/// Ends a backup whose sums were a new disk's, and may lack what was served before.
+const PARTIAL: &[u8] = b"ridgeline served partial\n";
+
 /// Makes that part of a backup piece by piece.
 pub(crate) enum SumsWriter {
     New,
-    Reading(Box<Original>),
+    Reading { original: Box<Original>, is_partial: bool },
     Unreadable(io::Error),
     Done,
 }
 
 impl SumsWriter {
+    /// The first piece.
+    pub(crate) const START: &[u8] = MAGIC;
+
     /// Blocks. Partial sums are taken too, since no replica may have better.
     pub(crate) fn next(&mut self, book: &ServedBook) -> Option<Vec<u8>> {
         match std::mem::replace(self, Self::Done) {
             Self::New => {
-                let original = book.open().and_then(Original::of).map(Box::new);
-                *self = original.map_or_else(Self::Unreadable, Self::Reading);
-                Some(MAGIC.to_vec())
+                let is_partial = book.is_partial();
+                *self = match book.open().and_then(Original::of) {
+                    Ok(original) => Self::Reading { original: original.into(), is_partial },
+                    Err(error) => Self::Unreadable(error),
+                };
+                Some(Self::START.to_vec())
             }
-            Self::Reading(mut original) => {
-                Some(original.next_page().map_or_else(give_up, |page| {
-                    if !page.is_last() {
-                        *self = Self::Reading(original);
-                    }
-                    frame(&Some(page))
-                }))
+            Self::Reading { mut original, is_partial } => {
+                let page = original.next_page();
+                let is_last = page.as_ref().ok().map(Page::is_last);
+                let mut piece = Self::piece(page);
+                match is_last {
+                    Some(false) => *self = Self::Reading { original, is_partial },
+                    Some(true) if is_partial => piece.extend(PARTIAL),
+                    _ => {}
+                }
+                Some(piece)
             }
-            Self::Unreadable(error) => Some(give_up(error)),
+            Self::Unreadable(error) => Some(Self::piece(Err(error))),
             Self::Done => None,
         }
     }
-}
 
-fn give_up(error: io::Error) -> Vec<u8> {
-    tracing::warn!("a backup lacks the figures of `usage`, which cannot be read: {error}");
-    frame(&None::<Page>)
+    /// The piece for a page. None may follow that for an error.
+    pub(crate) fn piece(page: Result<Page, impl Display>) -> Vec<u8> {
+        if let Err(error) = &page {
+            tracing::warn!("a backup lacks the figures of `usage`, which cannot be read: {error}");
+        }
+        frame(&page.ok())
+    }
 }
 
 impl ServedBook {
-    /// Reads what follows a backup's image, and says whether that has sums. They take the place of
+    /// Reads what follows a backup's image, and says whether that has whole sums. They take the place of
     /// its own, unless those have counted more, as a file from an old data folder may.
     pub(crate) fn restore(&self, mut rest: impl Read) -> io::Result<bool> {
         let mut magic = Vec::new();
@@ -72,10 +89,15 @@ impl ServedBook {
         while let Some(page) = read_frame::<Option<Page>>(&mut rest)? {
             copy.take_page(&page)?;
             if page.is_last() {
+                let mut end = Vec::new();
+                rest.take(PARTIAL.len() as u64).read_to_end(&mut end)?;
                 if self.offer().unwrap_or(None) <= copy.bytes()? {
                     self.adopt(copy)?;
+                    if end == PARTIAL {
+                        self.mark_partial()?;
+                    }
                 }
-                return Ok(true);
+                return Ok(end != PARTIAL);
             }
         }
         Ok(false)
@@ -113,8 +135,8 @@ mod tests {
     #[test]
     fn a_backup_replaces_only_sums_that_have_counted_less() {
         let [old, empty, behind, ahead] = [50, 0, 1, 51].map(book);
+        [&old, &behind, &ahead].iter().for_each(|it| it.0.mark_whole().unwrap());
         let backup = pieces(&old.0).concat();
-        [&behind, &ahead].iter().for_each(|it| it.0.mark_whole().unwrap());
         for ((new, _), bytes) in [(&empty, 25_000), (&behind, 25_000), (&ahead, 25_500)] {
             assert!(new.restore(&backup[..]).unwrap());
             assert_eq!(new.offer().unwrap(), Some(bytes));
@@ -141,12 +163,12 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue: partial sums pass for whole ones")]
     fn the_sums_of_a_new_disk_are_not_backed_up_as_whole() {
         let [partial, new] = [1, 0].map(book);
         assert!(partial.0.is_partial());
-        new.0.restore(&pieces(&partial.0).concat()[..]).unwrap();
-        assert!(new.0.is_partial(), "known issue: partial sums pass for whole ones");
+        assert!(!new.0.restore(&pieces(&partial.0).concat()[..]).unwrap());
+        assert!(new.0.is_partial());
+        assert_eq!(new.0.bytes().unwrap(), Some(500));
     }
 
     #[test]
