@@ -55,6 +55,18 @@ impl RegistryClient {
         }
     }
 
+    /// Waits until no redo is to come. After a restore that has lost nothing, that takes seconds.
+    pub async fn await_redo(&self) -> Result<(), Error> {
+        let began = Instant::now();
+        while self.footing().await? == Footing::AwaitsRedo {
+            if began.elapsed() >= self.patience {
+                return Err(awaits_redo(self.patience));
+            }
+            sleep(REDO_PAUSE).await;
+        }
+        Ok(())
+    }
+
     /// Like [`RegistryClient::fence`], for the moves and deletions of a channel and the steps of its rollout.
     pub async fn fence_channel(&self, channel: &Name) -> Result<Footing, Error> {
         self.fence_off(Fenced::Channel, channel).await
