@@ -6,7 +6,7 @@
 
 **Cause.** `mended` took from the origins' account only the spread folders that the restored account lacked altogether.
 
-**Fix.** It takes the groups of each folder that the origins knew. A change of a spread folder is refused until the redo, which would reverse it.
+**Fix.** It takes the spread folders as the origins knew them, so one that had ceased to be spread ceases again. A change of a spread folder is refused until the redo, which would reverse it.
 
 **Test.** `a_redo_gives_a_spread_folder_its_later_groups`.
 

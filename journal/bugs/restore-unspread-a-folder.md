@@ -4,10 +4,11 @@
 
 **Cause:** the redo did not put spread folders back.
 
-**Fix:** it does. Still open: an upload that comes before the redo, which then exits 1 and names the folder.
+**Fix:** it does. An upload that came before the redo still kept the folder from being spread, for good. So origins, which know the lost account, now
+seal no name in such a folder until the redo has spread it or delivery has resumed. Refusing every upload until then was not taken: the redo needs lost releases published.
 
-**Tests:** `a_redo_spreads_a_folder_again`, and the expected failure `a_folder_is_spread_again_though_an_upload_comes_before_the_redo`.
+**Tests:** `a_redo_spreads_a_folder_again`, `a_folder_is_spread_again_though_an_upload_comes_before_the_redo`, `a_folder_whose_lost_spread_is_discarded_takes_uploads`.
 
-**Cost:** delivery waits for a redo if a spread folder was lost.
+**Cost:** delivery waits for a redo if a spread folder was lost, and so do uploads into that folder.
 
 Found by: a tester of restores.

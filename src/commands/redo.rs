@@ -1,7 +1,9 @@
 //! `ridgeline registry redo`.
 
 mod accord;
+mod reruns;
 mod rollbacks;
+mod signatures;
 
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
@@ -14,6 +16,7 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use self::accord::Accord;
+use self::signatures::LostSignatures;
 use super::pool::{COPY_PATIENCE, COPY_PAUSE};
 use super::{paywall, retire};
 use crate::context::Context;
@@ -101,6 +104,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         }
     }
     let mut redo = Redo::default();
+    let mut resign = Vec::new();
     let mut text = if args.discard {
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         "The origins that answered have discarded the lost retires and moves.\n".to_owned()
@@ -108,6 +112,18 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         match lost {
             Some(lost) => {
                 redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
+                let signatures = LostSignatures::find(operator, &tables, &lost).await;
+                let LostSignatures { obstacles, reminders } = signatures.map_err(failed)?;
+                redo.obstacles.extend(obstacles);
+                resign = reminders;
+                if !args.dry_run {
+                    match reruns::record_overtaken(operator, &lost).await {
+                        Err(Error::Refused(why)) => doubts.push(format!(
+                            "a job that is run again can take its channel back: {why}"
+                        )),
+                        outcome => outcome.map_err(failed)?,
+                    }
+                }
                 describe(&redo, args.dry_run)
             }
             None => String::new(),
@@ -124,10 +140,14 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         "These lost names had been withdrawn or rolled back, and now need --revive:",
         &withdrawn,
     );
+    text += &excerpt("Run these again before you revoke the keys that they name:", &resign);
     text.extend(accounts.iter().map(describe_account));
     text += &excerpt("These deltas showed parts of paid folders, and are deleted:", &deleted);
     text += &excerpt("The registry refused these accounts:", &refusals);
     text += &excerpt("These origins did not answer, and may have heard of more:", &silent);
+    if !silent.is_empty() {
+        text += "If one was expelled after the backup, run `overlay sync`.\n";
+    }
     text += &excerpt("More may have been lost:", &doubts);
 
     let is_whole = [&silent, &doubts, &refusals, &redo.obstacles].iter().all(|it| it.is_empty());
@@ -145,7 +165,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
         "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
-        "deleted": redo.delete, "doubts": doubts, "withdrawn": withdrawn,
+        "deleted": redo.delete, "doubts": doubts, "withdrawn": withdrawn, "resign": resign,
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
@@ -211,7 +231,7 @@ async fn changes_to_redo(
     accord.keep_shared(&mut told);
     let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =
-        async |lost: &LostChanges| Redo::run(operator, lost, true).await.map_err(retire::failed);
+        async |lost: &LostChanges| Redo::called_for(operator, lost).await.map_err(retire::failed);
     let lost = accord.choose(told, silent, plan, list_changes).await?;
 
     let mut doubts = Vec::new();

@@ -3,6 +3,7 @@
 mod before_the_redo;
 mod differences;
 mod followers;
+mod new_hosts;
 mod open;
 
 use std::path::PathBuf;
@@ -292,8 +293,13 @@ fn restore_with_origins(overlay: &mut Overlay, backup: &str) {
     await_answers(overlay);
 }
 
-fn await_answers(overlay: &Overlay) {
-    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
+/// Waits until a redo lacks nothing that origins could tell it.
+pub fn await_answers(overlay: &Overlay) {
+    eventually("every origin answers", || {
+        let run = overlay.line("registry redo --dry-run");
+        let says = |text| run.stderr.contains(text);
+        run.code == 0 || run.code == 1 && says("Not made again") && !says("More may have been lost")
+    });
 }
 
 /// Monday's backup has a bad release on the channel. Tuesday's has its rollback, and a new channel.

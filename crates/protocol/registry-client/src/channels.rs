@@ -12,6 +12,11 @@ use crate::{
 /// The log of a channel's name with this ending has the times at which a key has chosen its present target.
 pub const CHOICE_LOG_ENDING: &str = "/.ridgeline/chosen";
 
+/// The channel whose present target was chosen, if `log` is where that is noted.
+pub fn chosen_channel(log: &Name) -> Option<Name> {
+    log.as_str().strip_suffix(CHOICE_LOG_ENDING)?.parse().ok()
+}
+
 /// A channel as its mover saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
@@ -109,15 +114,26 @@ impl RegistryClient {
 
     /// Logs that this key too wants the channel where it was `seen`, if another key had moved it there. That
     /// one may turn out to be stolen. The channel's own log would not do, since an abort adds to it too.
+    ///
+    /// After a restore it always does, since a later redo could move the channel otherwise.
     pub async fn choose_present_target(&self, seen: &Sighting) -> Result<(), Error> {
         let mover = seen.last_move.as_ref().and_then(|(_, moved)| moved.by.key);
         let is_anothers = mover.is_some_and(|key| key != self.identity().secret().public().id());
         match format!("{}{CHOICE_LOG_ENDING}", seen.channel).parse() {
-            Ok(log) if is_anothers => match self.keep_channel(log).await {
-                Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
-                outcome => outcome,
-            },
+            Ok(log) if is_anothers || self.was_restored().await? => {
+                match self.keep_channel(log).await {
+                    Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+                    outcome => outcome,
+                }
+            }
             _ => Ok(()),
+        }
+    }
+
+    async fn was_restored(&self) -> Result<bool, Error> {
+        match self.seats().await {
+            Err(Error::Refused(Refusal::NotUpgraded)) => Ok(false),
+            seats => Ok(seats?.in_force.is_some_and(|seating| seating.era.is_some())),
         }
     }
 

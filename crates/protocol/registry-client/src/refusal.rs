@@ -242,6 +242,11 @@ pub enum Refusal {
         "the overlay's table of channels is nearly full: delete channels that are no longer needed"
     )]
     ChannelsCrowded,
+    #[error(
+        "{0} had been withdrawn or rolled back before the registry was restored; to serve it again \
+         all the same, pass --revive"
+    )]
+    Barred(Name),
 }
 
 fn describe_wait(waited: Duration) -> String {

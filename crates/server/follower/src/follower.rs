@@ -1,5 +1,6 @@
 //! The handle that the rest of a node uses.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::GapProof;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, GrantedKey, Hash, KeyId, Member, NameId, Role, SignedSeating, Tables, Time,
+    Attestation, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, SignedSeating, Tables, Time,
     random_bytes,
 };
 use ridgeline_wire::served::FileCount;
@@ -92,6 +93,8 @@ pub(crate) struct Shared {
     pub witness: Option<Witness>,
     /// The latest era whose registry is known to have every revocation that this node has seen.
     pub revocations_returned: Mutex<Option<u64>>,
+    /// Replicas that have called this origin, and that it may not know of.
+    pub newcomers: Mutex<BTreeMap<Label, Member>>,
     pub unreported: Unreported,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
@@ -186,6 +189,7 @@ impl Follower {
             late_replies: Semaphore::new(LATE_REPLIES_MAX),
             children: Children::default(),
             revocations_returned: Mutex::default(),
+            newcomers: Mutex::default(),
             unreported: Unreported::default(),
             metrics: metrics::register(metrics, shared.clone()),
             stopping: CancellationToken::new(),
@@ -210,6 +214,13 @@ impl Follower {
     /// The latest seating that it has heard of. The registry may not have it in force.
     pub fn latest_seating(&self) -> Option<SignedSeating> {
         self.0.rounds.lock().lease.seats.latest().cloned()
+    }
+
+    /// Takes note of a replica that has shown its credential. An origin calls it if no other answers.
+    pub fn meet_replica(&self, replica: &Member) {
+        if self.view().is_none_or(|view| view.tables.admits(replica)) {
+            self.0.newcomers.lock().insert(replica.id.clone(), replica.clone());
+        }
     }
 
     /// Starts following, on a thread of its own. Call it once.

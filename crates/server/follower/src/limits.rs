@@ -15,6 +15,10 @@ pub(crate) const MOVES_KEPT: usize = 16;
 /// The same for the moves of all channels that have been deleted.
 pub(crate) const DELETED_MOVES_KEPT: usize = 4096;
 
+/// How many of a key's names an origin tells a redo of, if they had been signed again. One command signs
+/// them all, so a few show whether it has been repeated.
+pub const SIGNED_AGAIN_KEPT: usize = 256;
+
 /// The deleted names that an origin remembers past a compaction, so that a redo can bar them. It is half
 /// of what the registry can bar, which leaves room for held names. Past it, the oldest are forgotten.
 pub(crate) const DELETED_NAMES_KEPT: usize = 1 << 15;
@@ -70,6 +74,9 @@ pub const SEATING_PAUSE_UNLEASED: Duration = Duration::from_millis(100);
 
 /// How long one such report may take, with the opening of a far link.
 pub const SEATING_TIME_MAX: Duration = Duration::from_secs(4);
+
+/// How long every replica must have been silent before an origin calls one that it does not know.
+pub const REGISTRY_GONE_AFTER: Duration = Duration::from_secs(15);
 
 /// The pause before asking the next parent. It doubles with each failure in a row.
 pub const RETRY_PAUSE_MIN: Duration = Duration::from_millis(5);

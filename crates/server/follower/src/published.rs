@@ -80,6 +80,13 @@ impl Published {
         self.member_addresses.store(Arc::new(addresses.collect()));
     }
 
+    /// Until the members are next set.
+    pub fn admit(&self, member: &ridgeline_proof::Member) {
+        self.member_addresses.rcu(|known| {
+            HashSet::from_iter(known.iter().copied().chain(member.addresses.sources()))
+        });
+    }
+
     pub fn is_member(&self, address: IpAddr) -> bool {
         self.member_addresses.load().contains(&address.to_canonical())
     }

@@ -13,14 +13,17 @@ use std::sync::Arc;
 use futures_util::future::join_all;
 use ridgeline_control::{LinkError, within};
 use ridgeline_durable::{blocking, state_file};
-use ridgeline_proof::{PublicKey, Role, Seats};
+use ridgeline_proof::{Member, PublicKey, Role, Seat, Seats};
 use ridgeline_wire::follow::{CatalogueRequest, SeatingReply, SeatingReport};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::follower::{Shared, lease_now};
-use crate::limits::{SAVE_WAIT_MAX, SEATING_PAUSE, SEATING_PAUSE_UNLEASED, SEATING_TIME_MAX};
-use crate::saved;
+use crate::driver::choose_parents;
+use crate::follower::{Joined, Shared, lease_now};
+use crate::limits::{
+    REGISTRY_GONE_AFTER, SAVE_WAIT_MAX, SEATING_PAUSE, SEATING_PAUSE_UNLEASED, SEATING_TIME_MAX,
+};
 use crate::upstream::Caller;
+use crate::{Rounds, saved};
 
 const FILE: &str = "seats";
 const FORMAT: u8 = 1;
@@ -45,6 +48,7 @@ pub(crate) async fn exchange(shared: &Arc<Shared>) {
     }
     let mut links = BTreeMap::<SocketAddr, Caller>::new();
     let mut stored = None;
+    let mut answered = Instant::now();
     loop {
         let latest = shared.rounds.lock().lease.seats.latest().cloned();
         if stored != latest && save(shared).await {
@@ -59,11 +63,36 @@ pub(crate) async fn exchange(shared: &Arc<Shared>) {
         let tell =
             |(&address, link)| within(SEATING_TIME_MAX, tell(shared, link, address, &report));
         let news = join_all(links.iter_mut().map(tell)).await;
+        if links.keys().zip(&news).any(|(at, it)| it.is_ok() && is_replica(shared, at)) {
+            answered = Instant::now();
+        }
+        let newcomers = std::mem::take(&mut *shared.newcomers.lock());
+        // One that is restored for a rehearsal must not take over from a registry that runs.
+        if answered.elapsed() >= REGISTRY_GONE_AFTER {
+            join_all(newcomers.values().map(|replica| call_back(shared, replica, &report))).await;
+        }
         if !news.iter().any(|is_news| matches!(is_news, Ok(true))) {
             let is_leased = shared.published.permits().leased(lease_now());
             sleep(if is_leased { SEATING_PAUSE } else { SEATING_PAUSE_UNLEASED }).await;
         }
     }
+}
+
+/// Learns the seating of a registry that was restored on new hosts, and lets that replica in.
+async fn call_back(shared: &Shared, replica: &Member, report: &SeatingReport) {
+    let address = replica.addresses.control_for(&shared.me.addresses);
+    let mut caller = Caller::default();
+    let told = within(SEATING_TIME_MAX, tell(shared, &mut caller, address, report)).await;
+    if matches!(told, Ok(true)) {
+        shared.published.admit(replica);
+    }
+}
+
+/// Without a view it also reports to parents of other kinds.
+fn is_replica(shared: &Shared, address: &SocketAddr) -> bool {
+    let rounds = shared.rounds.lock();
+    let mut seats = rounds.lease.seats.latest().into_iter().flat_map(|latest| latest.replicas());
+    rounds.lease.view().is_some() || seats.any(|seat| seat.address == *address)
 }
 
 async fn save(shared: &Arc<Shared>) -> bool {
@@ -87,6 +116,19 @@ fn replicas(shared: &Shared) -> BTreeSet<SocketAddr> {
     replicas
 }
 
+/// The replicas of an era that has begun since the last bulletin, at addresses that its tables lack.
+pub(crate) fn restored_replicas(rounds: &Rounds<Joined>) -> Vec<SocketAddr> {
+    let Seats { in_force, offered: Some(offered) } = &rounds.lease.seats else { return Vec::new() };
+    if in_force.as_ref().is_some_and(|it| it.era_number() >= offered.era_number()) {
+        return Vec::new();
+    }
+    let is_listed = |seat: &&Seat| {
+        let row = rounds.lease.view().and_then(|view| view.tables.members.get(&seat.id));
+        row.is_some_and(|row| row.addresses.control == seat.address)
+    };
+    offered.replicas().filter(|seat| !is_listed(seat)).map(|seat| seat.address).collect()
+}
+
 /// Returns whether the replica had a later seating.
 async fn tell(
     shared: &Shared,
@@ -100,9 +142,13 @@ async fn tell(
         return Ok(false);
     };
     theirs.check(shared.identity.anchor())?;
-    let seats = &mut shared.rounds.lock().lease.seats;
-    if theirs.is_later_than(seats.latest()) {
-        seats.offered = Some(theirs);
+    let mut rounds = shared.rounds.lock();
+    if theirs.is_later_than(rounds.lease.seats.latest()) {
+        rounds.lease.seats.offered = Some(theirs);
+        if !restored_replicas(&rounds).is_empty() {
+            let tables = rounds.lease.view().map(|view| view.tables.clone()).unwrap_or_default();
+            choose_parents(shared, &mut rounds, &tables);
+        }
     }
     Ok(true)
 }

@@ -82,6 +82,8 @@ struct Parts {
     settings: Settings,
     /// Holds its [`KnownAccounts`](ridgeline_proof::catalogue::lost::KnownAccounts).
     accounts_file: PathBuf,
+    /// The era of the accounts in that file, once it is known to have delivered. Zero until then.
+    accounts_era: std::sync::atomic::AtomicU64,
     store: Store,
     intake: Intake,
     unsynced: Unsynced,
@@ -121,6 +123,7 @@ impl Origin {
             group,
             settings,
             accounts_file: data_dir.join("accounts"),
+            accounts_era: 0.into(),
             store,
             intake,
             unsynced,
@@ -164,6 +167,7 @@ impl Origin {
             (Purpose::Upload, Peer::Publisher(key)) => session::serve(replica, link, key).await,
             (Purpose::Upload, Peer::Operator) => session::serve_operator(replica, link).await,
             (Purpose::Upload, Peer::Node(peer)) if peer.role == Role::Registry => {
+                replica.follower.meet_replica(&peer);
                 handovers::serve_leader(replica, link).await
             }
             (Purpose::Repair, Peer::Node(peer)) => supply::serve(replica, link, &peer).await,

@@ -7,10 +7,12 @@
 use std::convert::Infallible;
 use std::io;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 
 use ridgeline_durable::state_file;
 use ridgeline_follower::{View, read_lost_changes};
 use ridgeline_proof::catalogue::lost::KnownAccounts;
+use ridgeline_proof::{Binding, Name};
 use ridgeline_upload::{Refused, Reply, Success};
 use tokio::time::{sleep, timeout};
 
@@ -61,6 +63,33 @@ async fn has_lost_accounts(replica: &Replica, view: &View) -> io::Result<bool> {
     Ok(!known.to_redo(&view.tables, (branch.era, branch.sequence)).is_empty())
 }
 
+/// Refuses names in a folder whose spread a restore has lost. They would keep the redo from making it again.
+pub async fn check_spread(replica: &Replica, bindings: &[Binding]) -> Result<(), Refused> {
+    let Some(view) = replica.follower.view() else { return Ok(()) };
+    if unspread_folder(replica, &view, bindings).await.is_none() || has_resumed(replica).await {
+        return Ok(());
+    }
+    // The redo may just have spread it.
+    let view = replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
+    match unspread_folder(replica, &view, bindings).await {
+        None => Ok(()),
+        Some(folder) => Err(Refused::Invalid(format!(
+            "a restore has lost how {folder} is spread; run `ridgeline registry redo` first"
+        ))),
+    }
+}
+
+async fn unspread_folder(replica: &Replica, view: &View, bindings: &[Binding]) -> Option<Name> {
+    let branch = view.branch()?;
+    if replica.accounts_era.load(Ordering::Relaxed) == view.bulletin.era {
+        return None;
+    }
+    // One that cannot read them leaves this to the other origins.
+    let known = replica.blocking(known_accounts).await.ok()??;
+    let folders = known.folders_to_spread(&view.tables, (branch.era, branch.sequence));
+    folders.into_iter().find(|folder| bindings.iter().any(|it| it.name.is_under(folder)))
+}
+
 fn known_accounts(replica: &Replica) -> io::Result<Option<KnownAccounts>> {
     state_file::read(&replica.accounts_file, KnownAccounts::FORMAT)
 }
@@ -81,7 +110,10 @@ pub async fn remember_accounts(replica: &Replica) -> Infallible {
             continue;
         }
         match replica.blocking(move |replica| save_accounts(replica, &view)).await {
-            Ok(()) => saved = Some(latest),
+            Ok(()) => {
+                saved = Some(latest);
+                replica.accounts_era.store(latest.0, Ordering::Relaxed);
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot keep the accounts for a restore of the registry");
                 sleep(RETRY_PAUSE).await;

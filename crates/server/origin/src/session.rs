@@ -349,6 +349,7 @@ impl Session<'_> {
             seal::check_signatures(&bindings, &key).map(|needed| (bindings, needed))
         };
         let (bindings, needed) = self.replica.blocking(check_signatures).await?;
+        crate::restores::check_spread(self.replica, &bindings).await?;
         let roots = Vec::from_iter(needed.keys().copied());
         // Pinned first, so that no tree can be collected once it has been looked at.
         let rows =

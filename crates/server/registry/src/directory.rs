@@ -169,6 +169,11 @@ impl Directory {
         self.known.lock().origins.insert(origin.id.clone(), stored);
     }
 
+    /// Whether this origin has reported since the start.
+    pub(crate) fn has_heard(&self, origin: &Label) -> bool {
+        self.known.lock().origins.contains_key(origin)
+    }
+
     /// Whether most origins have reported since the start, so that it knows of every voter.
     pub(crate) fn has_heard_origins(&self) -> bool {
         let ledger = self.state.ledger();

@@ -25,6 +25,7 @@ mod confirm;
 mod cosign;
 mod directory;
 mod freshness;
+mod introduce;
 pub mod limits;
 mod metrics;
 mod node;

@@ -330,6 +330,9 @@ pub const SERVED_PAGE_ROWS: usize = 1024;
 /// The pause before that copy is tried again.
 pub const SERVED_COPY_PAUSE: Duration = Duration::from_secs(10);
 
+/// The pause before a restored replica calls the origins that it has yet to hear from.
+pub const INTRODUCTION_PAUSE: Duration = Duration::from_secs(2);
+
 /// How long cores may take to tell a replica what they kept while it was away.
 pub const SERVED_CATCH_UP: Duration = Duration::from_secs(5);
 

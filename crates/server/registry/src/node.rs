@@ -160,6 +160,7 @@ impl Node {
             () = self.take_part(beginning) => {}
             never = self.witness.run() => match never {},
             never = distances::measure(&self) => match never {},
+            never = crate::introduce::run(&self) => match never {},
         }
     }
 

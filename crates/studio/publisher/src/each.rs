@@ -157,6 +157,7 @@ fn is_about_one_file(error: &Error) -> bool {
             Refusal::Conflict(_)
                 | Refusal::Retired(_)
                 | Refusal::Purged(_)
+                | Refusal::Barred(_)
                 | Refusal::AddOnly(_)
                 | Refusal::AnothersRelease { .. }
                 | Refusal::ChannelClash(_)

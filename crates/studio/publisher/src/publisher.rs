@@ -481,6 +481,7 @@ impl Publisher {
                 Some(
                     Refusal::Conflict(_)
                         | Refusal::Purged(_)
+                        | Refusal::Barred(_)
                         | Refusal::Retired(_)
                         | Refusal::ChannelClash(_)
                         | Refusal::UnknownName(_)

@@ -4,8 +4,8 @@ mod replay;
 
 use std::collections::{BTreeMap, HashSet};
 
-use ridgeline_proof::catalogue::lost::{Fate, LostChanges};
-use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges, content_of};
+use ridgeline_proof::{ChannelRow, Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
 use ridgeline_release::rollout::channel_of;
@@ -33,6 +33,16 @@ pub struct Redo {
     pub delete: Vec<Name>,
     /// Why some could not be made again.
     pub obstacles: Vec<String>,
+}
+
+/// How far a redo goes.
+#[derive(Clone, Copy, PartialEq)]
+enum Mode {
+    /// It only compares states.
+    Plan,
+    /// It also finds what would be in the way.
+    Foresee,
+    Make,
 }
 
 impl Redo {
@@ -69,9 +79,19 @@ impl Redo {
             }
         }
         // A job that is run again cannot know that these had been withdrawn.
-        let is_back = |name: &&Name| inventory.get(name).is_some_and(Recorded::is_live);
-        let published_again = lost.withdrawn.iter().filter(is_back);
-        redo.retire.extend(published_again.filter(|name| !decided.contains(name)).cloned());
+        for item in lost.withdrawn.iter().filter_map(|name| inventory.get(name)) {
+            let name = item.name();
+            if item.is_gone() || revived.contains(name) {
+                continue;
+            }
+            if item.is_live() {
+                redo.retire.push(name.clone());
+            }
+            // Nobody has asked for other content to be deleted.
+            if lost.deleted.get(name).is_some_and(|it| Some(*it) == content_of(&item.binding)) {
+                redo.delete.push(name.clone());
+            }
+        }
         let present =
             tables.channels.rows().map(|row| &row.channel).filter(|_| lost.has_all_channels);
         for channel in lost.channels.keys().chain(present) {
@@ -90,8 +110,17 @@ impl Redo {
         lost: &LostChanges,
         dry_run: bool,
     ) -> Result<Self, Error> {
+        Self::go(operator, lost, if dry_run { Mode::Foresee } else { Mode::Make }).await
+    }
+
+    /// The changes that `lost` calls for, whether or not they can be made.
+    pub async fn called_for(operator: &RegistryClient, lost: &LostChanges) -> Result<Self, Error> {
+        Self::go(operator, lost, Mode::Plan).await
+    }
+
+    async fn go(operator: &RegistryClient, lost: &LostChanges, mode: Mode) -> Result<Self, Error> {
         let mut tables = operator.tables().await?;
-        let may_replay = !dry_run && !operator.awaited_origins().await?.is_empty();
+        let may_replay = mode == Mode::Make && !operator.awaited_origins().await?.is_empty();
         let mut all = Self::default();
         for publisher in &Vec::from_iter(tables.publishers.rows().map(|it| it.name.clone())) {
             let mut inventory = read_names(operator, publisher, &tables, lost).await?;
@@ -104,11 +133,11 @@ impl Redo {
                 all.add(redo.without(&rest));
                 redo = rest;
             }
-            if !dry_run {
-                redo.restore_names(operator, publisher, &tables, &inventory).await?;
-                redo.move_channels(operator).await?;
-                redo.retire_names(operator, &inventory).await?;
-                redo.delete_names(operator, &inventory).await?;
+            if mode != Mode::Plan {
+                redo.restore_names(operator, publisher, &tables, &inventory, mode).await?;
+                redo.move_channels(operator, mode).await?;
+                redo.retire_names(operator, &inventory, mode).await?;
+                redo.delete_names(operator, &inventory, mode).await?;
             }
             all.add(redo);
         }
@@ -140,6 +169,7 @@ impl Redo {
         publisher: &Label,
         tables: &Tables,
         inventory: &Inventory,
+        mode: Mode,
     ) -> Result<(), Error> {
         if self.restore.is_empty() {
             return Ok(());
@@ -153,6 +183,9 @@ impl Redo {
         let why = |name| format!("too few origins have the bytes of {name}");
         self.obstacles.extend(unstored.names.iter().map(why));
         self.restore = names_of(&chosen);
+        if mode != Mode::Make {
+            return Ok(());
+        }
         match restore(operator, inventory, &chosen).await {
             Err(Error::Registry(RegistryError::Refused(why))) => {
                 self.restore.clear();
@@ -163,12 +196,17 @@ impl Redo {
         }
     }
 
-    async fn move_channels(&mut self, operator: &RegistryClient) -> Result<(), Error> {
+    async fn move_channels(&mut self, operator: &RegistryClient, mode: Mode) -> Result<(), Error> {
         if self.channels.is_empty() {
             return Ok(());
         }
-        for (channel, change) in Return::all(&operator.tables().await?, &self.channels) {
-            let why = match (change.make(operator).await, change.wanted) {
+        let tables = operator.tables().await?;
+        for (channel, change) in Return::all(&tables, &self.channels) {
+            let outcome = match mode {
+                Mode::Make => change.make(operator).await,
+                _ => change.foresee(operator, &tables, &self.restore).await,
+            };
+            let why = match (outcome, change.wanted) {
                 (Ok(()), _) => continue,
                 (
                     Err(Error::Registry(RegistryError::Refused(Refusal::UnknownName(lost)))),
@@ -200,12 +238,23 @@ impl Redo {
         &mut self,
         operator: &RegistryClient,
         inventory: &Inventory,
+        mode: Mode,
     ) -> Result<(), Error> {
         if self.retire.is_empty() {
             return Ok(());
         }
         // The channels have just moved.
-        let tables = operator.tables().await?;
+        let mut tables = operator.tables().await?;
+        if mode != Mode::Make {
+            let row = |(channel, target): (Name, _)| match target {
+                Some(release) => ChannelRow { channel, release },
+                None => ChannelRow::deletion(channel),
+            };
+            let moved = tables
+                .channels
+                .with_all(Vec::from_iter(self.channels.clone().into_iter().map(row)));
+            tables.channels = moved.unwrap_or(tables.channels);
+        }
         let leaving: HashSet<_> = self.retire.iter().collect();
         // Only a purge of its base takes a delta from a release that stays, and nothing else may.
         let was_purged = |item: &&Recorded| {
@@ -217,10 +266,12 @@ impl Redo {
         let all = self.retire.iter().filter_map(|name| inventory.get(name));
         let (deltas, chosen): (Vec<_>, Vec<_>) = all.partition(was_purged);
         let plan = Withdrawal::of_chosen(inventory, &tables, chosen, Depth::Retire);
-        apply(operator, &tables, inventory, &plan, Depth::Retire).await?;
+        if mode == Mode::Make {
+            apply(operator, &tables, inventory, &plan, Depth::Retire).await?;
+        }
         let deltas = names_of(deltas);
         self.retire = names_of(&plan.names);
-        match operator.purge(&deltas).await {
+        match purge(operator, &deltas, mode).await {
             Ok(()) => self.retire.extend(deltas),
             Err(RegistryError::Refused(why)) => self.obstacles.push(why.to_string()),
             Err(error) => return Err(error.into()),
@@ -234,11 +285,12 @@ impl Redo {
         &mut self,
         operator: &RegistryClient,
         inventory: &Inventory,
+        mode: Mode,
     ) -> Result<(), Error> {
         let retired: HashSet<_> = self.retire.iter().collect();
         let was_held = |name: &Name| inventory.get(name).is_some_and(|item| !item.is_live());
         self.delete.retain(|name| was_held(name) || retired.contains(name));
-        match operator.purge(&self.delete).await {
+        match purge(operator, &self.delete, mode).await {
             Err(RegistryError::Refused(why)) => {
                 self.delete.clear();
                 self.obstacles.push(why.to_string());
@@ -247,6 +299,10 @@ impl Redo {
             purged => Ok(purged?),
         }
     }
+}
+
+async fn purge(operator: &RegistryClient, names: &[Name], mode: Mode) -> Result<(), RegistryError> {
+    if mode == Mode::Make { operator.purge(names).await } else { Ok(()) }
 }
 
 /// The publisher's live and held names, unless none of them has lost anything.
@@ -301,5 +357,25 @@ mod tests {
             assert_eq!([short(&redo.retire), short(&redo.restore)], ["retired", "back"]);
             assert_eq!(short(redo.channels.keys()), moved);
         }
+    }
+
+    #[test]
+    fn a_deleted_name_that_is_back_is_deleted_only_with_the_same_content_and_unless_revived() {
+        let mut world = World::new();
+        for name in ["same", "held", "revived", "only-retired"] {
+            world.file_with(name, "leak");
+        }
+        world.retire("held").file_with("other", "new");
+        let inventory = &world.evidence.inventory;
+        let leak = content_of(&inventory.get(&full("same")).unwrap().binding).unwrap();
+        let mut lost = LostChanges::default();
+        lost.deleted.extend(["same", "held", "revived", "other"].map(|name| (full(name), leak)));
+        lost.withdrawn.extend(lost.deleted.keys().cloned().chain([full("only-retired")]));
+        let mut since = SinceRestore::default();
+        since.decided = [full("held"), full("revived")].into();
+        since.revived = [full("revived")].into();
+        let redo = Redo::plan(&lost, &label("studio"), &world.evidence.tables, inventory, &since);
+        assert_eq!(short(&redo.retire), "only-retired other same");
+        assert_eq!(short(&redo.delete), "held same");
     }
 }

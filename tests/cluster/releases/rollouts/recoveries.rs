@@ -1,7 +1,7 @@
 //! `key undo` and `registry redo` put a channel back together with its rollout.
 
 use super::{publish, start, versions};
-use crate::common::{Overlay, eventually};
+use crate::common::Overlay;
 
 const AS_THIEF: &str = " --config thief/ridgeline.toml";
 
@@ -158,7 +158,7 @@ fn restore(overlay: &mut Overlay) {
     overlay.wipe("registry-0");
     overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
     overlay.revive("registry-0");
-    eventually("the origin answers", || overlay.line("registry redo --dry-run").code == 0);
+    crate::undo::restores::await_answers(overlay);
 }
 
 #[test]

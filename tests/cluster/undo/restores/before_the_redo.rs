@@ -5,7 +5,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 
 use super::{ORIGINS, await_index, restore_with_origins, start};
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 /// The backup has releases 1 and 2, with the channel at the first. Builds 3 and 4 are at hand.
 pub(super) fn restored(before_backup: &[&str], lost: &[&str]) -> Overlay {
@@ -168,5 +168,80 @@ fn a_failed_redos_way_back_is_nobodys_decision() {
     for step in ["publish 3 /studio/3", "publish 4 /studio/4", "registry redo"] {
         overlay.line(step).succeeds();
     }
+    assert_eq!(stable(&overlay), "/studio/3");
+}
+
+#[test]
+fn a_purged_name_that_is_published_again_before_the_redo_is_deleted_again() {
+    let overlay = restored(&[], &["publish 3/game /studio/leak", "retire /studio/leak --now"]);
+    overlay.line("publish 3/game /studio/leak").succeeds();
+    assert_eq!(overlay.line("registry redo").succeeds()["deleted"][0], "/studio/leak");
+    assert_ne!(overlay.line("retire /studio/leak --undo").code, 0);
+}
+
+#[test]
+fn a_rerun_after_a_restore_overwrites_no_later_lost_release() {
+    let jobs =
+        [3, 4].map(|at| format!("publish {at} /studio/{at} --channel /studio/stable --no-delta"));
+    let overlay = restored(&[], &[&jobs[0], &jobs[1]]);
+    overlay.line("publish 4 /studio/4").succeeds();
+    overlay.line("registry redo").succeeds();
+    eventually("the edge follows the restore", || overlay.get("/studio/4/game", &[]).is_ok());
+    assert!(overlay.line(&jobs[0]).fails_with(1).contains("stays where it is"));
+    overlay.line(&jobs[1]).succeeds();
+    assert_eq!(stable(&overlay), "/studio/4");
+}
+
+#[test]
+fn a_rollback_after_a_forced_redo_outlasts_the_next_one_and_the_next_restore() {
+    let mut overlay = restored(&[], &["publish 3 /studio/3 --channel /studio/stable"]);
+    for step in [
+        "registry redo --force",
+        "channel set /studio/stable /studio/1 --no-estimate",
+        "publish 3 /studio/3",
+        "registry redo",
+        "registry backup later",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    assert_eq!(stable(&overlay), "/studio/1");
+    restore_with_origins(&mut overlay, "later");
+    overlay.line("registry redo").succeeds();
+    assert_eq!(stable(&overlay), "/studio/1");
+}
+
+#[test]
+fn a_lost_release_that_was_rolled_back_is_not_called_deleted() {
+    let job = "publish 3 /studio/3 --channel /studio/stable --no-delta";
+    let overlay = restored(&[], &[job, "channel set /studio/stable /studio/1 --no-estimate"]);
+    overlay.line("registry redo").succeeds();
+    let said = overlay.line(job).fails_with(1);
+    assert!(said.contains("rolled back") && !said.contains("retire --now"), "{said}");
+}
+
+#[test]
+fn a_dry_run_notices_that_a_channels_release_was_lost() {
+    let overlay =
+        restored(&[], &["publish 3 /studio/3 --channel /studio/stable", "retire /studio/1"]);
+    let foreseen = overlay.line("registry redo --dry-run").fails_with(1);
+    assert!(foreseen.contains("/studio/3, which must be published again"), "{foreseen}");
+    assert!(!foreseen.contains("Retired:") && !foreseen.contains("moved:"), "{foreseen}");
+    overlay.line("publish 3 /studio/3").succeeds();
+    let mut planned = overlay.line("registry redo --dry-run").succeeds();
+    assert_eq!(stable(&overlay), "/studio/1");
+    let mut made = overlay.line("registry redo").succeeds();
+    for field in ["channels", "retired"] {
+        assert_eq!(planned[field].take(), made[field].take());
+    }
+}
+
+#[test]
+fn a_publish_that_is_told_to_wait_for_the_redo_moves_its_channel_after_it() {
+    let overlay = restored(&[], &["channel set /studio/stable /studio/2 --no-estimate"]);
+    let job = "publish 3 /studio/3 --channel /studio/stable --no-delta";
+    assert!(overlay.line(&format!("{job} --timeout 15")).fails_with(5).contains("registry redo"));
+    overlay.line("registry redo").succeeds();
+    eventually("the edge follows the restore", || overlay.get("/studio/2/game", &[]).is_ok());
+    overlay.line(job).succeeds();
     assert_eq!(stable(&overlay), "/studio/3");
 }

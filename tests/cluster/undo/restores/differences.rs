@@ -184,7 +184,7 @@ fn a_lost_name_whose_purge_was_compacted_away_is_not_published_again() {
     assert_eq!(overlay.names("/studio"), [""; 0]);
 }
 
-pub(super) fn restored_past_a_spread() -> Overlay {
+fn restored_past_a_spread() -> Overlay {
     let mut overlay = start();
     overlay.add_node("origin-3", "--role origin --region region-0 --group west");
     overlay.line("registry backup backup").succeeds();
@@ -198,6 +198,71 @@ fn a_redo_spreads_a_folder_again() {
     let overlay = restored_past_a_spread();
     overlay.line("registry redo").succeeds();
     assert_eq!(overlay.account()["spread"][0]["folder"], "/studio/europe");
+}
+
+#[test]
+fn a_folder_is_spread_again_though_an_upload_comes_before_the_redo() {
+    let overlay = restored_past_a_spread();
+    fs::write(overlay.path("replay"), "replay").unwrap();
+    let early = overlay.line("publish replay /studio/europe/1");
+    assert!(early.code != 0 && early.stderr.contains("registry redo"), "{}", early.stderr);
+    overlay.line("publish replay /studio/elsewhere").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.account()["spread"][0]["folder"], "/studio/europe");
+    overlay.line("publish replay /studio/europe/1").succeeds();
+}
+
+#[test]
+fn a_folder_whose_lost_spread_is_discarded_takes_uploads() {
+    let overlay = restored_past_a_spread();
+    overlay.line("registry redo --discard").succeeds();
+    overlay.publish("/studio/europe/1", b"replay");
+}
+
+#[test]
+fn a_redo_notices_that_a_revoked_keys_names_had_been_signed_again() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.add_key("");
+    overlay.line("registry backup backup").succeeds();
+    let resign = format!("key resign studio --from {}", overlay.key);
+    overlay.line(&resign).succeeds();
+    overlay.revoke_key();
+    restore_with_origins(&mut overlay, "backup");
+    assert!(overlay.line("registry redo").fails_with(1).contains(&resign));
+    overlay.line(&resign).succeeds();
+    overlay.line("registry redo").succeeds();
+    eventually("the name is served", || overlay.get("/studio/a", &[]).is_ok());
+}
+
+#[test]
+fn a_redo_only_reminds_of_a_valid_keys_lost_resign() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    overlay.add_key("");
+    overlay.line("registry backup backup").succeeds();
+    let resign = format!("key resign studio --from {}", overlay.key);
+    overlay.line(&resign).succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    assert_eq!(overlay.line("registry redo").succeeds()["resign"][0], format!("`{resign}`"));
+}
+
+#[test]
+fn a_redo_waits_for_an_origin_that_was_expelled_after_the_backup_only_until_a_sync() {
+    let mut overlay = start();
+    overlay.add_node("origin-3", "--role origin --region region-0 --group west");
+    overlay.publish("/studio/a", b"a");
+    for step in ["registry backup backup", "retire /studio/a", "overlay expel origin-3 --force"] {
+        overlay.line(step).succeeds();
+    }
+    overlay.kill("origin-3").unwrap();
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore(&mut overlay, "backup");
+    assert!(overlay.line("registry redo").fails_with(5).contains("overlay sync"));
+    overlay.line("overlay sync").succeeds();
+    super::await_answers(&overlay);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(overlay.names("--held"), ["/studio/a"]);
 }
 
 #[test]

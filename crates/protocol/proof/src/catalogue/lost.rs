@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Act, Entry};
-use crate::{Label, Name, Publisher, Tables};
+use crate::{Binding, KeyId, Label, Name, Publisher, Tables};
 
 /// What had become of a name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,11 @@ pub fn act_of(entry: &Entry) -> Option<(&Name, Act)> {
     }
 }
 
+/// Enough of a digest to notice that two histories have given one name different content.
+pub fn content_of(binding: &Binding) -> Option<[u8; 6]> {
+    binding.digest.0.first_chunk().copied()
+}
+
 /// How the last state that one origin knew differs from the one that the present era began from.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostChanges {
@@ -62,6 +67,10 @@ pub struct LostChanges {
     pub acts: Vec<Entry>,
     /// Names that the restored state lacks, and that had been retired or deleted. A compaction drops the deleted ones.
     pub withdrawn: BTreeSet<Name>,
+    /// The [content](content_of) of those among them that had been deleted, where it is still known.
+    pub deleted: BTreeMap<Name, [u8; 6]>,
+    /// For each key of the restored state, some of its names that were live under another in the end.
+    pub signed_again: BTreeMap<KeyId, Vec<(Name, KeyId)>>,
 }
 
 /// [`LostChanges`] in the file of version 0.4, which could miss some.
@@ -136,6 +145,20 @@ impl KnownAccounts {
         };
         self.accounts.iter().filter_map(redo).collect()
     }
+
+    /// The folders that a redo would spread differently, which it can only while they have no names.
+    pub fn folders_to_spread(&self, tables: &Tables, restored_to: (u64, u64)) -> Vec<Name> {
+        let mut folders = Vec::new();
+        for mended in self.to_redo(tables, restored_to) {
+            let Some(present) = tables.publishers.get(&mended.name) else { continue };
+            for spread in present.spread.iter().chain(&mended.spread) {
+                if present.spread.contains(spread) != mended.spread.contains(spread) {
+                    folders.push(spread.folder.clone());
+                }
+            }
+        }
+        folders
+    }
 }
 
 impl Publisher {
@@ -168,12 +191,7 @@ fn mended(present: Option<&Publisher>, known: &Publisher) -> Option<Publisher> {
         }
         mended.paywall = Some(paywall.into());
     }
-    for known in &known.spread {
-        match mended.spread.iter_mut().find(|spread| spread.folder == known.folder) {
-            Some(spread) => spread.clone_from(known),
-            None => mended.spread.push(known.clone()),
-        }
-    }
+    mended.spread.clone_from(&known.spread);
     // A group that was emptied no longer has the names that the backup gives it.
     if handover_steps(known) > handover_steps(present) && known.pool.continues(&present.pool) {
         mended.pool = known.pool.clone();
@@ -194,8 +212,8 @@ fn handover_steps(account: &Publisher) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::label;
-    use crate::{Handover, Paywall, codec};
+    use crate::testing::{label, name};
+    use crate::{Handover, Paywall, SpreadFolder, codec};
 
     /// Each letter of `folders` is one.
     fn account(keys: &str, folders: &str) -> Publisher {
@@ -253,6 +271,26 @@ mod tests {
         };
         assert_eq!(mended(Some(&with(false)), &with(true)).unwrap().pool, with(true).pool);
         assert_eq!(mended(Some(&with(true)), &with(false)), None);
+    }
+
+    #[test]
+    fn a_folder_whose_spread_was_made_changed_or_ended_is_spread_as_it_was_last() {
+        let with = |groups: &[(&str, &str)]| {
+            let spread = |&(folder, group): &(&str, &str)| SpreadFolder {
+                folder: name(&format!("/studio/{folder}")),
+                groups: vec![label(group)],
+            };
+            Publisher { spread: groups.iter().map(spread).collect(), ..account("", "") }
+        };
+        let present = with(&[("same", "a"), ("changed", "a"), ("ended", "a")]);
+        let last = with(&[("same", "a"), ("changed", "b"), ("made", "b")]);
+        let mut tables = Tables::default();
+        tables.publishers = tables.publishers.with(present).unwrap();
+        let known = KnownAccounts { as_of: (1, 30), accounts: vec![last.clone()] };
+        assert_eq!(known.to_redo(&tables, (1, 20))[0].spread, last.spread);
+        let folders = BTreeSet::from_iter(known.folders_to_spread(&tables, (1, 20)));
+        let expected = ["changed", "ended", "made"].map(|it| name(&format!("/studio/{it}")));
+        assert_eq!(folders, expected.into());
     }
 
     #[test]

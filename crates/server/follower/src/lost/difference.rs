@@ -1,15 +1,16 @@
 //! Compares the last state that an origin knows of with a restored catalogue.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 
 use ridgeline_catalogue::Catalogue;
-use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of, content_of};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Branch, Hash, Name, codec};
+use ridgeline_proof::{Branch, Hash, KeyId, Name, codec};
 
 use super::kept_entries;
-use super::last_state::{ChannelState, LastState, NameState, content_of};
+use super::last_state::{ChannelState, LastState, NameState};
+use crate::limits::SIGNED_AGAIN_KEPT;
 
 /// Gives what is to be made again, and the part of `last` that the `branch` lacks.
 pub(super) fn between(
@@ -36,6 +37,7 @@ pub(super) fn between(
     let mut lost = LostChanges::default();
     let mut settled = HashSet::new();
     let mut rebound = HashSet::new();
+    let mut other_keys = HashMap::new();
     for read in kept_entries(restored, 0..branch.catalogue.size) {
         let (position, entry) = read?;
         if let Entry::Channel(moved) = &entry
@@ -63,6 +65,14 @@ pub(super) fn between(
             Some(_) if rebound.contains(&id) => Fate::Unknown,
             Some(state) => state.fate,
         };
+        if let Entry::Bind(binding) = &entry {
+            match state.and_then(|state| state.key).filter(|key| *key != binding.key) {
+                Some(key) if fate == Fate::Live && !is_news => {
+                    other_keys.insert(id, (binding.key, position, key))
+                }
+                _ => other_keys.remove(&id),
+            };
+        }
         if fate == restored_fate {
             settled.insert(id);
         } else {
@@ -76,11 +86,13 @@ pub(super) fn between(
         }
     }
 
-    last.inherited = lost.names.keys().map(Name::id).collect();
+    let signed_again = sample(restored, other_keys.into_values())?;
+    let sampled = signed_again.values().flatten().map(|(name, _)| name);
+    last.inherited = lost.names.keys().chain(sampled).map(Name::id).collect();
     last.names.retain(|id, _| !settled.contains(id) || last.inherited.contains(id));
     for (name, _) in lost.names.iter().filter(|(_, fate)| **fate == Fate::Gone) {
         let era = last.names.get(&name.id()).map_or(branch.era, |state| state.era);
-        last.names.insert(name.id(), NameState { fate: Fate::Gone, content: None, era });
+        last.names.insert(name.id(), NameState::new(Fate::Gone, era));
     }
     let concerns_branch = |entry: &&Entry| match entry {
         Entry::Hold { name, .. } | Entry::Revive { name, .. } => {
@@ -93,6 +105,10 @@ pub(super) fn between(
     if branch.era == last.reached.0 && news_start < branch.catalogue.size {
         seen_size = branch.catalogue.size;
     }
+    let deleted_content = |name: &Name| {
+        let state = last.names.get(&name.id()).filter(|state| state.fate == Fate::Gone)?;
+        Some((name.clone(), state.content?))
+    };
     let lost = LostChanges {
         reached: last.reached,
         branch: branch.catalogue.size,
@@ -102,9 +118,29 @@ pub(super) fn between(
         origins: last.origins.clone(),
         acts: last.acts.iter().filter(concerns_branch).cloned().collect(),
         withdrawn: last.withdrawn.clone(),
+        deleted: last.withdrawn.iter().filter_map(deleted_content).collect(),
+        signed_again,
         names: lost.names,
     };
     Ok((lost, last))
+}
+
+/// Takes the restored key, the position of the binding and the last key of each name that was signed again.
+fn sample(
+    restored: &Catalogue,
+    all: impl Iterator<Item = (KeyId, u64, KeyId)>,
+) -> io::Result<BTreeMap<KeyId, Vec<(Name, KeyId)>>> {
+    let mut all = Vec::from_iter(all);
+    all.sort_unstable();
+    let mut samples = BTreeMap::<_, Vec<_>>::new();
+    for of_one_key in all.chunk_by(|one, next| one.0 == next.0) {
+        let step = of_one_key.len().div_ceil(SIGNED_AGAIN_KEPT);
+        for &(restored_key, position, last_key) in of_one_key.iter().step_by(step) {
+            let name = restored.entry(position)?.name().cloned();
+            samples.entry(restored_key).or_default().extend(name.map(|name| (name, last_key)));
+        }
+    }
+    Ok(samples)
 }
 
 /// Gaps may hide the answer. But there are none until delivery has resumed.

@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 
 use ridgeline_catalogue::Catalogue;
-use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of};
+use ridgeline_proof::catalogue::lost::{Fate, LostChanges, act_of, content_of};
 use ridgeline_proof::catalogue::{Entry, Head};
-use ridgeline_proof::{Binding, Branch, Label, Name, NameId};
-use ridgeline_release::rollout::channel_of;
+use ridgeline_proof::{Branch, KeyId, Label, Name, NameId};
+use ridgeline_registry_client::chosen_channel;
+use ridgeline_release::rollout::{channel_of, rows_below};
 use serde::{Deserialize, Serialize};
 
 use super::{Checkpoint, kept_entries};
@@ -39,6 +40,8 @@ pub(super) struct NameState {
     pub fate: Fate,
     /// See [`content_of`].
     pub content: Option<[u8; 6]>,
+    /// The key that signed it last.
+    pub key: Option<KeyId>,
     /// The era that made it so.
     pub era: u64,
 }
@@ -50,9 +53,10 @@ pub(super) struct ChannelState {
     pub era: u64,
 }
 
-/// Enough of a digest to notice that two histories have given one name different content.
-pub(super) fn content_of(binding: &Binding) -> Option<[u8; 6]> {
-    binding.digest.0.first_chunk().copied()
+impl NameState {
+    pub fn new(fate: Fate, era: u64) -> Self {
+        Self { fate, content: None, key: None, era }
+    }
 }
 
 impl LastState {
@@ -63,7 +67,7 @@ impl LastState {
         catalogue: &Catalogue,
         era: u64,
         checkpoint: Option<Checkpoint>,
-        earlier: Option<Self>,
+        mut earlier: Option<Self>,
     ) -> io::Result<Self> {
         let size = catalogue.size();
         let branch = checkpoint.as_ref().and_then(|checkpoint| checkpoint.branch);
@@ -76,11 +80,24 @@ impl LastState {
         state.known.insert(era, catalogue.head());
 
         let mut acts = BTreeMap::new();
+        let mut chosen = Vec::new();
         for read in kept_entries(catalogue, 0..size) {
             let (position, entry) = read?;
             state.note_name(&entry, era_of(position));
+            // A lost signature is no news once the name has been signed anew.
+            if let (Some(earlier), Entry::Bind(binding)) = (&mut earlier, &entry)
+                && era_of(position) == era
+                && let Some(lost) = earlier.names.get_mut(&binding.name.id())
+            {
+                lost.key = Some(binding.key);
+            }
             if act_of(&entry).is_some() {
                 acts.insert(position, entry);
+            } else if let Entry::Channel(kept) = &entry
+                && era_of(position) == era
+                && earlier.is_some()
+            {
+                chosen.extend(chosen_channel(&kept.channel));
             }
         }
         for (position, moved) in checkpoint.iter().flat_map(Checkpoint::moves) {
@@ -95,6 +112,7 @@ impl LastState {
         {
             state.discount_replays(&mut acts, earlier, branch);
         }
+        chosen.into_iter().for_each(|channel| state.note_choice(channel));
         state.acts = acts.into_values().collect();
         if let Some(earlier) = earlier {
             state.take_over(earlier, catalogue.compaction().is_some());
@@ -107,13 +125,14 @@ impl LastState {
 
     fn note_name(&mut self, entry: &Entry, era: u64) {
         let Some((name, fate)) = Fate::after(entry) else { return };
-        let state = self.names.entry(name.id()).or_insert(NameState { fate, content: None, era });
+        let state = self.names.entry(name.id()).or_insert(NameState::new(fate, era));
         // A name that is only signed again stays as it was.
         if state.fate != fate {
             *state = NameState { fate, era, ..*state };
         }
         if let Entry::Bind(binding) = entry {
             state.content = content_of(binding);
+            state.key = Some(binding.key);
         } else {
             self.withdrawn.insert(name.clone());
         }
@@ -143,6 +162,14 @@ impl LastState {
             if position >= checked_size {
                 state.target.clone_from(&moved.to);
             }
+        }
+    }
+
+    /// To set a channel to its present target overrules earlier eras as a move does.
+    fn note_choice(&mut self, channel: Name) {
+        let era = self.reached.0;
+        for row in rows_below(&channel).into_iter().chain([channel]) {
+            self.channels.entry(row).or_insert(ChannelState { target: None, era }).era = era;
         }
     }
 
@@ -192,7 +219,7 @@ impl LastState {
                 Some(own) if own.era == era || is_compacted => continue,
                 None if is_compacted && earlier.inherited.contains(&name) => continue,
                 None if is_compacted && state.fate != Fate::Gone => {
-                    state = NameState { fate: Fate::Unknown, content: None, era };
+                    state = NameState::new(Fate::Unknown, era);
                 }
                 _ => {}
             }
@@ -222,7 +249,7 @@ impl LastState {
 impl From<LostChanges> for LastState {
     fn from(lost: LostChanges) -> Self {
         let era = lost.reached.0;
-        let name = |(name, fate): (Name, _)| (name.id(), NameState { fate, content: None, era });
+        let name = |(name, fate): (Name, _)| (name.id(), NameState::new(fate, era));
         let channel = |(channel, target)| (channel, ChannelState { target, era });
         Self {
             names: lost.names.into_iter().map(name).collect(),

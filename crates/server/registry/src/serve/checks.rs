@@ -206,7 +206,10 @@ impl Checker<'_> {
                 Ok(Step::Publish(self.commit(commit)?, terms))
             }
             Change::Begin(name, start) => {
-                self.publisher_key()?;
+                // A redo records the starts that a restore has lost.
+                if *self.peer != Peer::Operator || self.ledger.level() < 3 {
+                    self.publisher_key()?;
+                }
                 self.may_point(&start.channel, &name)?;
                 Ok(Step::Begin(name, start))
             }

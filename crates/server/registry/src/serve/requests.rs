@@ -463,6 +463,7 @@ fn for_older_command(refusal: Refusal) -> Refusal {
         | Refusal::NotAlone { name: taken, .. }
         | Refusal::ForeignPart { part: taken, .. } => Refusal::Conflict(taken),
         Refusal::OtherGame { channel, from, to } => Refusal::KindChange { channel, from, to },
+        Refusal::Barred(name) => Refusal::Purged(name),
         // A publisher then commits again.
         Refusal::Overtaken => Refusal::StaleReceipts,
         _ => Refusal::Forbidden,

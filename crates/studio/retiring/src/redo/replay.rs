@@ -8,10 +8,12 @@ use std::mem::{Discriminant, discriminant};
 use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{Label, Name, Tables};
-use ridgeline_registry_client::{Error as RegistryError, Log, RegistryClient, Span};
+use ridgeline_registry_client::{
+    Error as RegistryError, Log, RegistryClient, Span, chosen_channel,
+};
 use ridgeline_release::rollout::{channel_of, rows_below};
 
-use super::Redo;
+use super::{Mode, Redo};
 use crate::Error;
 use crate::channel_states::rows_of;
 
@@ -30,7 +32,7 @@ fn target(entry: &Entry) -> Option<Name> {
 /// What has become of one publisher's names and channels since the restore.
 #[derive(Default)]
 pub(super) struct SinceRestore {
-    /// Those that somebody has retired, brought back or moved anew.
+    /// Those that somebody has retired, brought back or moved anew, or has set to where they were.
     pub decided: HashSet<Name>,
     /// The names among them that were brought back.
     pub revived: HashSet<Name>,
@@ -49,7 +51,14 @@ impl SinceRestore {
         let mut since = Self::default();
         for log in [Log::Retires, Log::Channels] {
             let note = |position, entry| match mark(&entry).filter(|_| position >= lost.branch) {
-                None => {}
+                None => {
+                    if let Entry::Channel(kept) = &entry
+                        && let Some(channel) = chosen_channel(&kept.channel)
+                        && position >= lost.branch
+                    {
+                        since.decided.extend(rows_of(&channel));
+                    }
+                }
                 Some(mark) if lost_marks.contains(&widen(mark.clone())) => {
                     _ = since.replayed.insert((mark, target(&entry)))
                 }
@@ -147,14 +156,14 @@ async fn replay_moves(
     is_last_move: impl Fn(&Name) -> bool,
 ) -> Result<(), Error> {
     let mut made = Redo { channels: rows.clone(), ..Redo::default() };
-    made.move_channels(author).await?;
+    made.move_channels(author, Mode::Make).await?;
     let refused = rows.keys().filter(|row| !made.channels.contains_key(row)).map(channel_of);
     let mut back = Redo::default();
     for row in refused.filter(is_last_move).flat_map(|channel| rows_of(&channel)) {
         let target = before.channels.get(&row.id()).map(|it| it.release.clone());
         back.channels.insert(row, target);
     }
-    back.move_channels(author).await
+    back.move_channels(author, Mode::Make).await
 }
 
 /// Those of the publisher's acts whose outcome the redo goes on to check.

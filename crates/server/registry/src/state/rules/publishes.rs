@@ -89,7 +89,7 @@ impl Draft<'_> {
         let release = terms.statement.as_ref().map(|statement| &statement.name);
         for name in bindings.iter().map(|binding| &binding.name).chain(release) {
             if self.ledger.is_barred(name) && !self.names.mentions(name)? {
-                return Err(Refusal::Purged(name.clone()).into());
+                return Err(Refusal::Barred(name.clone()).into());
             }
         }
         let mut retired = Vec::new();
