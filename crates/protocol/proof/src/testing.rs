@@ -256,29 +256,3 @@ impl TestFile {
         self.bytes.slice(at(indexes.start)..at(indexes.end))
     }
 }
-
-/// Runs the test of a known issue that shows only with some timings. It may pass, or panic with a
-/// message that holds `reason`. Any other panic is passed on. Where timing does not decide, use
-/// `#[should_panic(expected = "known issue: …")]`.
-pub fn may_fail(reason: &str, test: impl FnOnce()) {
-    let Err(panic) = std::panic::catch_unwind(std::panic::AssertUnwindSafe(test)) else { return };
-    let formatted = panic.downcast_ref::<String>().map(String::as_str);
-    let message = formatted.or(panic.downcast_ref::<&str>().copied());
-    if !message.is_some_and(|message| message.contains(reason)) {
-        std::panic::resume_unwind(panic);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::may_fail;
-
-    #[test]
-    #[should_panic(expected = "the set-up")]
-    fn a_known_issue_excuses_no_other_failure() {
-        may_fail("known issue: late", || {});
-        may_fail("known issue: late", || panic!("known issue: late"));
-        may_fail("known issue: late", || panic!("known issue: late by {} s", std::process::id()));
-        may_fail("known issue: late", || panic!("the set-up failed"));
-    }
-}
