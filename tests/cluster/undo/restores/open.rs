@@ -112,3 +112,16 @@ fn a_name_whose_purge_was_compacted_away_is_deleted_again_if_it_is_back_before_t
     let code = overlay.line("retire /studio/leak --undo").code;
     assert!(code != 0, "known issue: the purged name is only retired");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the redo leaves a name under a replaced key")]
+fn a_redo_notices_that_it_brings_a_name_back_under_a_replaced_key() {
+    let overlay = restored(
+        &["retire /studio/2", "key add studio", "key resign --all"],
+        &["retire /studio/2 --undo"],
+    );
+    let code = overlay.line("registry redo").code;
+    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+    let is_safe = code != 0 || revoked["offline"]["names"] == 0;
+    assert!(is_safe, "known issue: the redo leaves a name under a replaced key");
+}
