@@ -125,3 +125,15 @@ fn a_redo_notices_that_it_brings_a_name_back_under_a_replaced_key() {
     let is_safe = code != 0 || revoked["offline"]["names"] == 0;
     assert!(is_safe, "known issue: the redo leaves a name under a replaced key");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the purge misses the lost name")]
+fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
+    let job = "publish 4/game /studio/leaks/lost";
+    // The lost retire makes sure that a redo is needed.
+    let overlay = restored(&["publish 3/game /studio/leaks/known"], &[job, "retire /studio/2"]);
+    let is_purged = overlay.line("retire /studio/leaks --recursive --now").code == 0;
+    overlay.line("registry redo").succeeds();
+    let is_back = overlay.line(job).code == 0;
+    assert!(!(is_purged && is_back), "known issue: the purge misses the lost name");
+}
