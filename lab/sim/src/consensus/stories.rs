@@ -28,7 +28,8 @@ impl World<'_> {
 
     /// The three replicas, the leader first.
     fn seats(&self) -> [usize; 3] {
-        let leads = |&at: &usize| self.hosts[at].process.as_ref().unwrap().0.leads().is_some();
+        let leads =
+            |&at: &usize| self.hosts[at].process.as_ref().is_some_and(|it| it.0.leads().is_some());
         let leader = (0..3).find(leads).unwrap();
         [leader, (leader + 1) % 3, (leader + 2) % 3]
     }
@@ -59,8 +60,11 @@ fn no_entry_from_before_a_voter_was_seated_is_committed_on_its_word() {
     let isolation = Isolation::begin(0);
     let mut world = World::started(3, &isolation);
     world.start_clients(false);
-    let [leader, voter, newcomer] = world.seats();
+    let [.., newcomer] = world.seats();
     world.await_a_voter(newcomer);
+    // The lead may have been handed to the other voter meanwhile.
+    let [leader, ..] = world.seats();
+    let voter = 3 - leader - newcomer;
 
     let narrow = Cut { from: leader, to: voter, passes: NARROW_BYTES };
     world.take(Step::Cut(narrow)).unwrap();
