@@ -137,3 +137,24 @@ fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
     let is_back = overlay.line(job).code == 0;
     assert!(!(is_purged && is_back), "known issue: the purge misses the lost name");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the second redo forgets the rollout")]
+fn a_rollout_that_one_redo_could_not_bring_back_is_brought_back_by_the_next() {
+    let overlay = restored(
+        &[],
+        &[
+            "channel set /studio/stable /studio/2 --no-estimate",
+            "publish 3 /studio/3",
+            "rollout start /studio/stable /studio/3 --percent 10 --no-estimate",
+        ],
+    );
+    assert!(overlay.line("registry redo").fails_with(1).contains("/studio/3"));
+    overlay.line("publish 3 /studio/3").succeeds();
+    overlay.line("registry redo").succeeds();
+    let rollout = overlay.line("rollout show /studio/stable");
+    assert_eq!(
+        rollout.json["release"], "/studio/3",
+        "known issue: the second redo forgets the rollout"
+    );
+}
