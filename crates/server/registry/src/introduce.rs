@@ -13,12 +13,10 @@ use crate::node::Node;
 
 /// The handshake is all that it takes. Only an origin's publish port admits an address that it does not know.
 pub(crate) async fn run(node: &Node) -> Infallible {
-    loop {
+    // A restore is made while the replica is stopped, so it shows from the start.
+    while node.state.ledger().holds_back_delivery() {
         sleep(INTRODUCTION_PAUSE).await;
         let ledger = node.state.ledger();
-        if !ledger.holds_back_delivery() {
-            continue;
-        }
         let mut calls = Vec::new();
         for origin in ledger.tables.serving_as(Role::Origin) {
             if let Some(address) = origin.addresses.publish
@@ -31,4 +29,5 @@ pub(crate) async fn run(node: &Node) -> Infallible {
         drop(ledger);
         join_all(calls).await;
     }
+    std::future::pending().await
 }
