@@ -123,8 +123,12 @@ fn a_folder_that_has_missed_a_restore_learns_the_era_from_an_origin() {
     overlay.line("registry backup backup").succeeds();
     let files = ["cluster/seats-latest.toml", "cluster/seats.toml"].map(|it| overlay.path(it));
     let before = files.each_ref().map(|file| fs::read(file).unwrap());
+    let stored = overlay.node("origin-0").unwrap().data_dir.join("seats");
+    eventually("the origin has stored its first seats", || stored.exists());
+    let earlier = fs::read(&stored).ok();
     let ahead = restore(&mut overlay, &["--above-era", &(7_u64 << 50).to_string()]);
     overlay.publish("/studio/lost", b"lost");
+    eventually("the origin has heard of that era", || fs::read(&stored).ok() != earlier);
 
     files.iter().zip(before).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
     assert!(restore(&mut overlay, &[]) > ahead);
