@@ -138,4 +138,5 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [The full notes of 0.3.1 and earlier](earlier-releases.md) | A record |
 | [The target, beside 0.3.1](target-beside-0.3.1.md) | A record |
 | [What the fixes since 0.4.0 cost](cost-of-the-fixes-in-0.5.md) | A record |
+| [Two flooded rows, beside 0.4.0](floods-beside-0.4.0.md) | A record |
 | [Beside earlier versions](beside-earlier-versions.md) | A record |
