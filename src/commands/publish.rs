@@ -112,9 +112,9 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     if !args.dry_run {
         publisher.registry().check_may_change().map_err(registry::failed)?;
     }
-    if (args.revive || args.each && !args.follow) && !args.dry_run {
-        let orders = if args.revive { Fenced::Retention } else { Fenced::Withdrawals };
-        publisher.registry().fence_off(orders, &args.name).await.map_err(registry::failed)?;
+    if args.revive && !args.dry_run {
+        let fence = publisher.registry().fence_off(Fenced::Retention, &args.name);
+        fence.await.map_err(registry::failed)?;
     }
     let publisher = if args.revive { publisher.with_revival() } else { publisher };
     if args.each {

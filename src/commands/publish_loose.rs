@@ -11,7 +11,9 @@ use indicatif::DecimalBytes;
 use ridgeline_proof::Name;
 use ridgeline_publisher::live::{Followed, LiveError};
 use ridgeline_publisher::{Form, LooseFiles, Publisher};
+use ridgeline_registry_client::Fenced;
 use serde_json::json;
+use tokio::sync::OnceCell;
 
 use self::sender::{Sender, Tally};
 use super::publish::failed;
@@ -20,6 +22,7 @@ use super::publish_release::ReleaseArgs;
 use super::writers::STILL_TIME;
 use crate::exit::Exit;
 use crate::output::{Report, excerpt};
+use crate::registry;
 
 /// The least pause between two looks at a folder that is followed.
 const FOLLOW_PAUSE: Duration = Duration::from_millis(500);
@@ -38,6 +41,7 @@ pub struct Loose<'a> {
 impl Loose<'_> {
     /// Publishes those that are there.
     pub async fn publish(&self) -> Result<Report> {
+        self.fence_off(self.publisher).await?;
         let LooseFiles { paths, faults } = self.checks.list_loose(self.path).await?;
         let mut sender = Sender::new(self)?;
         let mut tally = Tally { faults, ..Tally::default() };
@@ -58,6 +62,12 @@ impl Loose<'_> {
             files = waiting.into_iter().map(|(file, _)| file).collect();
         }
         self.report(tally)
+    }
+
+    /// A file that is found published logs nothing that would stop a cancelled retire of it.
+    async fn fence_off(&self, publisher: &Publisher) -> Result<()> {
+        let fence = publisher.registry().fence_off(Fenced::Withdrawals, self.folder);
+        fence.await.map(drop).map_err(registry::failed)
     }
 
     fn report(&self, tally: Tally) -> Result<Report> {
@@ -96,6 +106,7 @@ Older files could not be checked"
         let mut sender = Sender::new(self)?;
         let mut reported = HashSet::new();
         let mut era = self.publisher.era();
+        let fence = OnceCell::new();
         loop {
             if std::mem::replace(&mut era, self.publisher.era()) != era {
                 tracing::warn!("the registry has been restored, so each file is published again");
@@ -104,7 +115,11 @@ Older files could not be checked"
             let LooseFiles { paths, faults } = listed;
             let mut tally = Tally { faults, ..Tally::default() };
             let files = sender.unsettled(&paths);
-            let sent = sender.send(&files, &mut tally).await;
+            let put_up = || async { self.fence_off(&self.publisher.renewed().await).await };
+            let sent = match fence.get_or_try_init(put_up).await {
+                Ok(()) => sender.send(&files, &mut tally).await,
+                Err(error) => Err(error),
+            };
             for fault in tally.faults.iter().filter(|fault| !reported.contains(*fault)) {
                 tracing::warn!("{fault}");
             }

@@ -4,7 +4,23 @@ use ridgeline_control::{Identity, Purpose, dial};
 use ridgeline_proof::{Name, random_bytes};
 use ridgeline_registry_client::{Change, ChangeId, Refusal, RegistryClient, Reply};
 
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
+
+/// Signs an order now. The result delivers it.
+fn sign(overlay: &Overlay, change: Change) -> impl FnOnce() -> Reply + use<> {
+    let operator = Identity::operator(overlay.config().root_key().unwrap());
+    let registry = overlay.config().registries[0];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = RegistryClient::new(operator.clone(), vec![registry]);
+    let order = runtime.block_on(client.request(ChangeId(random_bytes()), change)).unwrap();
+    move || {
+        runtime.block_on(async {
+            let mut link = dial(&operator, registry, Purpose::Registry).await.unwrap();
+            link.send(&order).await.unwrap();
+            Reply::receive(&mut link).await.unwrap()
+        })
+    }
+}
 
 #[test]
 fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
@@ -25,9 +41,6 @@ fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
     let moved = Change::MoveChannel { channel: name("/studio/stable"), release: name("/studio/2") };
     let created = Change::MoveChannel { channel: name("/studio/new"), release: name("/studio/2") };
     let delete = "channel delete /studio/new";
-    let operator = Identity::operator(overlay.config().root_key().unwrap());
-    let registry = overlay.config().registries[0];
-    let runtime = tokio::runtime::Runtime::new().unwrap();
 
     for (cancelled, command) in [
         (retire.clone(), "publish 2 /studio/2"),
@@ -41,20 +54,34 @@ fn a_cancelled_change_does_not_land_after_a_command_that_it_would_undo() {
         (Change::Retire(vec![name("/studio/loose/game")]), each),
         (created, delete),
     ] {
-        let client = RegistryClient::new(operator.clone(), vec![registry]);
-        let late = runtime.block_on(client.request(ChangeId(random_bytes()), cancelled)).unwrap();
+        let arrive = sign(&overlay, cancelled);
         if command == delete {
             overlay.line(command).fails_with(3);
         } else {
             overlay.line(command).succeeds();
         }
-        let reply = runtime.block_on(async {
-            let mut link = dial(&operator, registry, Purpose::Registry).await.unwrap();
-            link.send(&late).await.unwrap();
-            Reply::receive(&mut link).await.unwrap()
-        });
+        let reply = arrive();
         assert!(matches!(reply, Reply::Refused(Refusal::Overtaken)), "{command}: {reply:?}");
     }
+}
+
+#[test]
+fn a_cancelled_retire_does_not_land_after_a_follower_has_started() {
+    let overlay = Overlay::start_with(|plan| plan.registries = 1);
+    std::fs::create_dir(overlay.path("replays")).unwrap();
+    std::fs::write(overlay.path("replays/1.dem"), "one").unwrap();
+    let each = ["publish", "--each", "replays", "/studio/replays"];
+    overlay.line(&each.join(" ")).succeeds();
+    let arrive = sign(&overlay, Change::Retire(vec!["/studio/replays/1.dem".parse().unwrap()]));
+
+    std::fs::write(overlay.path("replays/2.dem"), "two").unwrap();
+    let mut command = overlay.command();
+    let mut follower =
+        command.current_dir(overlay.path("")).args(each).arg("--follow").spawn().unwrap();
+    eventually("it has begun", || overlay.get("/studio/replays/2.dem", &[]).is_ok());
+    let reply = arrive();
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert!(matches!(reply, Reply::Refused(Refusal::Overtaken)), "{reply:?}");
 }
 
 /// It has only a few tries.
@@ -83,7 +110,7 @@ fn a_fence_fails_no_publish_of_0_4() {
     let before = outlooks();
     let mut old = publish("/studio/replays/1");
     // One each to connect, to check the name and to plan the upload. It signs from the last.
-    crate::common::eventually("it waits for the origins", || outlooks() >= before + 3.0);
+    eventually("it waits for the origins", || outlooks() >= before + 3.0);
     overlay.line("retire /studio/replays --recursive").succeeds();
     ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
     assert!(old.wait().unwrap().success());
