@@ -10,6 +10,7 @@ use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser
 use ridgeline_bench::link::world::{Place, World};
 use ridgeline_check::timing::{self, Victim};
 use ridgeline_check::{Aim, Bug, Episode, NEAR_PORTS, Options, Run, Scenario, Summary};
+use ridgeline_durable::other_users::{Way, is_root};
 use ridgeline_overlay::local::Plan;
 use ridgeline_traffic::options::or_all;
 use serde_json::json;
@@ -150,6 +151,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             })?
         }
         Some(Other::Deployed { seconds, dir }) => {
+            check_folder(dir)?;
             let (config, span) = (context.config()?.clone(), Duration::from_secs(*seconds));
             let (binary, seed) = (current_exe()?, fastrand::u32(..).into());
             vec![announce(
@@ -217,6 +219,7 @@ fn each_run(
     check: impl Fn(u64, &Path) -> Result<Run> + Sync,
 ) -> Result<Vec<Run>> {
     let folder = dir.map_or_else(|| Ok(scratch()?.keep()), std::path::absolute)?;
+    check_folder(&folder)?;
     std::fs::create_dir_all(&folder)?;
     let runs = seeds.each(cores_per_run, |seed| {
         let run = announce(check(seed, &folder.join(seed.to_string()))?);
@@ -228,6 +231,17 @@ fn each_run(
     // This fails, as it should, if any run is left in it.
     _ = std::fs::remove_dir(folder);
     runs.into_iter().collect()
+}
+
+/// Root's updates there would be refused, and the judge would take that for a broken promise.
+fn check_folder(folder: &Path) -> Result<()> {
+    ensure!(
+        !(is_root() && Way::to(folder)?.can_be_swapped()),
+        "another user owns or may write a folder on the way to {}, so root's players could install \
+         nothing there. Give a folder that only root controls, with --dir or TMPDIR",
+        folder.display()
+    );
+    Ok(())
 }
 
 fn announce(run: Run) -> Run {

@@ -1,4 +1,4 @@
-//! `get` of one file, in folders where other users may write. These tests need root.
+//! `get` of one file, and `lab check`, in folders where other users may write. These tests need root.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, lchown, symlink};
@@ -121,4 +121,14 @@ fn a_file_that_root_replaces_in_its_owners_folder_keeps_its_owner_and_mode() {
     overlay.line("get /studio/news -o shared/out").succeeds();
     let found = out.metadata().unwrap();
     assert_eq!((found.uid(), found.mode() & 0o777), (61001, 0o664));
+}
+
+#[test]
+fn the_checker_refuses_a_folder_in_which_root_could_install_nothing() {
+    let theirs = tempfile::tempdir().unwrap();
+    chown(theirs.path(), USER, None).unwrap();
+    let mut check = Command::new(BINARY);
+    check.args(["--json", "lab", "check", "--seed", "5", "--dir"]).arg(theirs.path().join("runs"));
+    let error = Outcome::of(&mut check).fails_with(1);
+    assert!(error.contains("Give a folder that only root controls"), "{error}");
 }
