@@ -8,9 +8,11 @@ use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Hash;
 use ridgeline_proof::testing::{label, name};
 use ridgeline_publisher::{Item, Origins, Purged};
+use ridgeline_upload::limits::TREE_BYTES_MAX;
 use serde_json::json;
 
-use super::{ORIGINS, block_on, hold_for, start, studio};
+use super::evidence::TIME_TO_COLLECT;
+use super::{ORIGINS, THREE_TREES, block_on, hold_for, start, studio};
 use crate::common::{Overlay, eventually, noise};
 
 const FILES: [&str; 3] = ["/studio/left", "/studio/leak", "/studio/right"];
@@ -491,7 +493,7 @@ fn a_purge_from_before_two_restores_reaches_an_origin_that_has_lost_its_index() 
     let mut overlay = with_a_purge_and_two_restores_missed();
     fs::remove_file(overlay.store("origin-0").join("index.redb")).unwrap();
     overlay.revive("origin-0");
-    std::thread::sleep(super::evidence::TIME_TO_COLLECT);
+    std::thread::sleep(TIME_TO_COLLECT);
     let is_kept = overlay.stores("origin-0", "/studio/leak");
     assert!(!is_kept, "known issue: a new index cannot date an old order");
 }
@@ -504,7 +506,7 @@ fn an_origin_that_was_down_for_a_whole_hold_deletes_when_it_is_back() {
     overlay.line("retire /studio/leak").succeeds();
     overlay.settle(&ORIGINS[1..], 0);
     overlay.revive("origin-0");
-    std::thread::sleep(super::evidence::TIME_TO_COLLECT);
+    std::thread::sleep(TIME_TO_COLLECT);
     let is_kept = overlay.stores("origin-0", "/studio/leak");
     assert!(!is_kept, "known issue: an origin holds a name again");
 }
@@ -537,4 +539,66 @@ fn an_unfinished_upload_that_stored_a_short_stretch_itself_keeps_no_purged_byte(
     let purged = overlay.line("retire /studio/leak --now").succeeds();
     assert_eq!(purged["bytes_may_be_on"], json!([]));
     assert!(!overlay.stores("origin-0", "/studio/leak"));
+}
+
+/// Whether origin-0 has any of the leak once it is purged beside a dead upload of `bytes`, in so many `trees`.
+fn is_kept_by_a_dead_upload(bytes: &[u8], trees: u64) -> bool {
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/leak", &bytes_of("/studio/leak"));
+    overlay.settle(&ORIGINS, 1);
+    overlay.upload_to_a_minority("/studio/next", bytes, 1 + trees);
+    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
+    let purged = overlay.line("retire /studio/leak --now").succeeds();
+    assert_eq!(purged["bytes_may_be_on"], json!([]));
+    std::thread::sleep(TIME_TO_COLLECT);
+    overlay.stores("origin-0", "/studio/leak")
+}
+
+#[test]
+fn a_dead_upload_keeps_no_end_of_a_purged_file_that_reaches_into_its_next_tree() {
+    let bytes = [noise(8, TREE_BYTES_MAX - 97_000), bytes_of("/studio/leak")].concat();
+    assert!(!is_kept_by_a_dead_upload(&bytes, 2));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a purge finds only whole chunks")]
+fn a_dead_upload_keeps_no_stretch_of_a_purged_file_that_is_shorter_than_a_chunk() {
+    let bytes = [&noise(8, 100_000), &bytes_of("/studio/leak")[49_000..52_000]].concat();
+    assert!(!is_kept_by_a_dead_upload(&bytes, 1), "known issue: a purge finds only whole chunks");
+}
+
+/// Purges the leak while a file of three trees is being published. Both files have the bytes `shared`.
+/// The upload's key may not borrow them, so it has its own copy.
+fn purge_during_a_publish(shared: &[u8], trees_left: u64) {
+    let overlay = start(&[]);
+    overlay.publish("/studio/leak", &[&bytes_of("/studio/leak"), shared, &noise(7, 99)].concat());
+    overlay.settle(&ORIGINS, 1);
+    overlay.revoke_key();
+    overlay.line("key add studio --folder /studio/clips").succeeds();
+    let bytes = [&noise(8, 100_000), shared, &noise(9, THREE_TREES)].concat();
+    let items = vec![Item::bytes(name("/studio/clips/1"), bytes.clone())];
+    let published = overlay.publish_around(items, || {
+        overlay.settle(&ORIGINS, 4);
+        let purged = overlay.line("retire /studio/leak --now").succeeds();
+        assert_eq!(purged["bytes_may_be_on"], json!([]));
+        std::thread::sleep(TIME_TO_COLLECT);
+        for id in ORIGINS {
+            assert_eq!(overlay.metric(id, "origin_trees"), trees_left, "{id}");
+        }
+        let own = &bytes_of("/studio/leak")[50_000..50_032];
+        let has_it = |pack: Vec<u8>| pack.windows(32).any(|window| window == own);
+        assert!(!overlay.packs("origin-0").iter().flat_map(fs::read).any(has_it));
+    });
+    published.unwrap();
+    assert!(overlay.get("/studio/clips/1", &[]).unwrap() == bytes);
+}
+
+#[test]
+fn a_purge_costs_a_publish_under_way_only_the_tree_that_has_some_of_the_bytes() {
+    purge_during_a_publish(&noise(6, 200_000), 2);
+}
+
+#[test]
+fn a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_zeros() {
+    purge_during_a_publish(&[0; 200_000], 3);
 }

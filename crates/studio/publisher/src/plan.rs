@@ -17,12 +17,12 @@ use ridgeline_proof::{
 };
 use ridgeline_release::is_short_cut;
 use ridgeline_upload::limits::PIECE_BYTES;
-use ridgeline_upload::{Layout, Run, Sketch};
+use ridgeline_upload::{Layout, Refused, Run, Sketch};
 use tempfile::SpooledTempFile;
 
 use crate::item::Source;
 use crate::limits::{HASH_WINDOW_TREES, SHARED_SEGMENTS_MAX};
-use crate::{Error, Progress, Stage};
+use crate::{Error, Fault, Progress, Stage};
 
 const WINDOW_SEGMENTS: u32 = HASH_WINDOW_TREES * TREE_LEAVES_MAX;
 
@@ -76,6 +76,16 @@ impl Plan {
             group: None,
             cutting: Mutex::new(()),
         }
+    }
+
+    /// Whether an upload has failed since an origin keeps losing trees that it was sent. It does so once
+    /// the upload is aborted, so only a new one helps. A copy has no bytes to send.
+    pub(crate) fn has_lost_trees(&self, error: &Error) -> bool {
+        let Error::NoMajority { faults, .. } = error else { return false };
+        faults.iter().any(|(_, fault)| {
+            let Fault::Refused(Refused::Lacking(root)) = fault else { return false };
+            self.trees.iter().any(|tree| tree.root == *root && tree.original().is_none())
+        })
     }
 
     /// The length of all payloads.
@@ -285,7 +295,7 @@ fn spans(start: u32, count: u32, step: u32) -> Vec<(u32, u32)> {
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
-    use ridgeline_proof::testing::{TestKey, content, name};
+    use ridgeline_proof::testing::{TestKey, content, label, name};
     use ridgeline_upload::limits::TREE_BYTES_MAX;
 
     use super::*;
@@ -294,6 +304,21 @@ mod tests {
     fn plan(items: impl IntoIterator<Item = Item>, packing: Packing) -> Result<Plan, Error> {
         let sources: Vec<_> = items.into_iter().map(|it| Source::new(it).unwrap().into()).collect();
         build(&sources, &TestKey::new("studio", 0).secret, packing, &|_| {})
+    }
+
+    #[test]
+    fn only_the_loss_of_a_tree_that_was_sent_calls_for_a_new_upload() {
+        let plan = plan([Item::bytes(name("/studio/a"), "a")], Packing::Shared).unwrap();
+        let cases = [
+            (Refused::Lacking(plan.trees[0].root), true),
+            (Refused::Lacking(Hash::of(b"a tree that is only signed again")), false),
+            (Refused::Unavailable, false),
+        ];
+        for (refused, expected) in cases {
+            let faults = vec![(label("origin-0"), refused.into())];
+            let error = Error::NoMajority { needed: 1, origins: 1, faults };
+            assert_eq!(plan.has_lost_trees(&error), expected, "{error}");
+        }
     }
 
     #[test]

@@ -439,6 +439,7 @@ impl Publisher {
             // Too few receipts from what was a majority means that the group has changed.
             let is_outdated =
                 matches!(error.refusal(), Some(Refusal::Aborted | Refusal::TooFewReceipts { .. }))
+                    || plan.has_lost_trees(&error)
                     || matches!(error, Error::NoMajority { .. })
                         && self.has_other_groups(&plan, &tables).await;
             if !is_outdated || attempts == ATTEMPTS_MAX {
