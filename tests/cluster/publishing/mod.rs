@@ -134,6 +134,15 @@ impl Overlay {
 
     /// Publishes `items`. It calls `meanwhile` once the upload has begun, and before that asks for receipts.
     fn publish_around(&self, items: Vec<Item>, meanwhile: impl FnOnce()) -> Result<(), Error> {
+        self.upload_around(async move |it| it.publish(items).await.map(drop), meanwhile)
+    }
+
+    /// The same for any `work` that makes an upload.
+    fn upload_around<T: Send + 'static>(
+        &self,
+        work: impl AsyncFnOnce(Publisher) -> Result<T, Error> + Send + 'static,
+        meanwhile: impl FnOnce(),
+    ) -> Result<T, Error> {
         let (tell_begun, begun) = mpsc::channel();
         let (go_on, pause) = mpsc::channel::<()>();
         let pause = Mutex::new(pause);
@@ -147,7 +156,7 @@ impl Overlay {
         let publishing = std::thread::spawn(move || {
             block_on(async {
                 let publisher = Publisher::connect(&config, &label("studio")).await?;
-                publisher.with_progress(listener).publish(items).await.map(drop)
+                work(publisher.with_progress(listener)).await
             })
         });
         begun.recv().unwrap();

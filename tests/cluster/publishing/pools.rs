@@ -3,6 +3,7 @@
 use std::fs;
 
 use ridgeline_overlay::local::Tweak;
+use ridgeline_publisher::Scope;
 
 use super::evidence::TIME_TO_COLLECT;
 use super::groups::add_origin;
@@ -206,6 +207,40 @@ fn a_group_is_emptied_while_it_serves_and_keeps_all_until_its_heir_has_it() {
     overlay.line("retire /studio/replays/0 --undo").succeeds();
     overlay.assert_replays(0..16);
     assert_eq!(overlay.get("/indie/game", &[]).unwrap(), b"indie");
+}
+
+#[test]
+fn names_are_signed_again_though_their_group_is_removed_meanwhile() {
+    let overlay = three_groups();
+    overlay.publish_replays(0..2);
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.settle(&B, 2);
+    overlay.line("key add studio").succeeds();
+    let resigned = overlay.upload_around(
+        async |publisher| publisher.resign(Scope::OtherKeys).await,
+        || {
+            overlay.remove_group("main");
+            overlay.settle(&ORIGINS, 0);
+        },
+    );
+    assert_eq!(resigned.unwrap().names, 2);
+    overlay.revoke_key();
+    assert!(overlay.get(&replay(1), &[]).unwrap() == noise(1, REPLAY_BYTES));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a plan takes a removed group for one with data")]
+fn a_layout_expels_the_last_origin_of_a_removed_group() {
+    let mut overlay = start(&[]);
+    let layout = overlay.layout();
+    add_origin(&mut overlay, C[0], "c");
+    overlay.line("publisher set studio --add-group c").succeeds();
+    overlay.line("publisher set studio --drain-group c=main").succeeds();
+    overlay.remove_group("c");
+    let plan = overlay.apply(&layout, &[]).succeeds();
+    let is_held_back = plan["later"].to_string().contains("no other node would have its data");
+    assert!(!is_held_back, "known issue: a plan takes a removed group for one with data");
+    assert!(plan["steps"].to_string().contains("expel origin-5"), "{plan}");
 }
 
 #[test]
