@@ -495,11 +495,34 @@ fn a_run_across_two_trees_of_which_the_second_differs_is_a_forgery() {
 #[test]
 fn a_parent_that_invents_a_root_or_a_key_is_shunned_and_another_is_asked() {
     for altered in [HEADER_BYTES, HEADER_BYTES + 32] {
-        let mut edge = Edge::new().greeted();
-        let (run, forger, id, span) = edge.want(0);
-        let mut frames = edge.frames(id, span);
-        frames[altered] ^= 1;
-        assert!(!edge.hear(forger, &frames));
+        // Leaving out its greeting gains it nothing.
+        for mut edge in [Edge::new(), Edge::new().greeted()] {
+            let (run, forger, id, span) = edge.want(0);
+            let mut frames = edge.frames(id, span);
+            frames[altered] ^= 1;
+            assert!(!edge.hear(forger, &frames));
+            assert_eq!(edge.fetcher.shunned(edge.now), 1);
+            let ask = edge.asks().pop().unwrap();
+            assert_ne!(ask.0, forger);
+            edge.answer(ask);
+            assert!(edge.is_whole(&run));
+            assert_eq!(edge.fetcher.shunned(edge.now), 1);
+            assert_eq!(edge.fetcher.shunned(edge.now + crate::limits::SHUN_FIRST), 0);
+        }
+    }
+}
+
+/// It was told which binding is meant, so an honest one would have refused.
+#[test]
+fn a_parent_that_proves_another_binding_of_the_name_is_shunned() {
+    for (length, first_leaf) in [(16 * MIB, 7), (100, 0)] {
+        let mut edge = Edge::new();
+        let (run, forger, id, _) = edge.want(0);
+        let other =
+            TestKey::new("game", 0).sign_file_at("/game/0", &content(0, length), first_leaf);
+        let other = Sample::from(other);
+        let span = Span::starting(other.file.run_indexes(0));
+        assert!(!edge.hear(forger, &frames(&other, id, span)), "{length}");
         assert_eq!(edge.fetcher.shunned(edge.now), 1);
         let ask = edge.asks().pop().unwrap();
         assert_ne!(ask.0, forger);
