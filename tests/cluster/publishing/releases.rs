@@ -2,11 +2,10 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::thread::sleep;
+use std::time::Duration;
 
-use futures_util::FutureExt;
-use ridgeline_proof::Kind;
 use ridgeline_proof::testing::name;
-use ridgeline_publisher::Item;
 use ridgeline_registry_client::NameState;
 use ridgeline_registry_client::limits::NAMES_MAX;
 use rustix::process::{Pid, Signal, kill_process};
@@ -89,25 +88,37 @@ fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
 #[should_panic(expected = "known issue: a part of a release is served")]
 fn a_large_publish_that_is_killed_leaves_none_of_its_files_served() {
     let overlay = start(&[]);
-    let files =
-        Vec::from_iter((0..20_000).map(|number| name(&format!("/studio/game/{number:05}"))));
-    let mut items = Vec::from_iter(files.iter().map(|file| Item::bytes(file.clone(), "x")));
-    items.push(Item::bytes(name("/studio/game"), "manifest").of_kind(Kind::Release));
-    // On one thread, no poll of the publish gets further than one commit.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    runtime.block_on(async {
-        let publisher = studio(&overlay).await;
-        let watcher = studio(&overlay).await;
-        let mut publish = Box::pin(publisher.publish(items));
-        while matches!(
-            watcher.registry().look_up(&files[..1]).await.unwrap()[0],
-            NameState::Unknown
-        ) {
-            assert!((&mut publish).now_or_never().is_none(), "the publish has ended");
+    (0..20_000).for_each(|number| write(&overlay, &format!("build/{number:05}"), "x"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let watcher = runtime.block_on(studio(&overlay));
+    let has_committed = || {
+        let states = runtime.block_on(watcher.registry().look_up(&[name("/studio/game/00000")]));
+        matches!(states.unwrap()[0], NameState::Bound(_))
+    };
+
+    let mut command = overlay.command();
+    command.arg("publish").arg(overlay.path("build")).args(["/studio/game", "--timeout", "300"]);
+    let mut publish = command.spawn().unwrap();
+    let pid = Pid::from_child(&publish);
+    let turn = Duration::from_millis(50);
+    // The command and the registry run in turn, so no turn has more than one of the five commits.
+    loop {
+        kill_process(pid, Signal::STOP).unwrap();
+        overlay.resume("registry-0").unwrap();
+        sleep(turn);
+        if has_committed() {
+            break;
         }
-    });
-    drop(runtime);
+        assert_eq!(publish.try_wait().unwrap(), None, "the publish has ended");
+        overlay.pause("registry-0").unwrap();
+        kill_process(pid, Signal::CONT).unwrap();
+        sleep(turn);
+    }
+    publish.kill().unwrap();
+    publish.wait().unwrap();
+
     let [file, release] =
         ["/studio/game/00000", "/studio/game"].map(|name| overlay.curl("edge-0", name, &[]).0);
+    assert_eq!(release, 404, "the kill came too late");
     assert_eq!(file, release, "known issue: a part of a release is served");
 }
