@@ -13,6 +13,8 @@
 A repeated `retire` leaves such a note too, one for all of its names (`an_undo_keeps_a_retire_that_the_owner_has_repeated`,
 `an_undo_brings_back_all_but_the_folder_that_the_owner_has_retired_again`).
 
-**What is left.** A `retire --undo` that finds a name live notes nothing, so the undo retires it again and lists it. With `--recursive`, a note would also keep what the thief had published again after a purge.
+So does a `retire --undo` that finds a name which another key has brought back (`an_undo_keeps_the_return_of_a_name_that_the_owner_has_repeated`). That takes two more questions.
+Its note does not keep what the thief had published again after a purge, nor a release that needs such a file, since the owner's command could not have brought those back
+(`a_repeated_undo_keeps_only_what_was_back_by_then_and_had_not_been_deleted`).
 
 Found by: a tester of rollouts.

@@ -4,15 +4,20 @@
 
 use std::num::NonZeroUsize;
 
+use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name, NameError};
 use ridgeline_registry_client::{
-    Error as RegistryError, NameState, Refusal, RegistryClient, Span, StateSighting,
+    Error as RegistryError, Log, NameState, Refusal, RegistryClient, Span, StateSighting,
 };
 pub use ridgeline_release::rollout::Share;
 use ridgeline_release::rollout::{ChannelState, Channels, Staged};
 
 use crate::channel::{MoveError, check_parts};
 use crate::limits::MOVE_TRIES_MAX;
+
+/// After the name of a rollout's row, this names a log. An entry there says that the rollout which was then open
+/// had been ended by a thief, and is no new attempt.
+const PUT_BACK_LOG_ENDING: &str = "/.ridgeline/put-back";
 
 /// Why a step was not taken.
 #[derive(Debug, thiserror::Error)]
@@ -127,6 +132,29 @@ struct Past {
     release: Name,
     /// The entry that began it.
     opened: u64,
+}
+
+impl Past {
+    /// Those that the `moves` of a rollout's row have ended. `notes` are the entries that say that one was put back.
+    fn all(moves: Vec<(u64, ChannelMove)>, notes: &[u64]) -> Vec<Self> {
+        let reversed_by = |note: &u64| {
+            let before = &moves[..moves.partition_point(|(entry, _)| entry < note)];
+            let open = before.last()?.1.to.as_ref()?;
+            let (left, _) = before.iter().rfind(|(_, moved)| moved.from.as_ref() == Some(open))?;
+            Some(*left)
+        };
+        let reversed = Vec::from_iter(notes.iter().filter_map(reversed_by));
+        let mut past = Vec::new();
+        let mut opened = 0;
+        for (entry, moved) in moves {
+            match (moved.from, moved.to) {
+                (Some(_), None) if reversed.contains(&entry) => {}
+                (Some(release), None) => past.push(Self { release, opened }),
+                _ => opened = entry,
+            }
+        }
+        past
+    }
 }
 
 /// The rollout of one channel, whether or not there is one.
@@ -338,18 +366,32 @@ impl Rollout {
         }
     }
 
+    /// Notes that the open rollout has been put back after a theft, so that its steps go on as the same attempt.
+    /// With a full history it notes nothing, and they need the next attempt's number.
+    pub async fn note_put_back(&self) -> Result<(), RegistryError> {
+        let Some(log) = self.put_back_log() else { return Ok(()) };
+        match self.client.keep_channel(log).await {
+            Err(RegistryError::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+            noted => noted,
+        }
+    }
+
+    fn put_back_log(&self) -> Option<Name> {
+        format!("{}{PUT_BACK_LOG_ENDING}", self.rows.release).parse().ok()
+    }
+
     /// The channel's earlier rollouts, oldest first.
     async fn past(&self) -> Result<Vec<Past>, RegistryError> {
-        let mut past = Vec::new();
-        let mut opened = 0;
-        let log = self.client.channel_log(Span::One(self.rows.release.clone()), |entry, moved| {
-            match (moved.from, moved.to) {
-                (Some(release), None) => past.push(Past { release, opened }),
-                _ => opened = entry,
-            }
-        });
-        log.await?;
-        Ok(past)
+        let mut moves = Vec::new();
+        let mut notes = Vec::new();
+        let row = Span::One(self.rows.release.clone());
+        let read_moves = self.client.channel_log(row, |entry, moved| moves.push((entry, moved)));
+        let read_notes = async {
+            let Some(log) = self.put_back_log() else { return Ok(()) };
+            self.client.log(Log::Channels, Span::One(log), 0, |entry, _| notes.push(entry)).await
+        };
+        tokio::try_join!(read_moves, read_notes)?;
+        Ok(Past::all(moves, &notes))
     }
 
     async fn look(&self) -> Result<StateSighting, RegistryError> {

@@ -42,6 +42,12 @@ impl Return {
         rows.keys().map(channel_of).map(of).collect()
     }
 
+    /// Whether it opens a rollout.
+    pub(crate) fn opens_rollout(&self) -> bool {
+        let staged = self.wanted.as_ref().and_then(|wanted| wanted.rollout.as_ref());
+        staged.is_some_and(|staged| Some(&staged.release) != self.found.rows[1].as_ref())
+    }
+
     /// Fails as [`Return::make`] would for want of a release, once the names in `revived` are back.
     pub(crate) async fn foresee(
         &self,

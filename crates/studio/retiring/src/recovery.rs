@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Name;
 use ridgeline_proof::catalogue::Entry;
+use ridgeline_publisher::rollout::Rollout;
 use ridgeline_publisher::{Error as PublishError, Grounds, Publisher};
 use ridgeline_registry_client::{
     Error as RegistryError, Event, Fact, Known, Log, Refusal, RegistryClient, Span, Topic,
@@ -327,7 +328,13 @@ impl Repair<'_> {
         }
         for (channel, change) in &channels {
             if let Some(wanted) = &change.wanted {
-                let moved = change.make(self.client).await;
+                let mut moved = change.make(self.client).await;
+                if moved.is_ok()
+                    && change.opens_rollout()
+                    && let Ok(rollout) = Rollout::of(self.client, channel)
+                {
+                    moved = rollout.note_put_back().await.map_err(Error::from);
+                }
                 self.note(moved, &format!("{channel} to {wanted}"))?;
             }
         }

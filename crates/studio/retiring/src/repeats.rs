@@ -1,29 +1,51 @@
-//! Leaves a trace of a retire that finds its work done by another key, which may turn out to be stolen.
+//! Leaves a trace of a retire or an undo that finds its work done by another key, which may turn out to be stolen.
 //!
 //! The trace is an entry in the log of a channel that does not exist, as for a repeated `channel set`.
 
-use ridgeline_proof::Name;
-use ridgeline_registry_client::{Error as RegistryError, Life, Refusal, RegistryClient};
+use std::collections::HashMap;
+
+use ridgeline_proof::catalogue::Entry;
+use ridgeline_proof::{KeyId, Name};
+use ridgeline_registry_client::{Error as RegistryError, Life, Log, Refusal, RegistryClient, Span};
 
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 
-/// How the name of such a log ends, after the name that was given to the retire.
-const ENDING: &str = "/.ridgeline/retired";
-const RECURSIVE_ENDING: &str = "/.ridgeline/all-retired";
+/// What a command asks its names to be.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Wish {
+    Retired,
+    Live,
+}
 
-/// What a retire was asked to take.
+/// What a command was asked to do.
 pub(crate) struct Repeat {
     pub name: Name,
     pub recursive: bool,
+    pub wish: Wish,
+}
+
+/// How the name of such a log ends, after the name that was given to the command.
+fn ending(wish: Wish, recursive: bool) -> &'static str {
+    match (wish, recursive) {
+        (Wish::Retired, false) => "/.ridgeline/retired",
+        (Wish::Retired, true) => "/.ridgeline/all-retired",
+        (Wish::Live, false) => "/.ridgeline/back",
+        (Wish::Live, true) => "/.ridgeline/all-back",
+    }
 }
 
 impl Repeat {
-    /// The retire that an entry of this log stands for, if any.
+    /// The command that an entry of this log stands for, if any.
     pub fn of_log(log: &Name) -> Option<Self> {
-        [(ENDING, false), (RECURSIVE_ENDING, true)].into_iter().find_map(|(ending, recursive)| {
-            Some(Self { name: log.as_str().strip_suffix(ending)?.parse().ok()?, recursive })
-        })
+        for wish in [Wish::Retired, Wish::Live] {
+            for recursive in [false, true] {
+                if let Some(name) = log.as_str().strip_suffix(ending(wish, recursive)) {
+                    return Some(Self { name: name.parse().ok()?, recursive, wish });
+                }
+            }
+        }
+        None
     }
 
     /// The names that it was about.
@@ -32,21 +54,52 @@ impl Repeat {
         inventory.under(&self.name).filter(is_meant).chain(inventory.get(&self.name))
     }
 
-    /// Logs it, if another key had retired any of its names. A full history stops no retire.
+    /// Logs it, if another key had made any of its names as it wishes. A full history stops no command.
     pub async fn log(&self, client: &RegistryClient, inventory: &Inventory) -> Result<(), Error> {
         let own = client.identity().secret().public().id();
-        let is_anothers = |item: &Recorded| match item.life {
-            Life::Held { by, .. } => by.key.is_some_and(|key| key != own),
-            Life::Live | Life::Gone => false,
+        let keys = match self.wish {
+            Wish::Retired => self.retired_by(inventory),
+            Wish::Live => self.brought_back_by(client, inventory).await?,
         };
-        if !self.names(inventory).any(is_anothers) {
+        if keys.iter().all(|key| *key == own) {
             return Ok(());
         }
-        let ending = if self.recursive { RECURSIVE_ENDING } else { ENDING };
-        let Ok(log) = format!("{}{ending}", self.name).parse() else { return Ok(()) };
+        let log = format!("{}{}", self.name, ending(self.wish, self.recursive));
+        let Ok(log) = log.parse() else { return Ok(()) };
         match client.keep_channel(log).await {
             Err(RegistryError::Refused(Refusal::HistoryFull { .. })) => Ok(()),
             outcome => Ok(outcome?),
         }
+    }
+
+    /// The keys that have retired its held names.
+    fn retired_by(&self, inventory: &Inventory) -> Vec<KeyId> {
+        let key = |item: &Recorded| match item.life {
+            Life::Held { by, .. } => by.key,
+            Life::Live | Life::Gone => None,
+        };
+        self.names(inventory).filter_map(key).collect()
+    }
+
+    /// The keys that last brought back its live names.
+    async fn brought_back_by(
+        &self,
+        client: &RegistryClient,
+        inventory: &Inventory,
+    ) -> Result<Vec<KeyId>, Error> {
+        let live = Vec::from_iter(self.names(inventory).filter(|item| item.is_live()));
+        let Some(since) = live.iter().map(|item| item.first).min() else { return Ok(Vec::new()) };
+        let mut keys = HashMap::<_, _>::from_iter(live.iter().map(|it| (it.name().clone(), None)));
+        for span in [Span::One(self.name.clone()), Span::Prefix(format!("{}/", self.name))] {
+            let note = |_, entry| {
+                if let Entry::Revive { name, by } = entry
+                    && let Some(key) = keys.get_mut(&name)
+                {
+                    *key = by.key;
+                }
+            };
+            client.log(Log::Retires, span, since, note).await?;
+        }
+        Ok(keys.into_values().flatten().collect())
     }
 }

@@ -14,7 +14,7 @@ use ridgeline_release::STATE_FOLDER;
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
-use crate::repeats::Repeat;
+use crate::repeats::{Repeat, Wish};
 use crate::withdrawal::{Cutoff, Depth, Reach, Withdrawal, delta_file_name, releases_with_content};
 
 /// A request to retire or to purge.
@@ -105,7 +105,11 @@ impl Retire {
         if !self.dry_run {
             remains = apply(client, &tables, &reader.inventory, &withdrawal, self.depth).await?;
             if self.depth == Depth::Retire && self.older_than.is_none() {
-                let repeat = Repeat { name: self.name.clone(), recursive: self.recursive };
+                let repeat = Repeat {
+                    name: self.name.clone(),
+                    recursive: self.recursive,
+                    wish: Wish::Retired,
+                };
                 repeat.log(client, &reader.inventory).await?;
             }
         }

@@ -13,6 +13,7 @@ use ridgeline_registry_client::{
 
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
+use crate::repeats::{Repeat, Wish};
 use crate::retire::names_of;
 use crate::revival::{Revival, needed_files};
 use crate::{Error, handover};
@@ -100,6 +101,9 @@ impl Revive {
                 drop_unstored(&origins, &mut revival.names).await.map_err(Error::Unchecked)?;
             restore(client, &inventory, &revival.names).await?;
         }
+        let repeat =
+            Repeat { name: self.name.clone(), recursive: self.recursive, wish: Wish::Live };
+        repeat.log(client, &inventory).await?;
         // An earlier run may have been cut short, so the names that are served already count too.
         let served = inventory.under(&self.name).chain(inventory.get(&self.name)).filter(|item| {
             let is_asked =

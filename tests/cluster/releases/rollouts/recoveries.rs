@@ -92,17 +92,15 @@ fn an_undo_keeps_a_retire_that_the_owner_has_repeated() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an undo that changes nothing leaves no trace")]
 fn an_undo_keeps_the_return_of_a_name_that_the_owner_has_repeated() {
     let overlay = start();
     overlay.line("retire /studio/2").succeeds();
     undo_after_both_ran(&overlay, "retire /studio/2 --undo");
     let is_live = overlay.line("ls /studio/2").code == 0;
-    assert!(is_live, "known issue: an undo that changes nothing leaves no trace");
+    assert!(is_live, "an undo that changes nothing leaves no trace");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a thief's abort counts as an attempt")]
 fn a_rollout_that_an_undo_has_put_back_goes_on_as_the_same_attempt() {
     let overlay = start();
     take_steps(&overlay, &["start /studio/stable /studio/2 --percent 10"], "");
@@ -110,12 +108,26 @@ fn a_rollout_that_an_undo_has_put_back_goes_on_as_the_same_attempt() {
     take_steps(&overlay, &["abort /studio/stable"], AS_THIEF);
     overlay.line(&format!("key revoke {stolen}")).succeeds();
     overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
-    let set = "rollout set /studio/stable /studio/2 --percent 50";
-    let code = overlay.line(set).code;
-    if code != 0 {
-        overlay.line(&format!("{set} --attempt 2")).succeeds();
+    take_steps(&overlay, &["set /studio/stable /studio/2 --percent 50"], "");
+}
+
+#[test]
+fn an_undo_forgets_no_attempt_that_the_owner_has_ended() {
+    let overlay = start();
+    let stolen = steal_key(&overlay);
+    let begin = "start /studio/stable /studio/2 --percent 10";
+    let second = format!("{begin} --attempt 2");
+    take_steps(&overlay, &[begin, "abort /studio/stable", &second], "");
+    take_steps(&overlay, &["finish /studio/stable /studio/2 --attempt 2"], AS_THIEF);
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    for _ in 0..2 {
+        overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
     }
-    assert!(code == 0, "known issue: a thief's abort counts as an attempt");
+    let set = "rollout set /studio/stable /studio/2 --percent 50";
+    assert!(overlay.line(set).fails_with(1).contains("--attempt 2"));
+    overlay.line(&format!("{set} --attempt 2")).succeeds();
+    take_steps(&overlay, &["abort /studio/stable"], "");
+    assert!(overlay.line(&format!("rollout {second}")).fails_with(1).contains("--attempt 3"));
 }
 
 #[test]

@@ -28,7 +28,7 @@ pub use self::trail::Original;
 use self::trail::{Trail, Trails};
 use crate::Error;
 use crate::inventory::{Inventory, Recorded};
-use crate::repeats::Repeat;
+use crate::repeats::{Repeat, Wish};
 use crate::revival::{make_whole, needed_files};
 
 /// What the owner says about a theft.
@@ -153,6 +153,24 @@ impl Evidence {
         })
     }
 
+    /// The [`Evidence::undeleted`] names, the releases that need any of them, and those releases' files.
+    fn undeleted_with_releases(&self) -> HashSet<&Name> {
+        let mut releases = HashSet::new();
+        for item in self.undeleted.iter().filter_map(|name| self.inventory.get(name)) {
+            let above = item.releases.iter().map(|(release, _)| release);
+            releases.extend(above.filter(|it| item.may_belong_to(it) && !item.is_optional_in(it)));
+            if item.is_release() {
+                releases.insert(item.name());
+            }
+        }
+        let mut names = HashSet::from_iter(&self.undeleted);
+        for release in releases {
+            let files = self.inventory.under(release).filter(|file| file.may_belong_to(release));
+            names.extend(files.map(Recorded::name).chain([release]));
+        }
+        names
+    }
+
     /// What a channel points to.
     pub fn target(&self, channel: &Name) -> Option<&Name> {
         self.tables.channels.get(&channel.id()).map(|row| &row.release)
@@ -270,15 +288,29 @@ impl Theft {
     /// Follows the retires and undos from the entry at `start` on. A name's state is whether it is live.
     fn follow_names<'a>(&'a self, evidence: &'a Evidence, start: u64) -> Trails<'a, bool> {
         let mut trails = Trails::new(&evidence.tables, &self.keys);
+        let undeleted = evidence.undeleted_with_releases();
+        let mut back = HashSet::new();
         for (position, entry) in evidence.log.iter().filter(|(position, _)| *position >= start) {
             match entry {
-                Entry::Hold { name, by } => trails.follow(name.clone(), true, *by),
-                Entry::Revive { name, by } => trails.follow(name.clone(), false, *by),
+                Entry::Hold { name, by } => {
+                    back.remove(name);
+                    trails.follow(name.clone(), true, *by);
+                }
+                Entry::Revive { name, by } => {
+                    back.insert(name);
+                    trails.follow(name.clone(), false, *by);
+                }
                 Entry::Channel(moved) if rollouts::is_by_valid_key(evidence, moved) => {
                     let Some(repeat) = Repeat::of_log(&moved.channel) else { continue };
                     for item in repeat.names(&evidence.inventory) {
-                        if item.held_at().is_some_and(|retired| retired < *position) {
-                            trails.follow(item.name().clone(), false, moved.by);
+                        let name = item.name();
+                        let was_so = match repeat.wish {
+                            Wish::Retired => item.held_at().is_some_and(|at| at < *position),
+                            // No undo of a retire would have brought back what had been deleted.
+                            Wish::Live => back.contains(name) && !undeleted.contains(name),
+                        };
+                        if was_so {
+                            trails.follow(name.clone(), repeat.wish == Wish::Live, moved.by);
                         }
                     }
                 }

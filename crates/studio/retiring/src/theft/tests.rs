@@ -37,6 +37,38 @@ fn what_the_thief_changed_goes_back_and_what_it_published_stays_offline() {
     assert_eq!(damage.channels, [(full("stable"), Some(full("1"))), (full("junk"), None)].into());
 }
 
+/// Key 1, which is valid, finds live all that is under `folder`.
+fn repeat_undo(world: &mut World, folder: &str) {
+    let thief = std::mem::replace(&mut world.key, 1);
+    let (position, by) = world.act();
+    let channel = format!("{}/.ridgeline/all-back", full(folder)).parse().unwrap();
+    let note = ChannelMove { channel, from: None, to: None, by };
+    world.evidence.log.push((position, Entry::Channel(note)));
+    world.key = thief;
+}
+
+#[test]
+fn a_repeated_undo_keeps_only_what_was_back_by_then_and_had_not_been_deleted() {
+    let mut world = World::new();
+    world.release("a/1", &["deleted", "game"]).retire("a/1").file("a/live");
+    for name in ["a/deleted", "a/kept", "a/later", "b"] {
+        world.file(name).retire(name);
+    }
+    let theft = steal(&mut world);
+    for name in
+        ["a/1", "a/1/.ridgeline/block-0", "a/1/deleted", "a/1/game", "a/deleted", "a/kept", "b"]
+    {
+        world.revive(name);
+    }
+    world.retire("a/live");
+    world.evidence.undeleted.extend([full("a/1/deleted"), full("a/deleted")]);
+    repeat_undo(&mut world, "a");
+    world.revive("a/later");
+    let damage = assess(&theft, &world);
+    let again = "a/1 a/1/.block-0 a/1/deleted a/1/game a/deleted a/later b";
+    assert_eq!([short_of(&damage.revived), short_of(&damage.retired)], [again, "a/live"]);
+}
+
 #[test]
 fn a_start_that_is_too_late_signs_nothing_unless_the_owner_says_so() {
     let mut world = World::new();
