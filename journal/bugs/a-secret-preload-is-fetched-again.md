@@ -1,15 +1,25 @@
-# A secret preload is fetched again
+# A secret preload was fetched again
 
-**Found by** a tester of clients. It is open.
+**Found by** a tester of clients.
 
-**How it shows.** A preload without the secret holds the delta from the installed release. After a hotfix, the next preload finds no
-delta from the hotfix, and downloads the whole build, though the launch could use what it has. Such a preload also leaves out a
-`later` part that has yet to come, and does nothing for `--with` if the channel points to the installed release.
+**How it showed.** A preload without the secret held the delta from the installed release. After a hotfix, the next preload found no
+delta from the hotfix, and downloaded the whole build, though the launch could use what it had. Such a preload also did nothing for
+`--with` if the channel pointed to the installed release.
 
 **Cause.** Only the secret says which manifest a held delta needs, and which blocks a part has.
 
-**Why the short cure is wrong.** A complete preload could simply be left alone. But an install keeps only one earlier manifest, so
-after a second hotfix the delta is useless, and the whole download would move to the launch. The preload has to keep its base's
-manifest, which changes its format. That has not been tried.
+**Fix.** The preload keeps the installed manifest beside the delta, as the bytes of that release's name. A later preload goes on with that delta if
+the installed release still has fifteen sixteenths of that manifest's bytes, and the launch applies it to the kept manifest. The file has no new kind of record.
+`--with` now preloads the whole of the installed release, as it does any other.
 
-**Tests,** expected to fail: `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_brings_a_part_that_has_yet_to_come`.
+Leaving a complete preload alone would not do. An install keeps only one earlier manifest, so after a second hotfix the launch could not have used the delta.
+
+**Tests.** `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
+`a_secret_preload_takes_the_whole_release_once_its_base_is_gone`, `a_secret_preload_brings_a_part_of_the_installed_release`.
+
+**Cost.** The manifest's room, if the disk has it. What the hotfix took away is downloaded at the launch. For a build of 11 MB, the second preload fell
+from 5.8 MB to 1 kB, and the launch rose from 17 kB to 51 kB.
+
+**What is left.** A `later` part that has yet to come is left for the launch (`a_secret_preload_brings_a_part_that_has_yet_to_come`). Without the secret,
+only the whole release is sure to have it. Every new player whose launcher preloads between `--first-parts` and `--complete` would then download the game twice,
+so that takes `--with`. Preloading the installed release's own copy of the part would avoid that, where that release is public. It has not been tried.

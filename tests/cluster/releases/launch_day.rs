@@ -150,7 +150,6 @@ fn a_preload_outlasts_a_hotfix_of_the_installed_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a preload is fetched again")]
 fn a_secret_preload_fetches_little_more_after_a_hotfix() {
     let overlay = before_a_secret_launch(HD);
     overlay.line(PRELOAD).succeeds();
@@ -159,7 +158,57 @@ fn a_secret_preload_fetches_little_more_after_a_hotfix() {
     let before = bytes_preloaded(&overlay, "game");
     overlay.line(PRELOAD).succeeds();
     let more = bytes_preloaded(&overlay, "game") - before;
-    assert!(more < 50_000, "known issue: a preload is fetched again");
+    assert!(more < 50_000, "a preload is fetched again");
+}
+
+/// Preloads a secret release that patches all of the first one's pack, which it also gives.
+fn preload_a_secret_patch() -> (Overlay, Vec<u8>) {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    let first = noise(1, 2 * MIB);
+    overlay.release("1", &[("game", file("1")), ("pack", Thing::File(first.clone()))]);
+    overlay.update();
+    let mut pack = first.clone();
+    pack.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1);
+    make(&overlay.path("2"), &[("game", file("2")), ("pack", Thing::File(pack))]);
+    overlay
+        .line("publish 2 /studio/2 --channel /studio/next --delta-from /studio/1 --secret secret")
+        .succeeds();
+    overlay.line(PRELOAD).succeeds();
+    (overlay, first)
+}
+
+#[test]
+fn a_secret_preload_outlasts_any_number_of_hotfixes() {
+    let (overlay, pack) = preload_a_secret_patch();
+    for hotfix in ["1.1", "1.2", "1.3"] {
+        overlay.release(hotfix, &[("game", file(hotfix)), ("pack", Thing::File(pack.clone()))]);
+        overlay.update();
+        assert!(downloaded(&overlay.line(PRELOAD).succeeds()) < 50_000);
+    }
+    assert!(launch(&overlay, " --secret secret") < 50_000);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_secret_preload_takes_the_whole_release_once_its_base_is_gone() {
+    let (overlay, _) = preload_a_secret_patch();
+    overlay.release("1.5", &[("game", file("1.5")), ("pack", Thing::File(noise(2, MIB)))]);
+    overlay.update();
+    overlay.line(PRELOAD).succeeds();
+    assert!(launch(&overlay, " --secret secret") < 50_000);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_secret_preload_brings_a_part_of_the_installed_release() {
+    let overlay = before_a_secret_launch(HD);
+    launch(&overlay, " --secret secret");
+    assert!(downloaded(&overlay.line(PRELOAD).succeeds()) < 50_000);
+    overlay.line(&format!("{PRELOAD} --with hd")).succeeds();
+    assert!(launch(&overlay, " --with hd --secret secret") < 50_000);
+    overlay.assert_installed("2");
+    assert_eq!(bytes_preloaded(&overlay, "game"), 0);
 }
 
 #[test]

@@ -355,16 +355,15 @@ impl Call {
             channel: self.channel.as_ref().expect("only a channel is preloaded"),
         };
         let Some(remote) = self.read_unless_secret(&fetcher, &file, &preload, &kept).await? else {
-            let installed = kept.installed.as_ref().map(|it| &it.name);
             let wish = self.options.parts.clone();
             let need = blocking(&kept, move |kept| match kept.manifest_with_parts() {
                 Some(manifest) if kept.record.parts.lacks_a_part_for(manifest, &wish) => Need::All,
                 _ => Need::Changes,
             });
             let need = need.await;
-            if optional(preloading.blind(installed, need).await)?.is_none() {
+            if optional(preloading.blind(&kept, need).await)?.is_none() {
                 // Its delta may have been deleted meanwhile.
-                preloading.blind(installed, need).await?;
+                preloading.blind(&kept, need).await?;
             }
             let bytes_to_download = fetcher.spent();
             return Ok(Outcome { bytes_to_download, ..Outcome::empty(self.release.clone()) });

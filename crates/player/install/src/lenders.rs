@@ -85,7 +85,7 @@ impl Reader<'_> {
         deltas.sort_by_key(|&(place, _)| std::cmp::Reverse(place));
         let mut made = None;
         for (_, delta) in deltas {
-            made = self.read_delta(delta, made.as_deref()).or(made);
+            made = self.read_delta(log, delta, made.as_deref()).or(made);
         }
         made
     }
@@ -104,7 +104,7 @@ impl Reader<'_> {
 
     /// Adds a delta's preloaded patches, and gives the manifest that it makes. The delta before it
     /// in its chain has made `previous`.
-    fn read_delta(&mut self, delta: Blob, previous: Option<&[u8]>) -> Option<Vec<u8>> {
+    fn read_delta(&mut self, log: &Log, delta: Blob, previous: Option<&[u8]>) -> Option<Vec<u8>> {
         let Blob { digest, length } = delta;
         let start = self.preload.read_record(digest, 0)?.1;
         let head_length = Header::length_of(&start).ok()? as u64;
@@ -115,7 +115,9 @@ impl Reader<'_> {
         let installed = self.kept.installed_manifest();
         let at_hand = [previous, last.as_ref().map(|last| &last[..]), Some(&installed), Some(&[])];
         let on_disk = self.kept.others.iter().filter_map(|path| fs::read(path).ok());
-        let mut bases = at_hand.into_iter().flatten().map(<[u8]>::to_vec).chain(on_disk);
+        let preloaded = self.preload.bases_in(log).map(|(_, encoded)| encoded);
+        let at_hand = at_hand.into_iter().flatten().map(<[u8]>::to_vec);
+        let mut bases = at_hand.chain(on_disk).chain(preloaded);
         let make = |base: Vec<u8>| {
             let in_proportion =
                 base.len() as u64 + LENT_MANIFEST_FACTOR * head_length + LENT_MANIFEST_BYTES_MIN;

@@ -1,5 +1,6 @@
 //! Fills a preload, and deletes those that are of no more use.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,13 +8,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_client::File;
 use ridgeline_durable::folder_of;
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::{Header, ManifestError, block_name};
+use ridgeline_release::{Chunk, Header, Manifest, ManifestError, block_name};
 
 use crate::deltas;
 use crate::download::{self, Job, Source};
 use crate::error::Error;
 use crate::fetch::{Fetcher, Origin, optional};
-use crate::limits::{DOWNLOADS_MAX, PRELOAD_RECORD_BYTES_MAX};
+use crate::kept::Kept;
+use crate::limits::{DOWNLOADS_MAX, PRELOAD_BASE_LOST_ONE_IN, PRELOAD_RECORD_BYTES_MAX};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::progress::Watcher;
@@ -57,11 +59,16 @@ impl Preloading<'_> {
     }
 
     /// Preloads a release that cannot be read yet, as a delta's head directs. The delta is from the
-    /// release that was preloaded last, or failing that the `installed` one, or nothing.
-    pub async fn blind(&self, installed: Option<&Name>, need: Need) -> Result<(), Error> {
+    /// release that was preloaded last, or failing that the installed one, one that a hotfix has replaced, or nothing.
+    pub async fn blind(&self, kept: &Arc<Kept>, need: Need) -> Result<(), Error> {
         let Self { fetcher, preload, release, .. } = *self;
-        if installed == Some(&release.binding().name) {
-            return self.remove_earlier().await;
+        let installed = kept.installed.as_ref().map(|it| &it.name);
+        let is_installed = installed == Some(&release.binding().name);
+        if is_installed {
+            self.remove_earlier().await?;
+            if need == Need::Changes {
+                return Ok(());
+            }
         }
         let secret = secret_of(fetcher, release).await?;
         self.begin(secret).await?;
@@ -72,8 +79,8 @@ impl Preloading<'_> {
             parts.extend(self.parts_from(installed).await?.into_iter().flatten().take(1));
             match self.keep(parts).await {
                 // The changes alone may fit.
-                Err(Error::NoSpace { .. }) => {}
-                kept => return kept,
+                Err(Error::NoSpace { .. }) if !is_installed => {}
+                done => return done,
             }
         }
         // Players get only the last release's secret, and it must open all that came before.
@@ -86,7 +93,8 @@ impl Preloading<'_> {
         {
             return self.keep(parts).await;
         }
-        for base in installed.map(Some).into_iter().chain([None]) {
+        let hotfixed = self.hotfixed_bases(kept).await;
+        for base in installed.into_iter().chain(&hotfixed).map(Some).chain([None]) {
             if let Some(parts) = self.parts_from(base).await? {
                 let is_lent = |(origin, _): &(Origin, _)| {
                     let Origin::Open(file) = origin else { return false };
@@ -94,6 +102,9 @@ impl Preloading<'_> {
                 };
                 if !parts.iter().any(is_lent) {
                     remove_others(preload).await?;
+                }
+                if base == installed {
+                    self.keep_base(kept, &parts).await?;
                 }
                 return self.keep(parts).await;
             }
@@ -108,6 +119,45 @@ impl Preloading<'_> {
             }
         }
         Err(ManifestError::NoSecret.into())
+    }
+
+    /// The releases that were installed when this preload ran before, and of which nearly all is still there.
+    async fn hotfixed_bases(&self, kept: &Arc<Kept>) -> Vec<Name> {
+        let kept = kept.clone();
+        let find = move |preload: &Preload| {
+            let Some(installed) = &kept.installed else { return Vec::new() };
+            let mut names = Vec::new();
+            for (name, encoded) in preload.bases_in(&preload.own) {
+                if name != installed.name
+                    && let Ok(base) = Manifest::decode(&encoded)
+                    && installed.manifest().is_some_and(|now| has_nearly_all_of(now, &base))
+                {
+                    names.push(name);
+                }
+            }
+            names
+        };
+        blocking(self.preload, find).await
+    }
+
+    /// Keeps the installed release's manifest, if there is room for that beside `parts`.
+    async fn keep_base(&self, kept: &Arc<Kept>, parts: &Parts) -> Result<(), Error> {
+        // An unfinished record names a later release than the manifest's.
+        let is_sound = kept.has_installed_manifest() && !kept.record.is_unfinished;
+        let Some(base) = kept.installed.as_ref().filter(|_| is_sound) else { return Ok(()) };
+        let needed = self.unheld_bytes(parts).saturating_add(base.kept.length);
+        if self.site.make_room(folder_of(&self.preload.own.path), needed).is_err() {
+            return Ok(());
+        }
+        let name = base.name.clone();
+        let kept = kept.clone();
+        blocking(self.preload, move |it| it.keep_base(&name, &kept.installed_manifest())).await
+    }
+
+    fn unheld_bytes(&self, parts: &Parts) -> u64 {
+        length(parts.iter().flat_map(|(origin, ranges)| {
+            ranges.iter().filter(move |range| !self.fetcher.holds(origin, (*range).clone()))
+        }))
     }
 
     /// Deletes what was preloaded from this channel, which has come back to the installed release.
@@ -168,10 +218,7 @@ impl Preloading<'_> {
         let in_all = length(parts.iter().flat_map(|(_, ranges)| ranges));
         parts.retain(|(origin, _)| !matches!(origin, Origin::Preloaded(_)));
         // The lengths may be a stranger's, so the disk's room bounds them before they are cut up.
-        let unheld = parts.iter().flat_map(|(origin, ranges)| {
-            ranges.iter().filter(move |range| !fetcher.holds(origin, (*range).clone()))
-        });
-        site.make_room(folder_of(&preload.own.path), length(unheld))?;
+        site.make_room(folder_of(&preload.own.path), self.unheld_bytes(&parts))?;
         let source = |(origin, ranges): (Origin, Vec<_>)| {
             let unheld =
                 records(ranges).into_iter().filter(|range| !fetcher.holds(&origin, range.clone()));
@@ -233,6 +280,16 @@ pub(crate) async fn overtaken(fetcher: &Fetcher, preload: &Preload, release: &Na
         overtaken.push(has_moved_on || ancestors.iter().any(|earlier| log.is_for(earlier)));
     }
     overtaken
+}
+
+fn has_nearly_all_of(installed: &Manifest, base: &Manifest) -> bool {
+    fn chunks(manifest: &Manifest) -> impl Iterator<Item = &Chunk> {
+        manifest.files().flat_map(|(_, content)| &content.chunks)
+    }
+    let there = HashSet::<_>::from_iter(chunks(installed).map(Chunk::id));
+    let bytes = |chunk: &Chunk| u64::from(chunk.length);
+    let lost: u64 = chunks(base).filter(|it| !there.contains(&it.id())).map(bytes).sum();
+    lost <= chunks(base).map(bytes).sum::<u64>() / PRELOAD_BASE_LOST_ONE_IN
 }
 
 fn length<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> u64 {

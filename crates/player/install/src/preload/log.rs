@@ -71,7 +71,8 @@ impl RecordHeader {
 pub enum Note {
     /// The first note.
     Release(Subject),
-    /// What a name was bound to when it was preloaded.
+    /// What a name was bound to when it was preloaded. For the release that a delta starts from, that is its
+    /// manifest as an install keeps it.
     Part(Name, Blob),
     /// The release's manifest as an install keeps it, which is among the records.
     Manifest(Blob),

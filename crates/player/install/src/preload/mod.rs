@@ -15,7 +15,7 @@ pub(crate) use log::Log;
 pub use log::{Blob, Note, RecordHeader, Subject};
 use ridgeline_durable::{folder_of, if_present, sync_folder_if_able};
 use ridgeline_proof::{Binding, Hash, Name, lab};
-use ridgeline_release::STATE_FOLDER;
+use ridgeline_release::{STATE_FOLDER, delta_name};
 
 use crate::error::{Error, at};
 use crate::syncing::sync_one;
@@ -105,6 +105,20 @@ impl Preload {
         self.read_start(digest, length)
     }
 
+    /// The releases that the deltas in `log` start from, each with its manifest, where that has been kept.
+    pub fn bases_in(&self, log: &Log) -> impl Iterator<Item = (Name, Vec<u8>)> {
+        let bases = log.notes(|notes| {
+            let has_delta_from = |base: &Name| {
+                let delta = notes.subject.as_ref().map(|it| delta_name(&it.name, Some(base)));
+                matches!(delta, Some(Ok(delta)) if notes.parts.contains_key(&delta))
+            };
+            let bases = notes.parts.iter().filter(|(name, _)| has_delta_from(name));
+            Vec::from_iter(bases.map(|(name, &(_, blob))| (name.clone(), blob)))
+        });
+        let read = |(name, Blob { digest, length })| Some((name, self.read_start(digest, length)?));
+        bases.into_iter().filter_map(read)
+    }
+
     /// Says what is being preloaded, unless that is known. The caller holds the install's lock, as
     /// for all that follow.
     pub fn begin(&self, name: &Name, channel: &Name, secret: Option<Hash>) -> Result<(), Error> {
@@ -141,6 +155,17 @@ impl Preload {
         let blob = Blob { digest: Hash::of(encoded), length: encoded.len() as u64 };
         self.own.append(blob.digest, 0, encoded).map_err(at(&self.own.path))?;
         self.note(Note::Manifest(blob))
+    }
+
+    /// Keeps a copy of the manifest that the delta from `base` applies to, since a hotfix replaces the install's.
+    pub fn keep_base(&self, base: &Name, encoded: &[u8]) -> Result<(), Error> {
+        let blob = Blob { digest: Hash::of(encoded), length: encoded.len() as u64 };
+        if self.own.part(base) == Some(blob) && self.read_start(blob.digest, blob.length).is_some()
+        {
+            return Ok(());
+        }
+        self.own.append(blob.digest, 0, encoded).map_err(at(&self.own.path))?;
+        self.note(Note::Part(base.clone(), blob))
     }
 
     /// Says that nothing is left to fetch, and makes it all outlast a power cut.
