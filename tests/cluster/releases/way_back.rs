@@ -87,11 +87,37 @@ fn update_in_turns(overlay: &Overlay, mut turn: impl FnMut(usize) -> u8) -> Stri
     error
 }
 
+fn compile_turns(overlay: &Overlay) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/releases/turns.c");
+    run("cc", &["-shared", "-fPIC", "-o", text(&overlay.path("turns.so")), source]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the install is of two releases")]
+fn an_install_is_not_left_mixed_by_a_disk_that_refuses_the_way_back_too() {
+    let overlay = small();
+    let paths = ["a", "b", "c", "d"];
+    overlay.release("1", &paths.map(|path| (path, file("1"))));
+    overlay.update();
+    overlay.release("2", &paths.map(|path| (path, file("2"))));
+    compile_turns(&overlay);
+    let texts = || paths.map(|path| fs::read(overlay.path("game").join(path)).ok());
+    let mut is_failing = false;
+    let error = update_in_turns(&overlay, |_| {
+        is_failing |= texts().contains(&Some(b"2".into()));
+        if is_failing { b'f' } else { b'.' }
+    });
+    let left = BTreeSet::from(texts());
+    assert!(left.len() == 1 || error.contains("half done"), "{error}");
+    overlay.update();
+    overlay.assert_installed("2");
+    assert!(left.len() == 1, "known issue: the install is of two releases");
+}
+
 #[test]
 fn no_failure_at_any_step_removes_what_the_game_writes_meanwhile() {
     let overlay = before_an_update();
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/releases/turns.c");
-    run("cc", &["-shared", "-fPIC", "-o", text(&overlay.path("turns.so")), source]);
+    compile_turns(&overlay);
     let game = overlay.path("game");
     run("cp", &["-a", text(&game), text(&overlay.path("start"))]);
     let mut steps = 0;
