@@ -25,6 +25,7 @@ It must have the base's list too: a tester had a thief add one to the studio's r
 
 **Cost.** Up to 8 KiB more for an update of a game with such files. A release that the next one's machine has no record of still counts as a thief's, since nothing
 tells them apart (`a_change_of_keys_leaves_what_an_unrecorded_release_has_shipped_once`). A `once` file of a thief's stays if it has been changed since: it may be a save.
+Keeping the unchanged files of such a release would keep a thief's library too, so the file is displaced, and the player has a copy.
 An update asks about each key that is not the wanted release's.
 
 Found by: testers of installs, of rights and of a studio's week.

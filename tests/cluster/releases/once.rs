@@ -329,9 +329,19 @@ fn a_rollback_updates_an_unchanged_file_that_a_launcher_of_0_4_has_written_once(
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unknown default is taken for an edit")]
 fn a_rollback_updates_an_untraced_file_whose_release_is_retired() {
     let overlay = as_installed_by_0_4();
+    overlay.retire_and_wait("2");
+    assert_rolls_back_to_the_first(&overlay);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an unknown default is taken for an edit")]
+fn a_rollback_updates_an_untraced_file_whose_manifest_is_nowhere() {
+    let overlay = as_installed_by_0_4();
+    overlay.release_in_parts("4", "game settings", ONCE);
+    overlay.update();
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
     overlay.retire_and_wait("2");
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
@@ -439,7 +449,7 @@ fn a_list_that_a_thief_gave_the_studios_release_vouches_for_nothing() {
 }
 
 /// Rolls back to release 1 from the settings of release 3, which are noted as those of release 2.
-fn after_a_rollback_with_stale_notes() -> Overlay {
+fn after_a_rollback_with_stale_notes(before_the_rollback: impl FnOnce(&Overlay)) -> Overlay {
     let overlay = small();
     overlay.release_in_parts("1", "game settings", "");
     overlay.release_in_parts("2", "game settings", ONCE);
@@ -449,16 +459,34 @@ fn after_a_rollback_with_stale_notes() -> Overlay {
     overlay.release_in_parts("3", "game settings", ONCE);
     overlay.update();
     fs::write(overlay.path("game/.ridgeline/once"), notes).unwrap();
+    before_the_rollback(&overlay);
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
     overlay
 }
 
+#[test]
+fn a_rollback_updates_a_file_that_a_launcher_of_0_4_has_written_anew() {
+    after_a_rollback_with_stale_notes(|_| {}).assert_installed("1");
+}
+
+#[test]
+fn an_edit_outlasts_a_rollback_with_stale_notes() {
+    let edit = |overlay: &Overlay| fs::write(overlay.path("game/settings"), "mine").unwrap();
+    assert_eq!(after_a_rollback_with_stale_notes(edit).text_at("settings"), "mine");
+}
+
+/// After this, nothing shows that the notes are stale.
+fn step_forward(overlay: &Overlay) {
+    overlay.release_in_parts("4", "game settings", ONCE);
+    overlay.update();
+}
+
 /// Otherwise every player who has edited such a file would read all earlier releases in a rollback.
 #[test]
 #[should_panic(expected = "known issue: a file that differs from its notes is taken for an edit")]
-fn a_rollback_updates_a_file_that_a_launcher_of_0_4_has_written_anew() {
-    let settings = after_a_rollback_with_stale_notes().text_at("settings");
+fn a_rollback_updates_a_file_that_a_launcher_of_0_4_wrote_anew_before_a_later_update() {
+    let settings = after_a_rollback_with_stale_notes(step_forward).text_at("settings");
     assert_eq!(
         settings, "1",
         "known issue: a file that differs from its notes is taken for an edit"
@@ -467,7 +495,7 @@ fn a_rollback_updates_a_file_that_a_launcher_of_0_4_has_written_anew() {
 
 #[test]
 fn verify_updates_a_default_that_a_rollback_took_for_an_edit() {
-    let overlay = after_a_rollback_with_stale_notes();
+    let overlay = after_a_rollback_with_stale_notes(step_forward);
     overlay.line("verify game").succeeds();
     overlay.assert_installed("1");
 }

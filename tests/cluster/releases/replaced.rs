@@ -252,8 +252,11 @@ fn is_restored_after_a_loss(before_the_update: impl FnOnce(&Overlay)) -> bool {
     fs::remove_file(overlay.path("game/a")).unwrap();
     overlay.release("3", &[("a", file("3"))]);
     before_the_update(&overlay);
-    overlay.update();
-    overlay.line("restore game a").code == 0 && restored(&overlay, "a") == the_mod
+    let warnings = overlay.update()["warnings"].to_string();
+    let is_restored =
+        overlay.line("restore game a").code == 0 && restored(&overlay, "a") == the_mod;
+    assert_eq!(warnings.contains("can no longer be restored"), !is_restored, "{warnings}");
+    is_restored
 }
 
 #[test]
@@ -286,8 +289,8 @@ fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
     assert!(restored(&overlay, "a") == the_mod);
 }
 
-#[test]
-fn a_replaced_file_outlasts_its_successor_becoming_the_players_while_the_record_is_damaged() {
+/// The successor of a replaced file becomes the player's while the record is damaged.
+fn give_away_with_a_damaged_record(before_the_update: impl FnOnce(&Overlay)) {
     let overlay = small();
     let the_mod = noise(1, 300_000);
     overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone())), ("game", file("1"))]);
@@ -296,9 +299,20 @@ fn a_replaced_file_outlasts_its_successor_becoming_the_players_while_the_record_
     overlay.update();
     fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
     overlay.release_in_parts("3", "a game", "once = ['a']");
-    overlay.update();
+    before_the_update(&overlay);
+    assert_eq!(overlay.update()["warnings"], json!([]));
     fs::write(overlay.path("game/a"), "saved").unwrap();
     assert!(restored(&overlay, "a") == the_mod);
+}
+
+#[test]
+fn a_replaced_file_outlasts_its_successor_becoming_the_players_while_the_record_is_damaged() {
+    give_away_with_a_damaged_record(|_| {});
+}
+
+#[test]
+fn a_replaced_file_outlasts_its_successor_becoming_the_players_in_a_killed_update() {
+    give_away_with_a_damaged_record(|overlay| overlay.kill_update_at("game/game"));
 }
 
 #[test]

@@ -256,7 +256,7 @@ impl Call {
             let rescue = async {
                 match Release::fetch_if_able(&direct, name, self.secret(), &kept).await? {
                     Some(old) => fetch_lost(&site, &old, lost, gaps.room + plan.kept_bytes()).await,
-                    None => Ok(()),
+                    None => Err(ridgeline_client::Error::NotFound(name.clone()).into()),
                 }
             };
             // The player has deleted those bytes, so they must not keep the game from being updated.
@@ -574,7 +574,7 @@ impl Call {
             && may_change(&fetched.manifest)
         {
             let root = site.root.clone();
-            let trust = self.trust;
+            let trust = if provenance.has_stale_notes { Trust::Nothing } else { self.trust };
             let (known, wanted) = (origins.clone(), fetched.manifest.clone());
             let paths = blocking(kept, move |it| {
                 known.untraced(&root, trust, it.manifest_with_parts(), &wanted)

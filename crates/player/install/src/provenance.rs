@@ -4,15 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ridgeline_proof::{Binding, Hash, KeyId, Name};
-use ridgeline_release::{Node, Secret, ancestors};
+use ridgeline_release::{Manifest, Secret, ancestors};
 use serde::{Deserialize, Serialize};
 
 use crate::deltas;
 use crate::error::Error;
 use crate::fetch::Fetcher;
-use crate::kept::Kept;
+use crate::kept::{Base, Kept};
 use crate::once::Origins;
+use crate::record::read_manifest;
 use crate::release::Release;
+use crate::threads::blocking;
 
 /// A release, and the key that it was last seen to be signed or vouched for by.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,6 +101,8 @@ pub(crate) struct Provenance {
     pub is_rollback: bool,
     /// Yet it is later than the installed one, whose own marks so protect nothing.
     pub goes_forward: bool,
+    /// A launcher of 0.4.0 has updated the install since the notes were made, and may have written any file anew.
+    pub has_stale_notes: bool,
     /// What other releases have shipped at the paths that a rollback [cannot trace](Origins::untraced).
     pub defaults: BTreeSet<Hash>,
 }
@@ -113,6 +117,7 @@ impl Provenance {
             disowned: BTreeSet::new(),
             is_rollback: true,
             goes_forward: false,
+            has_stale_notes: false,
             defaults: BTreeSet::new(),
         }
     }
@@ -126,6 +131,7 @@ impl Provenance {
         wanted: Source,
         came_before: impl Future<Output = bool>,
     ) -> Result<Self, Error> {
+        let mut has_stale_notes = false;
         // A launcher of 0.4.0 notes none.
         if let Some(installed) = installed.as_ref().filter(|it| it.release != wanted.release)
             && !origins.marker.as_ref().is_some_and(|marker| marker.covers(installed))
@@ -135,7 +141,7 @@ impl Provenance {
             if marker.ancestors.is_empty() && came_before.await {
                 marker.ancestors.push(wanted.release.clone());
             }
-            origins.marker = Some(marker);
+            has_stale_notes = origins.marker.replace(marker).is_some();
         }
         let mut answers = BTreeMap::new();
         let mut disowned = BTreeSet::new();
@@ -156,6 +162,7 @@ impl Provenance {
         Ok(Self {
             is_rollback: later.is_some(),
             goes_forward,
+            has_stale_notes,
             wanted,
             installed,
             disowned,
@@ -163,7 +170,8 @@ impl Provenance {
         })
     }
 
-    /// Finds the [`Provenance::defaults`] at these `paths`, in the releases that can still be read.
+    /// Finds the [`Provenance::defaults`] at these `paths`, in the manifests that the install has kept and in
+    /// the releases that can still be read.
     pub async fn read_defaults(
         &mut self,
         fetcher: &Fetcher,
@@ -172,6 +180,18 @@ impl Provenance {
         secret: Option<&Secret>,
         kept: &Arc<Kept>,
     ) -> Result<(), Error> {
+        let untraced = paths.clone();
+        let read_kept = move |kept: &Kept| {
+            let mut defaults = Vec::new();
+            if let Some(installed) = kept.installed.as_ref().and_then(Base::manifest) {
+                defaults.extend(digests_at(installed, &untraced));
+            }
+            for file in &kept.others {
+                defaults.extend(digests_at(&read_manifest(file), &untraced));
+            }
+            defaults
+        };
+        self.defaults.extend(blocking(kept, read_kept).await);
         let mut releases = BTreeSet::from_iter(marker.ancestors.iter().cloned());
         releases.insert(marker.source.release.clone());
         releases.remove(&self.wanted.release);
@@ -183,10 +203,7 @@ impl Provenance {
                 Err(Error::Download(ridgeline_client::Error::Unavailable { .. })) => break,
                 Err(error) => return Err(error),
             };
-            for path in paths {
-                let content = release.manifest().get(path).and_then(Node::content);
-                self.defaults.extend(content.map(|content| content.digest));
-            }
+            self.defaults.extend(digests_at(release.manifest(), paths));
         }
         Ok(())
     }
@@ -209,4 +226,8 @@ impl Provenance {
         }
         Ok(())
     }
+}
+
+fn digests_at(manifest: &Manifest, paths: &BTreeSet<String>) -> impl Iterator<Item = Hash> {
+    paths.iter().filter_map(|path| Some(manifest.get(path)?.content()?.digest))
 }
