@@ -10,7 +10,8 @@ use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Fenced, Form, NameState, Outlook, Refusal, Statement,
+    ChannelStart, Error as RegistryError, Fenced, Footing, Form, NameState, Outlook, Refusal,
+    Statement,
 };
 use ridgeline_release::{game_name, is_short_cut};
 use serde_json::json;
@@ -127,6 +128,10 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
             checks,
             release,
             unchanged_for,
+            footing: match args.revive {
+                true => publisher.registry().footing().await.map_err(registry::failed)?,
+                false => Footing::Firm,
+            },
         };
         return if args.follow { loose.follow().await } else { loose.publish().await };
     }

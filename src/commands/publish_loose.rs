@@ -12,6 +12,7 @@ use ridgeline_proof::Name;
 use ridgeline_publisher::live::{Followed, LiveError};
 use ridgeline_publisher::{Form, LooseFiles, Publisher};
 use ridgeline_registry_client::Fenced;
+use ridgeline_registry_client::Footing;
 use serde_json::json;
 use tokio::sync::OnceCell;
 
@@ -36,6 +37,8 @@ pub struct Loose<'a> {
     pub release: &'a ReleaseArgs,
     /// How long a file whose writers cannot be seen must have been unchanged.
     pub unchanged_for: Duration,
+    /// Whether it is enough to find a file published. It is not for a revival that a redo would reverse.
+    pub footing: Footing,
 }
 
 impl Loose<'_> {
@@ -60,6 +63,9 @@ impl Loose<'_> {
             }
             tokio::time::sleep(longest.min(STILL_TIME)).await;
             files = waiting.into_iter().map(|(file, _)| file).collect();
+        }
+        if tally.standing > 0 {
+            self.footing.check_firm().map_err(crate::registry::failed)?;
         }
         self.report(tally)
     }

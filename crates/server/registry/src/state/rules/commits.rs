@@ -11,10 +11,24 @@ use super::channels::check_name;
 use super::{Draft, Failure};
 use crate::state::proposal::Stored;
 
+/// What the author of a commit has asked for.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Intent {
+    Publish,
+    /// To publish the names even if they were withdrawn.
+    Revive,
+    /// Names that are not live are passed over: the signer chose them from a listing, and must not
+    /// undo a retire that has come since.
+    SignAgain,
+}
+
 impl Draft<'_> {
-    /// With `only_live`, passes over names that are not live: the signer chose them from a listing,
-    /// and must not undo a retire that has come since.
-    pub(super) fn commit(&mut self, stored: Stored, only_live: bool) -> Result<(), Failure> {
+    pub(super) fn commit(&mut self, stored: Stored, intent: Intent) -> Result<(), Failure> {
+        let only_live = intent == Intent::SignAgain;
+        // Any name may be one whose withdrawal a restore has lost. The redo leaves revivals alone.
+        let revives_all = intent == Intent::Revive
+            && self.ledger.level() >= 3
+            && self.ledger.holds_back_delivery();
         let Stored { publisher, upload, bindings, origins } = stored;
         let signers = Vec::from_iter(origins.iter().map(|(origin, _)| origin.clone()));
         let group = self.group_for(&publisher, &bindings, &signers, only_live)?.clone();
@@ -39,7 +53,7 @@ impl Draft<'_> {
                     if !std::mem::replace(&mut is_dated, true) {
                         self.date(&publisher)?;
                     }
-                    if known.is_some() || self.ledger.is_barred(&binding.name) {
+                    if known.is_some() || revives_all || self.ledger.is_barred(&binding.name) {
                         let revive = Entry::Revive { name: binding.name.clone(), by: self.by };
                         history += self.append(&publisher, revive);
                     }

@@ -179,7 +179,7 @@ impl<'a> Draft<'a> {
             Step::ListFiles { upload, statement, names } => {
                 self.list_files(upload, statement, &names)
             }
-            Step::SignAgain(stored) => self.commit(stored, true),
+            Step::SignAgain(stored) => self.commit(stored, commits::Intent::SignAgain),
             Step::Claim(publisher, claim) => self.claim(publisher, claim, None),
             Step::ClaimWithin(publisher, claim, lengths_max) => {
                 self.claim(publisher, claim, Some(lengths_max))

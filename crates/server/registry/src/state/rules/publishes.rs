@@ -7,6 +7,7 @@ use ridgeline_registry_client::{
     ChannelStart, Committed, Event, Life, PublishId, Refusal, Span, Statement, Terms, Topic,
 };
 
+use super::commits::Intent;
 use super::{Draft, Failure};
 use crate::limits::{COMMITS_PER_NAME_MAX, STARTS_PER_NAME_MAX};
 use crate::state::Names;
@@ -17,7 +18,7 @@ impl Draft<'_> {
     /// Every commit but one that only signs names again comes through here.
     pub(super) fn publish(&mut self, stored: Stored, terms: Terms) -> Result<(), Failure> {
         if self.ledger.level() < 2 {
-            return self.commit(stored, false);
+            return self.commit(stored, Intent::Publish);
         }
         let mut known = Vec::new();
         for Binding { name, .. } in &stored.bindings {
@@ -31,7 +32,8 @@ impl Draft<'_> {
         let has_claim = self.ledger.claims.contains_key(&upload);
         let publisher = stored.publisher.clone();
         let lengths_before = self.ledger.balance(&publisher).live.bytes;
-        self.commit(stored, false)?;
+        let intent = if terms.may_revive_purged { Intent::Revive } else { Intent::Publish };
+        self.commit(stored, intent)?;
         // After the commit's own refusals, since no revival would help with other content.
         revival?;
         let mut listed = Vec::new();
