@@ -1,11 +1,19 @@
-# A second redo forgets a rollout
+# A second redo forgot a rollout
 
-**Found by** a check of clients' records, with two restores and a replaced key. It is open, and no fix has been tried.
+**Showed:** a restore lost a channel's move and the rollout that followed. The rollout's release was lost too, or was under a revoked
+key. The redo moved the channel, and exited 1. Once the release was mended, the next redo exited 0 with no rollout.
 
-**How it shows.** A restore loses a channel's move and the rollout that followed. The rollout's release is lost too, or is under a revoked
-key. The redo moves the channel, and exits 1. Once the release is mended, the next redo exits 0 with no rollout.
+**Cause:** the first redo settled for the move alone, or for ending an earlier rollout, as the root key. The second took that for a decision made since the restore.
 
-**Likely cause.** The first redo settles for the move alone (`Return::lesser_states`). That is logged in the new era, so the second takes
-it for a decision made since the restore, and leaves the channel alone.
+**Fix:** what a redo settles for is logged under the author and date of the channel's last lost act. Later runs, and origins at a later restore, already take such entries for replays.
 
-**Test,** expected to fail: `a_rollout_that_one_redo_could_not_bring_back_is_brought_back_by_the_next`.
+**Not taken:** settling only with `--force`. The redo after a forced one would still have forgotten the rollout.
+
+**Still open:** the registry takes another's authorship only while delivery waits. A redo that settles after a forced one does so as the root key.
+
+**Tests:** `a_rollout_that_one_redo_could_not_bring_back_is_brought_back_by_the_next`, `so_is_one_whose_predecessor_a_forced_redo_has_ended`,
+`a_move_by_hand_between_two_redos_overrules_the_lost_rollout`, and the expected failure `a_rollout_outlasts_a_redo_that_moves_its_channel_after_delivery_has_resumed`.
+
+**Cost:** `channel log` gives such a half step to the key that made the last lost one.
+
+Found by: a check of clients' records, with two restores and a replaced key.

@@ -2,15 +2,16 @@
 
 mod replay;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
+use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::catalogue::lost::{Fate, LostChanges, content_of};
 use ridgeline_proof::{ChannelRow, Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
 use ridgeline_release::rollout::channel_of;
 
-use self::replay::SinceRestore;
+use self::replay::{SinceRestore, last_moves};
 use crate::Error;
 use crate::channel_states::Return;
 use crate::inventory::{Inventory, Recorded};
@@ -124,18 +125,20 @@ impl Redo {
         let mut all = Self::default();
         for publisher in &Vec::from_iter(tables.publishers.rows().map(|it| it.name.clone())) {
             let mut inventory = read_names(operator, publisher, &tables, lost).await?;
-            let since = SinceRestore::read(operator, publisher, lost).await?;
+            let mut since = SinceRestore::read(operator, publisher, lost).await?;
             let mut redo = Self::plan(lost, publisher, &tables, &inventory, &since);
             if may_replay && since.replay(operator, publisher, lost, &tables).await? {
                 tables = operator.tables().await?;
                 inventory = read_names(operator, publisher, &tables, lost).await?;
+                // The names that were just read may have been revived during the replay.
+                since.revived = SinceRestore::read(operator, publisher, lost).await?.revived;
                 let rest = Self::plan(lost, publisher, &tables, &inventory, &since);
                 all.add(redo.without(&rest));
                 redo = rest;
             }
             if mode != Mode::Plan {
                 redo.restore_names(operator, publisher, &tables, &inventory, mode).await?;
-                redo.move_channels(operator, mode).await?;
+                redo.move_channels(operator, mode, &last_moves(publisher, lost)).await?;
                 redo.retire_names(operator, &inventory, mode).await?;
                 redo.delete_names(operator, &inventory, mode).await?;
             }
@@ -196,14 +199,23 @@ impl Redo {
         }
     }
 
-    async fn move_channels(&mut self, operator: &RegistryClient, mode: Mode) -> Result<(), Error> {
+    /// A change that is only half made goes under its channel's act in `last_moves`. The next run would
+    /// take the root key's for a new decision, and leave the other half.
+    async fn move_channels(
+        &mut self,
+        operator: &RegistryClient,
+        mode: Mode,
+        last_moves: &HashMap<Name, Act>,
+    ) -> Result<(), Error> {
         if self.channels.is_empty() {
             return Ok(());
         }
         let tables = operator.tables().await?;
         for (channel, change) in Return::all(&tables, &self.channels) {
             let outcome = match mode {
-                Mode::Make => change.make(operator).await,
+                Mode::Make => {
+                    change.make_or_settle_as(operator, last_moves.get(&channel).copied()).await
+                }
                 _ => change.foresee(operator, &tables, &self.restore).await,
             };
             let why = match (outcome, change.wanted) {

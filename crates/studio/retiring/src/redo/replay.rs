@@ -156,14 +156,20 @@ async fn replay_moves(
     is_last_move: impl Fn(&Name) -> bool,
 ) -> Result<(), Error> {
     let mut made = Redo { channels: rows.clone(), ..Redo::default() };
-    made.move_channels(author, Mode::Make).await?;
+    made.move_channels(author, Mode::Make, &HashMap::new()).await?;
     let refused = rows.keys().filter(|row| !made.channels.contains_key(row)).map(channel_of);
     let mut back = Redo::default();
     for row in refused.filter(is_last_move).flat_map(|channel| rows_of(&channel)) {
         let target = before.channels.get(&row.id()).map(|it| it.release.clone());
         back.channels.insert(row, target);
     }
-    back.move_channels(author, Mode::Make).await
+    back.move_channels(author, Mode::Make, &HashMap::new()).await
+}
+
+/// Who last changed each of the publisher's channels or its rollout, and when.
+pub(super) fn last_moves(publisher: &Label, lost: &LostChanges) -> HashMap<Name, Act> {
+    let moves = acts_of(publisher, lost).filter(|entry| matches!(entry, Entry::Channel(_)));
+    moves.filter_map(act_of).map(|(row, by)| (channel_of(row), by)).collect()
 }
 
 /// Those of the publisher's acts whose outcome the redo goes on to check.
