@@ -51,7 +51,7 @@ pub fn gaps(rows: Vec<Option<TreeRow>>) -> Success {
     Success::Gaps(rows.into_iter().map(gaps).collect())
 }
 
-/// A page of the files in a publisher's unfinished uploads. Commands of 0.3.1 ask for it.
+/// A page of the files in a publisher's unfinished uploads, and in the trees whose names a restore took.
 pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>) -> Reply {
     if after.is_none() {
         replica.catch_up().await?;

@@ -60,7 +60,7 @@ pub use foresee::Intent;
 pub use item::Item;
 pub use ledger::{Grounds, Vouched};
 pub use loose_files::LooseFiles;
-pub use lost::{discard_lost_changes, known_accounts, lost_changes, stored_seatings};
+pub use lost::{Unbound, discard_lost_changes, known_accounts, lost_changes, stored_seatings};
 pub use opened::Opened;
 pub use origins::{Origins, files_in};
 pub use parts::PartsError;

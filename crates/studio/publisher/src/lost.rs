@@ -1,18 +1,19 @@
 //! Asks the origins what a restore or a recovery of the registry has lost.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, LinkError};
 use ridgeline_durable::state_file;
 use ridgeline_proof::catalogue::lost::{FirstFormat, KnownAccounts, LostChanges};
-use ridgeline_proof::{Label, Member, Role, SignedSeating, Tables};
+use ridgeline_proof::{Hash, Label, Member, Name, Role, SignedSeating, Tables};
 use ridgeline_upload::{Request, Success};
 use tokio::time::timeout;
 
-use crate::Fault;
 use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
 use crate::line::{Line, Lines};
+use crate::{Fault, Origins};
 
 /// Each origin's answer, in every group. One that has not run through the restore, or has lost its
 /// disk, has nothing to say. It takes the `operator`'s identity.
@@ -50,6 +51,55 @@ pub async fn stored_seatings(operator: &Identity, origins: &[Member]) -> Vec<Sig
     };
     let answers = join_all(origins.iter().map(|it| timeout(2 * QUESTION_TIME_MAX, ask(it)))).await;
     answers.into_iter().flatten().flatten().collect()
+}
+
+/// Files that origins store, though no name is bound to their trees.
+#[derive(Debug, Default)]
+pub struct Unbound {
+    /// The name and digest of each.
+    pub files: BTreeSet<(Name, Hash)>,
+    /// The origins that may have more.
+    pub silent: Vec<(Label, Fault)>,
+}
+
+impl Origins {
+    /// The wanted ones among the files whose publish was lost when `era` began, or before, as long as origins
+    /// hold them. Those of unfinished uploads look the same, and are listed too. Only the operator may ask.
+    pub async fn unbound(
+        &self,
+        publisher: &Label,
+        era: u64,
+        is_wanted: impl Fn(&Name) -> bool,
+    ) -> Unbound {
+        let ask = async |origin: &Member| {
+            let opened = timeout(QUESTION_TIME_MAX, self.lines.open(&self.identity, origin)).await;
+            let mut line = opened.or(Err(Fault::Stalled(QUESTION_TIME_MAX)))??;
+            // This waits until the origin is in the era. Before that it takes the lost names for live ones.
+            line.call(&Request::LostChanges { era, offset: 0 }, PATIENCE).await?;
+            let mut wanted = Vec::new();
+            let mut after = None;
+            loop {
+                let request = Request::Unfinished { publisher: publisher.clone(), after };
+                let Success::Files { files, next } = line.call(&request, PATIENCE).await? else {
+                    return Err(Fault::Link(LinkError::Malformed));
+                };
+                wanted.extend(files.into_iter().filter(|(name, _)| is_wanted(name)));
+                after = next;
+                if after.is_none() {
+                    return Ok(wanted);
+                }
+            }
+        };
+        let mut unbound = Unbound::default();
+        let answers = join_all(self.members.iter().map(&ask)).await;
+        for (origin, answer) in self.members.iter().zip(answers) {
+            match answer {
+                Ok(files) => unbound.files.extend(files),
+                Err(fault) => unbound.silent.push((origin.id.clone(), fault)),
+            }
+        }
+        unbound
+    }
 }
 
 async fn read_file<T>(
