@@ -1,16 +1,19 @@
 //! `ridgeline registry redo`.
 
 mod accord;
+mod labels;
 mod reruns;
 mod rollbacks;
 mod signatures;
 
+use std::collections::HashSet;
+
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
 use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::{Era, Label, Publisher, SecretKey, Tables};
+use ridgeline_proof::{Era, Label, Name, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
-use ridgeline_registry_client::{Error, Refusal, RegistryClient};
+use ridgeline_registry_client::{Error, NameState, Refusal, RegistryClient};
 use ridgeline_retiring::Redo;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -105,6 +108,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
     }
     let mut redo = Redo::default();
     let mut resign = Vec::new();
+    let mut is_left_behind = false;
     let mut text = if args.discard {
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         "The origins that answered have discarded the lost retires and moves.\n".to_owned()
@@ -113,9 +117,13 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
             Some(lost) => {
                 redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
                 let signatures = LostSignatures::find(operator, &tables, &lost).await;
-                let LostSignatures { obstacles, reminders } = signatures.map_err(failed)?;
+                let LostSignatures { obstacles, reminders, has_left_behind } =
+                    signatures.map_err(failed)?;
                 redo.obstacles.extend(obstacles);
                 resign = reminders;
+                is_left_behind = has_left_behind;
+                let labels = labels::missing(operator, &tables, era.number, &lost).await;
+                redo.obstacles.extend(labels.map_err(failed)?);
                 if !args.dry_run {
                     match reruns::record_overtaken(operator, &lost).await {
                         Err(Error::Refused(why)) => doubts.push(format!(
@@ -124,6 +132,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
                         outcome => outcome.map_err(failed)?,
                     }
                 }
+                drop_served(operator, &mut withdrawn, &redo).await.map_err(failed)?;
                 describe(&redo, args.dry_run)
             }
             None => String::new(),
@@ -162,6 +171,12 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         operator.settle_era(era.number).await.map_err(failed)?;
         text += "Delivery resumes.\n";
     }
+    // The names are served for now, so this holds nobody's delivery back.
+    if is_left_behind && !args.force && !args.dry_run {
+        text += "Some names are back under a key that has been replaced, and go offline with it. Run \
+                 `key resign` as listed.";
+        return Err(anyhow!("\n{text}"));
+    }
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
         "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
@@ -169,6 +184,20 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
+}
+
+/// Takes out the names that are live and stay so, since they have been revived.
+async fn drop_served(
+    operator: &RegistryClient,
+    withdrawn: &mut Vec<Name>,
+    redo: &Redo,
+) -> Result<(), Error> {
+    let leaving = HashSet::<&Name>::from_iter(&redo.retire);
+    let mut states = operator.look_up(withdrawn).await?.into_iter();
+    withdrawn.retain(|name| {
+        !matches!(states.next(), Some(NameState::Bound(_))) || leaving.contains(name)
+    });
+    Ok(())
 }
 
 /// Without the removals of groups and the spread folders. Names that came since the restore may be in

@@ -3,6 +3,7 @@
 mod before_the_redo;
 mod differences;
 mod followers;
+mod lost_publishes;
 mod new_hosts;
 mod open;
 

@@ -20,7 +20,7 @@ pub(super) fn restored(before_backup: &[&str], lost: &[&str]) -> Overlay {
     overlay
 }
 
-fn stable(overlay: &Overlay) -> serde_json::Value {
+pub(super) fn stable(overlay: &Overlay) -> serde_json::Value {
     overlay.line("channel show /studio/stable").succeeds()["release"].take()
 }
 
@@ -244,4 +244,28 @@ fn a_publish_that_is_told_to_wait_for_the_redo_moves_its_channel_after_it() {
     eventually("the edge follows the restore", || overlay.get("/studio/2/game", &[]).is_ok());
     overlay.line(job).succeeds();
     assert_eq!(stable(&overlay), "/studio/3");
+}
+
+#[test]
+fn a_redo_notices_that_it_brings_a_name_back_under_a_replaced_key() {
+    let overlay = restored(
+        &["retire /studio/2", "key add studio", "key resign --all"],
+        &["retire /studio/2 --undo"],
+    );
+    let said = overlay.line("registry redo").fails_with(1);
+    assert!(said.contains("key resign") && said.contains("Delivery resumes"), "{said}");
+    overlay.line(&format!("key resign studio --from {}", overlay.key)).succeeds();
+    overlay.line("registry redo").succeeds();
+    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
+    assert_eq!(revoked["offline"]["names"], 0);
+}
+
+#[test]
+fn a_revival_of_loose_files_that_the_redo_would_reverse_does_not_succeed_before_it() {
+    let job = "publish 3 /studio/loose --each --unchanged-for 0";
+    let overlay = restored(&[job], &["retire /studio/loose --recursive --now"]);
+    let revival = format!("{job} --revive");
+    assert!(overlay.line(&revival).fails_with(5).contains("registry redo"));
+    overlay.line("registry redo").succeeds();
+    overlay.line(&revival).succeeds();
 }

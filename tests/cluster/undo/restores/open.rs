@@ -6,8 +6,9 @@ use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
 use tokio::runtime::Runtime;
 
-use super::before_the_redo::restored;
+use super::before_the_redo::{restored, stable};
 use super::differences::compact;
+use super::lost_publishes::{LOST_ROLLOUT, rollout_after_next_redo};
 use super::{ORIGINS, await_index, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
 use crate::undo::remains::origin_files_with;
@@ -114,47 +115,68 @@ fn a_name_whose_purge_was_compacted_away_is_deleted_again_if_it_is_back_before_t
 }
 
 #[test]
-#[should_panic(expected = "known issue: the redo leaves a name under a replaced key")]
-fn a_redo_notices_that_it_brings_a_name_back_under_a_replaced_key() {
-    let overlay = restored(
-        &["retire /studio/2", "key add studio", "key resign --all"],
-        &["retire /studio/2 --undo"],
-    );
-    let code = overlay.line("registry redo").code;
-    let revoked = overlay.line(&format!("key revoke {}", overlay.key)).succeeds();
-    let is_safe = code != 0 || revoked["offline"]["names"] == 0;
-    assert!(is_safe, "known issue: the redo leaves a name under a replaced key");
+#[should_panic(expected = "known issue: the third redo forgets the rollout")]
+fn a_rollout_outlasts_a_redo_that_moves_its_channel_after_delivery_has_resumed() {
+    let [publish, begin] = LOST_ROLLOUT;
+    let overlay =
+        restored(&[], &["publish 4 /studio/4 --channel /studio/stable --no-delta", publish, begin]);
+    overlay.line("registry redo --force").succeeds();
+    overlay.line("publish 4 /studio/4").succeeds();
+    overlay.line("registry redo").fails_with(1);
+    let rolled_out = rollout_after_next_redo(&overlay);
+    assert_eq!(stable(&overlay), "/studio/4");
+    assert!(rolled_out == "/studio/3", "known issue: the third redo forgets the rollout");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the purge misses the lost name")]
-fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
-    let job = "publish 4/game /studio/leaks/lost";
-    // The lost retire makes sure that a redo is needed.
-    let overlay = restored(&["publish 3/game /studio/leaks/known"], &[job, "retire /studio/2"]);
-    let is_purged = overlay.line("retire /studio/leaks --recursive --now").code == 0;
-    overlay.line("registry redo").succeeds();
-    let is_back = overlay.line(job).code == 0;
-    assert!(!(is_purged && is_back), "known issue: the purge misses the lost name");
-}
-
-#[test]
-#[should_panic(expected = "known issue: the second redo forgets the rollout")]
-fn a_rollout_that_one_redo_could_not_bring_back_is_brought_back_by_the_next() {
+#[should_panic(expected = "known issue: the later redo reverses the undo")]
+fn an_undo_that_changes_nothing_after_a_forced_redo_outlasts_the_next_one() {
+    // The channel cannot leave the first release, so the forced redo cannot retire that.
     let overlay = restored(
         &[],
-        &[
-            "channel set /studio/stable /studio/2 --no-estimate",
-            "publish 3 /studio/3",
-            "rollout start /studio/stable /studio/3 --percent 10 --no-estimate",
-        ],
+        &["publish 3 /studio/3 --channel /studio/stable --no-delta", "retire /studio/1"],
     );
-    assert!(overlay.line("registry redo").fails_with(1).contains("/studio/3"));
+    overlay.line("registry redo --force").succeeds();
+    overlay.line("retire /studio/1 --undo").succeeds();
     overlay.line("publish 3 /studio/3").succeeds();
     overlay.line("registry redo").succeeds();
-    let rollout = overlay.line("rollout show /studio/stable");
-    assert_eq!(
-        rollout.json["release"], "/studio/3",
-        "known issue: the second redo forgets the rollout"
-    );
+    assert!(overlay.names("--held").is_empty(), "known issue: the later redo reverses the undo");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the bar outlasts the name's new publish")]
+fn a_name_that_was_revived_needs_no_second_revival_after_the_next_restore() {
+    let job = "publish 3/game /studio/leak";
+    let mut overlay = restored(&[], &[job, "retire /studio/leak --now"]);
+    for step in ["registry redo", "registry backup later", &format!("{job} --revive")] {
+        overlay.line(step).succeeds();
+    }
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore_with_origins(&mut overlay, "later");
+    let is_listed = overlay.line("registry redo").succeeds()["withdrawn"][0] == "/studio/leak";
+    let is_back = overlay.line(job).code == 0;
+    assert!(is_listed || is_back, "known issue: the bar outlasts the name's new publish");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the thief's move leaves no trace")]
+fn key_undo_reverses_a_thiefs_move_from_a_release_whose_publish_was_lost() {
+    let mut overlay = start();
+    ["1", "2", "3"].into_iter().for_each(|build| overlay.build(build));
+    overlay.line("publish 1 /studio/1 --channel /studio/stable").succeeds();
+    overlay.export("studio");
+    let stolen = overlay.line("key add studio").succeeds()["key_id"].take();
+    let stolen = stolen.as_str().unwrap();
+    overlay.export("thief");
+    overlay.line("registry backup backup").succeeds();
+    overlay.on("studio", "publish 2 /studio/2 --channel /studio/stable --no-delta").succeeds();
+    overlay.on("thief", "channel set /studio/stable /studio/1 --no-estimate").succeeds();
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.on("studio", "publish 2 /studio/2 --revive").succeeds();
+    overlay.line(&format!("key revoke {stolen}")).succeeds();
+    let code = overlay.on("studio", &format!("key undo {stolen} --since 0")).code;
+    let is_noticed = code != 0 || stable(&overlay) == "/studio/2";
+    assert!(is_noticed, "known issue: the thief's move leaves no trace");
 }
