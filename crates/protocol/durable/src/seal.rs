@@ -46,7 +46,7 @@ impl Seal {
     ) -> io::Result<(Self, Option<Incarnation>)> {
         let data_dir = data_dir.canonicalize()?;
         let name = Hash::of(data_dir.as_os_str().as_encoded_bytes()).to_string();
-        let folder = folder(Path::new("/dev/shm")).inspect_err(|error| {
+        let folder = folder(&shared_memory()).inspect_err(|error| {
             tracing::warn!(%error, "every restart of this node will count as a lost disk");
         });
         let path = folder.ok().map(|folder| folder.join(name));
@@ -76,6 +76,21 @@ impl Seal {
     pub fn update(&self, stamp: Stamp) -> io::Result<()> {
         self.file.as_ref().map_or(Ok(()), |file| file.write_all_at(&stamp, 0))
     }
+}
+
+#[cfg(feature = "testing")]
+thread_local! {
+    /// Where a simulation keeps its seals. In the machine's own folder, any process may sweep away that of a
+    /// disk which is gone for a moment.
+    pub static SIMULATED_MEMORY: std::cell::RefCell<Option<PathBuf>> = const { std::cell::RefCell::new(None) };
+}
+
+fn shared_memory() -> PathBuf {
+    #[cfg(feature = "testing")]
+    if let Some(simulated) = SIMULATED_MEMORY.with_borrow(Clone::clone) {
+        return simulated;
+    }
+    PathBuf::from("/dev/shm")
 }
 
 fn read(path: &Path) -> Option<Contents> {

@@ -13,6 +13,7 @@ use std::time::Duration;
 use ridgeline_control::simulated::set_dialler;
 use ridgeline_control::{Credential, Identity};
 use ridgeline_durable::SINGLE_THREADED;
+use ridgeline_durable::seal::SIMULATED_MEMORY;
 use ridgeline_proof::testing::{TestKey, member, operator, secret};
 use ridgeline_proof::{Member, Role, Time};
 use tempfile::TempDir;
@@ -40,6 +41,7 @@ impl Isolation {
         let disks = disks.expect("there is a folder for temporary files");
         fastrand::seed(seed);
         SINGLE_THREADED.set(true);
+        SIMULATED_MEMORY.set(Some(disks.path().to_owned()));
         Self { disks, _quiet: set_default(NoSubscriber::new()) }
     }
 
@@ -53,6 +55,7 @@ impl Drop for Isolation {
         set_dialler(None);
         Time::simulate(None);
         SINGLE_THREADED.set(false);
+        SIMULATED_MEMORY.set(None);
     }
 }
 
@@ -88,4 +91,29 @@ pub fn publisher_identity(key: &TestKey) -> Identity {
 /// A span drawn from the seed.
 pub fn millis(range: std::ops::Range<u64>) -> Duration {
     Duration::from_millis(fastrand::u64(range))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{fs, thread};
+
+    use ridgeline_durable::seal::Seal;
+
+    use super::*;
+
+    #[test]
+    fn no_node_outside_a_run_breaks_the_seal_of_a_disk_that_is_being_put_back() {
+        let isolation = Isolation::begin(0);
+        let disk = isolation.disks().join("disk");
+        let stamps = [[1; 16]; 2];
+        fs::create_dir(&disk).unwrap();
+        let (mut seal, _) = Seal::open(&disk, stamps).unwrap();
+        seal.set(Some([1, 2]), stamps[1]).unwrap();
+
+        fs::remove_dir(&disk).unwrap();
+        let start_elsewhere = move || Seal::open(tempfile::tempdir()?.path(), stamps);
+        thread::spawn(start_elsewhere).join().unwrap().unwrap();
+        fs::create_dir(&disk).unwrap();
+        assert_eq!(Seal::open(&disk, stamps).unwrap().1, Some([1, 2]));
+    }
 }

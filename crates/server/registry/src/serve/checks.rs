@@ -25,7 +25,8 @@ pub(crate) struct Stopwatch(u64);
 
 impl Stopwatch {
     pub(super) fn new() -> Self {
-        Self(u64::from_le_bytes(random_bytes()))
+        // With the top bit set it always encodes to the same length, which a simulation's narrow links go by.
+        Self(u64::from_le_bytes(random_bytes()) | 1 << 63)
     }
 
     /// The catalogue's size rides on the clock's number, so the leader need not remember it.
