@@ -106,13 +106,19 @@ fn a_fence_fails_no_publish_of_0_4() {
     let outlooks = || metrics().sum_where("registry_requests_total", "kind", "outlook");
     overlay.publish("/studio/replays/first", b"first");
 
-    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
-    let before = outlooks();
-    let mut old = publish("/studio/replays/1");
-    // One each to connect, to check the name and to plan the upload. It signs from the last.
-    eventually("it waits for the origins", || outlooks() >= before + 3.0);
-    overlay.line("retire /studio/replays --recursive").succeeds();
-    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
-    assert!(old.wait().unwrap().success());
-    assert!(metrics().sum_where("registry_refusals_total", "reason", "overtaken") > 0.0);
+    for (name, fence, overtakes) in [
+        ("/studio/replays/1", "expire /studio/replays --after 1d", false),
+        ("/studio/replays/2", "retire /studio/replays --recursive", true),
+    ] {
+        ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+        let before = outlooks();
+        let mut old = publish(name);
+        // One each to connect, to check the name and to plan the upload. It signs from the last.
+        crate::common::eventually("it waits for the origins", || outlooks() >= before + 3.0);
+        overlay.line(fence).succeeds();
+        ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+        assert!(old.wait().unwrap().success(), "{fence}");
+        let refusals = metrics().sum_where("registry_refusals_total", "reason", "overtaken");
+        assert_eq!(refusals > 0.0, overtakes, "{fence}");
+    }
 }

@@ -4,7 +4,7 @@ use ridgeline_control::{Purpose, dial};
 use ridgeline_proof::testing::{TestKey, name, operator};
 use ridgeline_proof::{UploadId, random_bytes};
 use ridgeline_registry_client::{
-    AddOnlyGrant, Change, ChangeId, Commit, Fenced, NameState, Refusal, Reply, Request,
+    AddOnlyGrant, Change, ChangeId, Commit, Fenced, NameState, Refusal, Reply, Request, SignedOrder,
 };
 
 use crate::group::{Group, file, key_identity, receipt, refusal};
@@ -32,23 +32,26 @@ async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
     let ended = group.publish("/studio/replays/ended").await.name;
     let beside = group.publish("/studio/replays-2/a").await.name;
     client.retire(std::slice::from_ref(&ended)).await.unwrap();
-    let bindings = vec![file(&group.key, "/studio/replays/new", b"new")];
-    let challenge = client.challenge().await.unwrap();
-    let receipts = ["origin-0", "origin-1"].map(|id| receipt(id, challenge, &bindings)).into();
+    let commit = async || {
+        let bindings = vec![file(&group.key, "/studio/replays/new", b"new")];
+        let challenge = client.challenge().await.unwrap();
+        let receipts = ["origin-0", "origin-1"].map(|id| receipt(id, challenge, &bindings)).into();
+        Change::Commit(Commit { upload: UploadId([1; 16]), bindings, receipts })
+    };
     let mut cancelled = Vec::new();
     for change in [
         Change::Retire(vec![kept]),
         Change::Restore(vec![ended]),
         Change::SetExpiry(name("/studio/replays"), Some(1)),
-        Change::Commit(Commit { upload: UploadId([1; 16]), bindings, receipts }),
+        commit().await,
     ] {
         cancelled.push(sign(group, change).await);
     }
     let unrelated = sign(group, Change::Retire(vec![beside])).await;
 
     group.operator().fence(&name("/studio/replays")).await.unwrap();
-    // Its receipts grow stale, so it cannot wait for the rest.
-    assert!(is_void(group, &cancelled.pop().unwrap()).await, "the commit has landed");
+    let first_commit = cancelled.pop().unwrap();
+    assert!(is_void(group, &first_commit).await, "the commit has landed");
     // Many later fences widen it, but never push it out.
     let operator = group.operator();
     for number in 0..300 {
@@ -57,6 +60,13 @@ async fn a_fence_voids_the_earlier_orders_about_its_names_and_no_others() {
         }
         operator.fence(&name(&format!("/studio/other-{number}"))).await.unwrap();
     }
+    // Its receipts may be stale by now, so it gets new ones. A fence goes by the order's moment, which stays.
+    let Request::Change(_, Change::Ordered(order)) = first_commit else { panic!("it is unsigned") };
+    let author = key_identity(&group.key);
+    let (_, order) = order.open(author.anchor()).unwrap();
+    let id = ChangeId(random_bytes());
+    let renewed = SignedOrder::sign(&author, id, order.from, commit().await);
+    cancelled.push(Request::Change(id, Change::Ordered(renewed)));
     for (at, late) in cancelled.iter().enumerate() {
         assert!(is_void(group, late).await, "order {at} has landed");
     }
