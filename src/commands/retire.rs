@@ -143,7 +143,7 @@ fn others_line(args: &Args, others: usize) -> String {
 
 /// Fails if `--now` may have left some of the release's files served.
 fn report(args: &Args, retired: &Retired) -> Result<Report> {
-    let Retired { withdrawal, remains, counted_only } = retired;
+    let Retired { withdrawal, remains, counted_only, is_nothing_old } = retired;
     let name = &args.name;
     let total = Total::of(withdrawal.changed());
     let is_deleted = remains.is_empty() && withdrawal.unsure.is_empty();
@@ -166,6 +166,9 @@ fn report(args: &Args, retired: &Retired) -> Result<Report> {
             "The registry's leader has counted ages for only {}, so no name seems older\n",
             span(counted.as_secs())
         );
+    } else if *is_nothing_old {
+        text +=
+            "Most replicas know of no name that old. To one with a new disk, every name is new\n";
     }
     text += &others_line(args, withdrawal.others);
     if let Some(why) = withdrawal.spared.first() {

@@ -143,6 +143,26 @@ fn a_release_that_has_lost_a_file_is_not_brought_back() {
     overlay.line("get /studio/game/1 -o got").succeeds();
 }
 
+/// The leader has counted for long enough, and its answer is that of seats which have not.
+#[test]
+fn a_retire_by_age_says_why_no_name_is_old_enough() {
+    use std::time::Duration;
+
+    let mut overlay = start();
+    overlay.publish("/studio/n/replay", b"replay");
+    let era = overlay.metrics("registry-0").unwrap().sum("registry_era") as u64;
+    overlay.kill("registry-0").unwrap();
+    let path = overlay.node("registry-0").unwrap().data_dir.join("catalogue/ages");
+    let ages = (era, Duration::from_hours(2), Vec::<(Duration, u64)>::new());
+    ridgeline_durable::state_file::write(&path, 1, &ages).unwrap();
+    overlay.revive("registry-0");
+    crate::common::eventually("it has read its ages, and the retire says why", || {
+        let words = "retire /studio/n --recursive --older-than 1h".split(' ');
+        let said = overlay.command().args(words).output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("To one with a new disk, every name is new")
+    });
+}
+
 #[test]
 fn what_is_old_and_not_in_use_expires() {
     let overlay = start();

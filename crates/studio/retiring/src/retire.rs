@@ -41,6 +41,8 @@ pub struct Retired {
     pub remains: Remains,
     /// For how long the registry's leader has counted ages, if that is less than was asked for.
     pub counted_only: Option<Duration>,
+    /// Whether most replicas take no name at all to be as old as was asked for.
+    pub is_nothing_old: bool,
 }
 
 /// What keeps, or may keep, the content of purged names.
@@ -82,10 +84,12 @@ impl Retire {
         }
 
         let mut counted_only = None;
+        let mut is_nothing_old = false;
         let reach = match self.older_than {
             Some(age) => {
                 let ages = client.older_than(age).await?;
                 counted_only = Some(ages.counted).filter(|counted| *counted < age);
+                is_nothing_old = ages.position == 0;
                 Reach::Older(cutoff(client, &self.name, ages.position).await?)
             }
             None if self.recursive => Reach::All,
@@ -120,7 +124,7 @@ impl Retire {
                 repeat.log(client, &reader.inventory).await?;
             }
         }
-        Ok(Retired { withdrawal, remains, counted_only })
+        Ok(Retired { withdrawal, remains, counted_only, is_nothing_old })
     }
 }
 
