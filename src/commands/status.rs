@@ -107,6 +107,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             .because(anyhow!("the old key of {id} is still admitted: run `overlay sync`")))
     } else if args.check && verdict.state == Delivery::Stopped {
         Err(Exit::Unavailable.because(anyhow!("players are not being served")))
+    } else if args.check && nodes.iter().any(Reading::awaits_redo) {
+        Err(Exit::Unavailable.because(anyhow!("the registry waits for `registry redo`")))
     } else {
         printed.map(|()| Report::silent())
     }

@@ -1,14 +1,15 @@
 //! `ridgeline overlay apply`: makes the overlay's members match a layout file.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use ridgeline_overlay::{Condition, Departure, Operator, Step, difference, pace, read_layout};
-use ridgeline_proof::{Member, Role, Standing};
+use ridgeline_proof::{Label, Member, Role, Standing};
 use serde_json::json;
 
 use super::guard::Seen;
-use super::roster::Turn;
+use super::roster::{Roster, Turn};
 use super::{
     DATA_ROOT, announce_again, open_with_roster, seeds_advice, votes, warn_of_weak_points,
     witnesses,
@@ -37,14 +38,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let members = roster.records.clone();
     let steps = difference(&members, &read_layout(&args.layout)?)?;
-    let plan_as = |seen: &Seen| pace(steps.clone(), &members, |member| seen.of(member));
+    let unneeded = unneeded_groups(&steps, &roster, context);
+    let plan_as = |seen: &Seen| pace(steps.clone(), &members, &unneeded, |member| seen.of(member));
     let count_due = |plan: Vec<(Step, Option<String>)>| {
         plan.iter().filter(|(_, obstacle)| obstacle.is_none()).count()
     };
     let is_concerned =
         |it: &&Member| !it.is_expelled() && steps.iter().any(|step| step.role() == it.role);
     let concerned = Vec::from_iter(members.iter().filter(is_concerned));
-    let most = count_due(pace(steps.clone(), &members, |_| Condition::Whole));
+    let most = count_due(pace(steps.clone(), &members, &unneeded, |_| Condition::Whole));
     let seen = Seen::until(&concerned, |seen| count_due(plan_as(seen)) == most, context)?;
     let mut plan = plan_as(&seen);
     hasten_lost_replicas(&mut plan, &seen, context)?;
@@ -100,6 +102,23 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     };
     let due = Vec::from_iter(due.iter().map(Step::to_string).chain(unsent));
     Ok(Report::new(text, json!({"steps": due, "later": later, "done": args.yes, "parcel": parcel})))
+}
+
+/// The groups that lose an origin, and are known to be removed and to store nothing. That no account names
+/// a group is not enough, since a restore may have lost the account.
+fn unneeded_groups(steps: &[Step], roster: &Roster, context: &Context) -> BTreeSet<Label> {
+    let mut asked = BTreeSet::new();
+    let mut unneeded = BTreeSet::new();
+    for step in steps {
+        if let Step::Expel(origin @ Member { group: Some(group), .. }) = step
+            && asked.insert(group)
+            && roster.is_removed(group)
+            && roster.stores_nothing(origin, context)
+        {
+            unneeded.insert(group.clone());
+        }
+    }
+    unneeded
 }
 
 /// A new replica joins a sole voter, as after a recovery, only once all others answer or are expelled.

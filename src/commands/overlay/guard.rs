@@ -94,7 +94,7 @@ impl Leaving {
 /// origin of its heir is whole, since it keeps its copies for as long as the heir lacks any.
 pub fn stores_nothing(node: &Member, tables: &Tables, context: &Context) -> bool {
     let Some(group) = &node.group else { return false };
-    if tables.publishers.rows().any(|account| account.groups().contains(group)) {
+    if tables.uses_group(group) {
         return false;
     }
     let removals = tables.publishers.rows().flat_map(|account| account.pool.removals());

@@ -103,6 +103,12 @@ impl Roster {
             .is_some_and(|tables| super::guard::stores_nothing(node, tables, context))
     }
 
+    /// Whether the registry says that a publisher has given up this group.
+    pub fn is_removed(&self, group: &Label) -> bool {
+        let mut accounts = self.tables.iter().flat_map(|tables| tables.publishers.rows());
+        accounts.any(|account| account.pool.is_removed(group))
+    }
+
     /// A node's latest record or row.
     pub fn latest(&self, id: &Label) -> Result<Member> {
         let found = self.members().into_iter().find(|member| member.id == *id);

@@ -336,6 +336,10 @@ fn the_last_origin_of_a_group_that_is_removed_too_early_is_not_expelled() {
         overlay.line(&format!("overlay expel {id} --force")).succeeds();
     }
     overlay.line("overlay expel origin-0").fails_with(1);
+    let mut layout = overlay.layout();
+    layout.retain(|line| !line.contains("origin-0"));
+    let plan = overlay.apply(&layout, &["--yes"]).succeeds();
+    assert!(plan["later"][0].to_string().contains("no other node would have its data"), "{plan}");
 }
 
 #[test]

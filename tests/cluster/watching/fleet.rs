@@ -17,10 +17,11 @@ impl Overlay {
 
     /// The overlay as lines of a layout file.
     pub(crate) fn layout(&self) -> Vec<String> {
-        let line = |Member { id, role, region, addresses, .. }: Member| {
+        let line = |Member { id, role, region, group, addresses, .. }: Member| {
+            let group = group.map(|group| format!(", group = '{group}'")).unwrap_or_default();
             let (host, port) = (addresses.control.ip(), addresses.control.port());
             format!(
-                "id = '{id}', role = '{role}', region = '{region}', host = '{host}', port = {port}"
+                "id = '{id}', role = '{role}', region = '{region}', host = '{host}', port = {port}{group}"
             )
         };
         self.members().into_iter().filter(|member| !member.is_expelled()).map(line).collect()
@@ -71,6 +72,43 @@ fn fetch(url: &str) -> (String, String) {
 
 fn count(report: &Value, list: &str) -> usize {
     report[list].as_array().unwrap().len()
+}
+
+#[test]
+fn the_origins_of_a_removed_group_are_not_missed_and_apply_expels_them() {
+    const EAST: [&str; 2] = ["origin-a", "origin-b"];
+    let mut overlay = Overlay::start_with(|plan| (plan.cores, plan.edges) = (1, 1));
+    let layout = overlay.layout();
+    EAST.iter().for_each(|id| overlay.add_node(id, "--role origin --region region-0 --group east"));
+    let steps = |overlay: &Overlay| count(&overlay.apply(&layout, &[]).succeeds(), "steps");
+    assert_eq!(steps(&overlay), 0, "a restore may have lost its publishers");
+    overlay.line("publisher add indie --group east").succeeds();
+    overlay.publish("/indie/game", b"game");
+    assert_eq!(steps(&overlay), 0, "it is in use");
+    overlay.line("publisher set indie --drain-group east=main").succeeds();
+    assert_eq!(steps(&overlay), 0, "it is being emptied");
+    eventually("it is removed", || {
+        overlay.line("publisher set indie --remove-group east").code == 0
+    });
+
+    EAST.iter().for_each(|id| overlay.kill(id).unwrap());
+    eventually("the core has lost them", || {
+        overlay.metrics("core-0").unwrap().sum("relay_lost_parents") >= 2.0
+            && overlay.metrics("core-0").unwrap().sum("relay_lost_groups") == 0.0
+    });
+    eventually("players lack nothing", || {
+        overlay.line("status").succeeds()["delivery"]["state"] == "served"
+    });
+
+    let settings = fs::read(overlay.config_path()).unwrap();
+    overlay.take_the_root_key_offline();
+    assert_eq!(steps(&overlay), 0, "nothing shows that it is removed");
+    fs::write(overlay.config_path(), settings).unwrap();
+    eventually("both are expelled", || {
+        overlay.apply(&layout, &["--yes"]).succeeds();
+        overlay.layout() == layout
+    });
+    assert_eq!(overlay.get("/indie/game", &[]).unwrap(), b"game");
 }
 
 #[test]

@@ -124,6 +124,11 @@ impl Tables {
         self.serving_as(Role::Origin).filter(move |origin| origin.group.as_ref() == Some(group))
     }
 
+    /// Whether any publisher's names may be stored in this group.
+    pub fn uses_group(&self, group: &Label) -> bool {
+        self.publishers.rows().any(|account| account.groups().contains(group))
+    }
+
     /// Whether an operator-signed credential still stands: the node is not expelled, and no later
     /// record has given it another key. One that is newer than this copy of the table stands.
     pub fn admits(&self, credential: &Member) -> bool {

@@ -83,6 +83,8 @@ metrics! {
         catalogue_entries: Gauge,
         /// Publishers that have live names, and whose group has no origin left.
         stranded_publishers: Gauge,
+        /// 1 for an origin group that no publisher uses, as after its removal.
+        group_is_unused: Family<[(&'static str, String); 1], Gauge>,
         /// 1 while delivery waits for `registry redo`, after a restore or a recovery.
         awaits_redo: Gauge,
     }
@@ -117,6 +119,12 @@ impl Metrics {
         self.catalogue_entries.set(ledger.catalogue.size as i64);
         let origins = ledger.tables.serving_as(Role::Origin);
         let groups = HashSet::<_>::from_iter(origins.flat_map(|it| &it.group));
+        let accounts = ledger.tables.publishers.rows();
+        let used = HashSet::<_>::from_iter(accounts.flat_map(|it| it.groups()));
+        for group in &groups {
+            let gauge = self.group_is_unused.get_or_create(&[("group", group.to_string())]);
+            gauge.set((!used.contains(group)).into());
+        }
         let stranded = ledger.tables.publishers.rows().filter(|it| {
             ledger.balance(&it.name).live.names > 0
                 && it.groups().iter().any(|group| !groups.contains(group))

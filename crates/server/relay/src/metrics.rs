@@ -55,7 +55,7 @@ metrics! {
         parent_greetings: Counter,
         /// Parents that cannot be reached, summed over the workers.
         lost_parents: Gauge,
-        /// Origin groups with no reachable origin, or 1 for no reachable core, summed over the workers.
+        /// Origin groups in use with no reachable origin, or 1 for no reachable core, summed over the workers.
         lost_groups: Gauge,
         /// Times that a parent was passed over for stalling, false denials or being unreachable.
         failovers: Counter,

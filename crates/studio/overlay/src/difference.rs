@@ -80,9 +80,12 @@ pub fn difference(members: &[Member], layout: &[NodeSpec]) -> Result<Vec<Step>> 
 /// A new replica or origin counts toward majorities before it has any data. So each quorum changes
 /// by one node at a time, and only while the nodes that stay in it are whole. Nor does a relay go
 /// before those that stay in its region are serving, or if none stays there, those elsewhere.
+///
+/// The last origins of a group go only if it is among the `unneeded`, which store nothing.
 pub fn pace(
     mut steps: Vec<Step>,
     members: &[Member],
+    unneeded: &BTreeSet<Label>,
     condition: impl Fn(&Member) -> Condition,
 ) -> Vec<(Step, Option<String>)> {
     let is_whole = |member: &Member| condition(member) == Condition::Whole;
@@ -111,7 +114,8 @@ pub fn pace(
             return Some("an earlier step must take effect first".to_owned());
         } else if team.is_quorum() {
             changed.insert(team.clone());
-            if !is_new && staying.clone().count() == 0 {
+            let is_needed = !matches!(&team, Team::Origins(Some(it)) if unneeded.contains(it));
+            if !is_new && is_needed && staying.clone().count() == 0 {
                 return Some(
                     "no other node would have its data; `overlay expel --force` allows that".into(),
                 );
@@ -197,7 +201,7 @@ mod tests {
             true => Condition::Absent,
             false => Condition::Whole,
         };
-        let plan = pace(steps, &members, condition);
+        let plan = pace(steps, &members, &BTreeSet::new(), condition);
         let due = plan.into_iter().filter(|(_, obstacle)| obstacle.is_none());
         due.map(|(step, _)| step.to_string().split([':', ',']).next().unwrap().to_owned()).collect()
     }
@@ -208,6 +212,18 @@ mod tests {
         assert_eq!(due("origin-1 origin-2", "origin-2", "origin-2"), [""; 0]);
         assert_eq!(due("origin-1 origin-2", "origin-2", ""), ["expel origin-1"]);
         assert_eq!(due("origin-1 edge-2", "edge-2", ""), [""; 0]);
+    }
+
+    #[test]
+    fn only_a_group_that_is_not_needed_loses_its_last_origins_and_one_at_a_time() {
+        let mut members =
+            Vec::from_iter(specs("origin-1 origin-2 origin-3").iter().map(NodeSpec::without_key));
+        let east: Label = "east".parse().unwrap();
+        members[1..].iter_mut().for_each(|member| member.group = Some(east.clone()));
+        let steps = difference(&members, &[]).unwrap();
+        let plan = pace(steps, &members, &[east].into(), |_| Condition::Whole);
+        let is_due = Vec::from_iter(plan.iter().map(|(_, obstacle)| obstacle.is_none()));
+        assert_eq!(is_due, [false, true, false]);
     }
 
     #[test]

@@ -177,6 +177,12 @@ impl Reading {
         self.role == Role::Registry && self.serves() && self.metrics.as_ref().is_some_and(sees)
     }
 
+    /// Whether it is a replica that knows of no publisher in this origin group.
+    pub(crate) fn sees_no_use_for(&self, group: &Label) -> bool {
+        let says = |it: &Metrics| it.sum_where("registry_group_is_unused", "group", group.as_str());
+        self.metrics.as_ref().is_some_and(|metrics| says(metrics) > 0.0)
+    }
+
     /// Whether it is an origin that has found some held content on no origin.
     pub fn has_lost_held_content(&self) -> bool {
         self.metrics.as_ref().is_some_and(|metrics| metrics.sum("origin_held_trees_lost") > 0.0)

@@ -155,6 +155,13 @@ fn is_cut_off(node: &Node) -> bool {
     is_lost && node.reading.health != Health::Healthy
 }
 
+/// Whether an edge serves at least what it has cached.
+fn delivers(node: &Node) -> bool {
+    let metrics = node.reading.metrics.as_ref();
+    let has_lease = metrics.is_some_and(|metrics| metrics.sum("follower_leased") > 0.0);
+    serves(node) || (is_cut_off(node) && has_lease)
+}
+
 fn worst_fault(nodes: &[Node]) -> Option<Fault> {
     use Delivery::{Impaired, Stopped, Unknown};
     let fault = |state, effect, cause: String, timed_by: &Set| {
@@ -170,6 +177,12 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
 
     if replicas.with(|node| node.reading.awaits_redo()).any() {
         let cause = "the registry was restored, and waits for `ridgeline registry redo`";
+        // Witnesses that have not heard of the restore go on giving leases.
+        let unaware = edges.with(delivers);
+        if unaware.any() {
+            let cause = format!("{cause}, but players are still served by {}", unaware.names());
+            return fault(Impaired, "Delivery is not held back yet", cause, &replicas);
+        }
         return fault(Stopped, "Delivery is held back", cause.into(), &edges);
     }
 
@@ -191,12 +204,9 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         (no_leader, too_few) => no_leader.or(too_few),
     };
     let no_core = (!cores.with(|node| !is_down(node)).any()).then(|| "no core answers".to_owned());
-    let has_lease = |node: &Node| {
-        node.reading.metrics.as_ref().is_some_and(|metrics| metrics.sum("follower_leased") > 0.0)
-    };
     // Launchers and load balancers send nobody to a drained edge.
     let in_use = edges.with(|node| node.reading.standing == Standing::Active);
-    if !in_use.with(|node| serves(node) || (is_cut_off(node) && has_lease(node))).any() {
+    if !in_use.with(delivers).any() {
         let no_edge = edges.0.iter().all(|node| is_down(node)).then(|| "no edge answers".into());
         let no_edge = no_edge.or_else(|| (!in_use.any()).then(|| "every edge is drained".into()));
         let cause = no_edge.or(no_core).or(no_leader).unwrap_or_else(|| in_use.complaint());
@@ -219,7 +229,11 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Impaired, cached_only, "their group has no origin left".into(), &cores);
     }
     let groups: BTreeSet<_> = origins.0.iter().flat_map(|node| &node.reading.group).collect();
+    let informed = replicas.with(|node| serves(node) && !is_unread(node));
     for group in groups {
+        if informed.all(|node| node.reading.sees_no_use_for(group)) {
+            continue;
+        }
         let answering = origins.with(|it| it.reading.group.as_ref() == Some(group) && !is_down(it));
         if !answering.any() {
             return fault(
@@ -320,6 +334,38 @@ mod tests {
             nodes.retain(|node| node.role != role);
             assert_eq!(overview_of([nodes]).verdict().state, Delivery::Impaired, "{role}");
         }
+    }
+
+    #[test]
+    fn a_silent_group_is_a_fault_unless_every_replica_finds_it_unused() {
+        let state = |unused: [u8; 2]| {
+            let mut nodes = survey("", &["origin-0"]);
+            nodes[1].group = Some("east".parse().unwrap());
+            nodes[0] = reading("origin-1", "");
+            for (id, unused) in ["registry-0", "registry-1"].into_iter().zip(unused) {
+                let sample = format!("registry_group_is_unused{{group=\"east\"}} {unused}");
+                nodes.push(reading(id, &sample));
+            }
+            overview_of([nodes]).verdict().state
+        };
+        assert_eq!(state([1, 1]), Delivery::Served);
+        assert_eq!(state([1, 0]), Delivery::Impaired);
+    }
+
+    #[test]
+    fn delivery_is_held_back_only_once_no_edge_serves() {
+        let verdict = |stopped: &[&str]| {
+            let mut nodes = survey("", &[]);
+            nodes[0] = reading("registry-0", "registry_awaits_redo 1");
+            for node in nodes.iter_mut().filter(|node| stopped.contains(&node.id.as_str())) {
+                node.health = Health::Unhealthy("no lease".into());
+            }
+            overview_of([nodes]).verdict().clone()
+        };
+        let Verdict { state, sentence, .. } = verdict(&["edge-0"]);
+        assert!(state == Delivery::Impaired && sentence.contains("served by edge-1"), "{sentence}");
+        let Verdict { state, sentence, .. } = verdict(&["edge-0", "edge-1"]);
+        assert!(state == Delivery::Stopped && sentence.contains("is held back"), "{sentence}");
     }
 
     #[test]

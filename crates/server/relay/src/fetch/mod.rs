@@ -125,7 +125,7 @@ impl Fetcher {
         self.parents.all[id.0].reachable
     }
 
-    /// How many origin groups have no reachable origin. All cores count as one group.
+    /// How many origin groups that are in use have no reachable origin. All cores count as one group.
     pub fn lost_groups(&self) -> usize {
         let current = || self.parents.all.iter().filter(|parent| parent.current);
         let lost = current().filter(|parent| !parent.reachable);
@@ -133,6 +133,7 @@ impl Fetcher {
         for parent in current().filter(|parent| parent.reachable) {
             groups.remove(&parent.member.group);
         }
+        groups.retain(|group| group.as_ref().is_none_or(|group| self.parents.uses_group(group)));
         groups.len()
     }
 

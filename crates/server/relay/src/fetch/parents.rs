@@ -196,6 +196,11 @@ impl Parents {
             .map(|(id, ..)| id)
     }
 
+    /// Whether any file may have to come from this origin group.
+    pub fn uses_group(&self, group: &Label) -> bool {
+        self.tables.uses_group(group)
+    }
+
     /// The origin groups that may have a file, the likeliest first.
     fn groups_of(&self, file: &BoundFile, tried: &[ParentId]) -> Vec<&Label> {
         let Some(account) = self.tables.publishers.get(&file.name.publisher()) else {
