@@ -294,7 +294,8 @@ impl Setting<'_> {
         let Self { args, stage, step, .. } = self;
         if args.cache == Cache::Warm {
             trial.warm(players)?;
-            if args.real_players && args.via == Via::Direct {
+            let measures_an_edge = matches!(args.target, Target::Edge | Target::Registry);
+            if measures_an_edge && args.real_players && args.via == Via::Direct {
                 framing::warm(stage, &trial.library)?;
             }
         }

@@ -54,6 +54,9 @@ pub const FAILURE_PAUSE: Duration = Duration::from_millis(50);
 /// Players that fill a cache before a trial. More would only queue.
 pub const WARMING_PLAYERS_MAX: usize = 16;
 
+/// An edge that has framed nothing at all for this long cannot be warmed, and its trial fails.
+pub const FRAMING_BEGINS_WITHIN: Duration = Duration::from_secs(60);
+
 /// An edge that has framed nothing more for this long is warm. Its gauge lags by about a second.
 pub const FRAMING_SETTLED_AFTER: Duration = Duration::from_secs(3);
 
