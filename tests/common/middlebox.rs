@@ -1,15 +1,17 @@
 //! A NAT in front of an edge's data port, which passes TCP as it is and can mistreat datagrams.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use ridgeline_proof::{Budget, NameId, Time};
 use ridgeline_wire::Refusal;
-use ridgeline_wire::datagram::{Datagram, Frame, Header, Kind, Label, Notice};
+use ridgeline_wire::datagram::{
+    Datagram, FRAME_PAYLOAD_BYTES, Frame, Header, Kind, Label, Notice, Request,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::watch;
 
 use super::{Overlay, eventually, noise};
 
@@ -37,7 +39,60 @@ pub enum Treatment {
 
 pub struct Middlebox {
     pub address: SocketAddr,
-    treatment: watch::Sender<Treatment>,
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    treatment: Mutex<Treatment>,
+    record: Mutex<Record>,
+}
+
+/// What has passed.
+#[derive(Default)]
+struct Record {
+    /// The bytes of the edge's datagrams, and the treatment that is due after so many.
+    answered_bytes: usize,
+    change: Option<(usize, Treatment)>,
+    /// The bytes that the edge has sent on connections.
+    connection_bytes: usize,
+    /// The sessions that have asked for each frame of each run.
+    askers: HashMap<(Label, u16), HashSet<u64>>,
+    repaired_frames: usize,
+}
+
+impl Record {
+    fn note_requests(&mut self, datagram: &[u8]) {
+        let Ok(Datagram::Message(Header { kind: Kind::Requests, session, .. }, body)) =
+            Datagram::decode(datagram)
+        else {
+            return;
+        };
+        for request in Request::decode_all(body) {
+            let Ok(Request::Frames(ask)) = request else { continue };
+            self.repaired_frames += if ask.is_repair { ask.frames.len() } else { 0 };
+            for frame in ask.frames {
+                let run = Label::common(ask.name, ask.run);
+                self.askers.entry((run, frame)).or_default().insert(session);
+            }
+        }
+    }
+}
+
+impl Shared {
+    fn record(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().unwrap()
+    }
+
+    /// The treatment of this datagram of the edge.
+    fn note_answer(&self, datagram: &[u8]) -> Treatment {
+        let record = &mut *self.record();
+        record.answered_bytes += datagram.len();
+        let treatment = &mut *self.treatment.lock().unwrap();
+        if let Some((_, next)) = record.change.take_if(|(due, _)| record.answered_bytes > *due) {
+            *treatment = next;
+        }
+        *treatment
+    }
 }
 
 impl Treatment {
@@ -87,50 +142,86 @@ impl Middlebox {
                 break (listener, Arc::new(front));
             }
         };
-        let middlebox =
-            Self { address: front.local_addr().unwrap(), treatment: watch::Sender::new(first) };
-        tokio::spawn(pass_connections(listener, edge, first));
-        tokio::spawn(pass_requests(front, edge, middlebox.treatment.subscribe()));
-        middlebox
+        let address = front.local_addr().unwrap();
+        let shared = Arc::new(Shared { treatment: first.into(), record: Mutex::default() });
+        tokio::spawn(pass_connections(listener, edge, first, shared.clone()));
+        tokio::spawn(pass_requests(front, edge, shared.clone()));
+        Self { address, shared }
     }
 
     pub fn set(&self, treatment: Treatment) {
-        self.treatment.send_replace(treatment);
+        *self.shared.treatment.lock().unwrap() = treatment;
+    }
+
+    /// The same once the edge has sent so many bytes of datagrams. A reader cannot time that, since its
+    /// client reads ahead.
+    pub fn set_after(&self, bytes: usize, treatment: Treatment) {
+        self.shared.record().change = Some((bytes, treatment));
+    }
+
+    /// The frames that were asked for as repairs.
+    pub fn repaired_frames(&self) -> usize {
+        self.shared.record().repaired_frames
+    }
+
+    /// The most bytes that the edge may have sent again because the player changed its session, or used a
+    /// connection. It is 0 if one session carried everything.
+    pub fn bytes_of_detours(&self) -> usize {
+        let record = self.shared.record();
+        let frames: usize = record.askers.values().map(|sessions| sessions.len() - 1).sum();
+        frames * FRAME_PAYLOAD_BYTES + record.connection_bytes
     }
 }
 
-async fn pass_connections(listener: TcpListener, edge: SocketAddr, treatment: Treatment) {
+async fn pass_connections(
+    listener: TcpListener,
+    edge: SocketAddr,
+    treatment: Treatment,
+    shared: Arc<Shared>,
+) {
     while let Ok((mut player, _)) = listener.accept().await {
+        let shared = shared.clone();
         tokio::spawn(async move {
             if treatment == Treatment::BlockTcp {
                 std::future::pending::<()>().await;
             }
             let mut edge = TcpStream::connect(edge).await?;
             player.set_nodelay(true).and(edge.set_nodelay(true))?;
-            tokio::io::copy_bidirectional(&mut player, &mut edge).await
+            let (mut requests, mut to_player) = player.split();
+            let (mut answers, mut to_edge) = edge.split();
+            let up = async {
+                tokio::io::copy(&mut requests, &mut to_edge).await?;
+                to_edge.shutdown().await
+            };
+            let down = async {
+                let mut buffer = [0; 8192];
+                while let length @ 1.. = answers.read(&mut buffer).await? {
+                    shared.record().connection_bytes += length;
+                    to_player.write_all(&buffer[..length]).await?;
+                }
+                to_player.shutdown().await
+            };
+            tokio::try_join!(up, down)
         });
     }
 }
 
-async fn pass_requests(
-    front: Arc<UdpSocket>,
-    edge: SocketAddr,
-    current: watch::Receiver<Treatment>,
-) {
+async fn pass_requests(front: Arc<UdpSocket>, edge: SocketAddr, shared: Arc<Shared>) {
     let mut flows = HashMap::new();
     let mut buffer = [0; 2000];
     while let Ok((length, player)) = front.recv_from(&mut buffer).await {
-        let treatment = *current.borrow();
+        let treatment = *shared.treatment.lock().unwrap();
         let flow = (player, treatment.mapping());
         let back = flows.entry(flow).or_insert_with(|| {
             let host = if treatment == Treatment::Move { "127.0.0.2" } else { "127.0.0.1" };
             let back = std::net::UdpSocket::bind((host, 0)).unwrap();
             back.set_nonblocking(true).unwrap();
             let back = Arc::new(UdpSocket::from_std(back).unwrap());
-            tokio::spawn(pass_answers(back.clone(), front.clone(), flow, current.clone()));
+            tokio::spawn(pass_answers(back.clone(), front.clone(), flow, shared.clone()));
             back
         });
         if treatment.passes(&buffer[..length]) {
+            shared.record().note_requests(&buffer[..length]);
             back.send_to(&buffer[..length], edge).await.unwrap();
         }
     }
@@ -140,12 +231,12 @@ async fn pass_answers(
     back: Arc<UdpSocket>,
     front: Arc<UdpSocket>,
     (player, mapping): (SocketAddr, u8),
-    current: watch::Receiver<Treatment>,
+    shared: Arc<Shared>,
 ) {
     let mut buffer = [0; 2000];
     let mut policer = Budget::new(180, 30);
     while let Ok(length) = back.recv(&mut buffer).await {
-        let treatment = *current.borrow();
+        let treatment = shared.note_answer(&buffer[..length]);
         if treatment == Treatment::Throttle && !policer.take(Time::now()) {
             continue;
         }

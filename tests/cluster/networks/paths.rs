@@ -55,7 +55,8 @@ async fn download(mut config: Config, midway: impl FnOnce(&Client)) -> Client {
     client
 }
 
-/// Downloads through a middlebox on `host`. Gives the transport of most bytes, and the links opened.
+/// Downloads through a middlebox on `host`, which changes after a quarter.
+/// Gives the transport of most bytes, and the links opened.
 fn through(host: IpAddr, first: Treatment, later: Treatment) -> (&'static str, u64) {
     let overlay = lone_edge();
     let mut config = Config::of(overlay.config()).unwrap();
@@ -63,7 +64,8 @@ fn through(host: IpAddr, first: Treatment, later: Treatment) -> (&'static str, u
         let middlebox = Middlebox::start(host, config.edges[0].udp, first).await;
         config.edges[0].udp = middlebox.address;
         let config = Config::new(config.anchor, config.edges);
-        let client = download(config, |_| middlebox.set(later)).await;
+        middlebox.set_after(patch().len() / 4, later);
+        let client = download(config, |_| {}).await;
         (client.report().edges[0].transport, client.usage().connections)
     })
 }
@@ -270,17 +272,22 @@ fn usage_leaves_out_the_frames_that_a_lossy_path_needs_again() {
     let overlay = Overlay::start_with(smallest);
     overlay.publish(NAME, &patch());
     let mut config = Config::of(overlay.config()).unwrap();
-    Runtime::new().unwrap().block_on(async {
+    let middlebox = Runtime::new().unwrap().block_on(async {
         let middlebox = Middlebox::start(IPV4, config.edges[0].udp, Treatment::Pass).await;
         config.edges[0].udp = middlebox.address;
-        let config = Config::new(config.anchor, config.edges);
-        let client = download(config, |_| middlebox.set(Treatment::Lose)).await;
+        middlebox.set_after(patch().len() / 4, Treatment::Lose);
+        let client = download(Config::new(config.anchor, config.edges), |_| {}).await;
         assert_eq!(client.report().edges[0].transport, "udp");
+        middlebox
     });
+    // They are over the 1% that is allowed below.
+    assert!(middlebox.repaired_frames() > 50, "{}", middlebox.repaired_frames());
+    // A busy host can make a player begin anew, and the edge counts what it sends to each session.
+    let detours = middlebox.bytes_of_detours() as f64 / patch().len() as f64;
     let copies = || {
         let bytes = overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64();
         bytes.unwrap_or_default() / patch().len() as f64
     };
     eventually("the figures have come", || copies() >= 1.0);
-    assert!(copies() < 1.01, "{}", copies());
+    assert!(copies() - detours < 1.01, "{} copies, {detours} by detours", copies());
 }

@@ -41,6 +41,8 @@ impl SentFrames {
 #[derive(Default)]
 pub(super) struct Usage {
     sent: SentFrames,
+    /// The highest number of a repair that was the first to send some frame.
+    passed_by: u32,
     /// Bytes of one file that were sent in a row, and are not reported yet.
     unreported: Option<(Rc<Listed>, Range<u64>)>,
 }
@@ -55,11 +57,13 @@ impl Usage {
     /// Counts `frames` of `job`, which are being sent.
     pub fn note_sent(&mut self, session: &Session, job: &Job, frames: Range<u16>) {
         let run = job.common_label();
-        if !job.is_repair {
+        // A player also repairs what is only late, and the repair may then pass the original.
+        if !job.is_repair && job.number >= self.passed_by {
             return self.count(session, job, frames);
         }
         for frame in frames {
             if !self.sent.has(run, frame) {
+                self.passed_by = self.passed_by.max(job.number);
                 self.count(session, job, frame..frame + 1);
             }
         }

@@ -328,6 +328,25 @@ fn an_ask_is_answered_once_and_only_a_true_repair_is_left_out_of_the_usage() {
 }
 
 #[test]
+fn a_frame_counts_once_in_the_usage_if_its_repair_is_served_before_its_original() {
+    let edge = Edge::start();
+    edge.publish(PATCH, RUN_BYTES);
+    let mut player = Player::of(&edge);
+    let original = player.ask(PATCH, 0, 2..26);
+    let repair = FramesAsk { is_repair: true, ..player.ask(PATCH, 0, 2..14) };
+    let second_download = player.ask(PATCH, 0, 2..14);
+    for ask in [repair, original, second_download] {
+        player.get(ask).unwrap();
+    }
+
+    player.send(&[Request::Close]);
+    eventually(|| edge.metric("udp_sessions") == 0);
+    let Edge { shelf, frontend, .. } = edge;
+    drop(frontend);
+    assert_eq!(shelf.state().served_bytes, 3 * SEGMENT_BYTES as i64);
+}
+
+#[test]
 fn no_frame_leaves_without_a_lease_and_a_live_name() {
     let edge = edge_with_framed_patch();
     let mut player = Player::of(&edge);
