@@ -4,7 +4,7 @@
 
 **A suspected cause.** An edge that wakes answers the oldest hello first. The session took those 3 s for its round trip, and so waited 6 s for any request or frame that was lost.
 
-**Fix.** A session starts from at most twice the link's handshake and 100 ms. A paused edge's kernel still completes TCP's handshakes, so that is known.
+**Fix.** A session starts from at most twice the link's handshake and 100 ms ([now 700](a-proxys-handshake-passed-for-the-round-trip.md)). A paused edge's kernel still completes TCP's handshakes, so that is known.
 The rest of the hello's time only lengthens the silence that ends the session, until a round trip is measured, since the hello may have waited in a queue that still stands.
 
 **Also tried.** [A second hello](../../experiments/second-hello) measures the truth, but costs a round trip, and can wait just as long at an edge that is catching up.

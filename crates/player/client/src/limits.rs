@@ -299,6 +299,10 @@ pub const POLICED_TRIAL_BAR: f64 = 0.8;
 /// The pause after such a trial that fails.
 pub const POLICED_TRIAL_EVERY: Duration = Duration::from_secs(120);
 
+/// A path whose frames wait this long has a queue, so its losses alone do not show a policer. It is far
+/// more than a busy host adds.
+pub const POLICER_QUEUE_MAX: Duration = Duration::from_millis(500);
+
 /// The bytes a second below which datagrams make way for a connection at once: 320 kbit/s.
 pub const TRICKLE_RATE: f64 = 40_000.0;
 

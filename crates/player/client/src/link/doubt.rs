@@ -9,8 +9,8 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 
 use crate::limits::{
-    POLICED_TRIAL_BAR, POLICED_TRIAL_EVERY, ROUTINE_TRIAL_AFTER, ROUTINE_TRIAL_BAR,
-    ROUTINE_TRIAL_EVERY,
+    POLICED_TRIAL_BAR, POLICED_TRIAL_EVERY, POLICER_QUEUE_MAX, ROUTINE_TRIAL_AFTER,
+    ROUTINE_TRIAL_BAR, ROUTINE_TRIAL_EVERY,
 };
 
 /// Running totals of what has come by datagrams, from all edges.
@@ -21,6 +21,8 @@ pub(super) struct Flow {
     pub lost_bytes: u64,
     /// Whether the line carries a burst far faster than that.
     pub is_held_down: bool,
+    /// The longest that a frame has lately waited on its way.
+    pub queue: Duration,
 }
 
 /// A trial that is due.
@@ -59,7 +61,8 @@ impl Doubt {
         let lost = now.lost_bytes - before.lost_bytes;
         let is_lossy = lost * 50 > bytes.max(1 << 19);
         // A quarter of all frames. That needs no estimate of the line, which a busy host can spoil.
-        let is_wasteful = lost * 3 > bytes.max(1 << 18);
+        // A line that has sagged loses as much, but from a full queue, in which a connection would starve.
+        let is_wasteful = lost * 3 > bytes.max(1 << 18) && now.queue < POLICER_QUEUE_MAX;
         let is_policed = is_wasteful || (now.is_held_down && is_lossy);
         let was_policed = std::mem::replace(&mut self.was_policed, is_policed);
         self.routine_in = self.routine_in.saturating_sub(time);
@@ -91,6 +94,7 @@ mod tests {
             bytes: second * 1_000_000,
             lost_bytes: second * lost_per_second,
             is_held_down,
+            queue: Duration::ZERO,
         };
         let mut doubt = Doubt::default();
         let is_tried = |&second: &u64| {

@@ -257,7 +257,8 @@ impl Flight {
         let round_trip = hello_time.min(likely_max);
         Self {
             requests: VecDeque::new(),
-            least: round_trip,
+            // Later round trips lower this, and nothing raises it.
+            least: hello_time,
             usual: round_trip,
             variation: round_trip / 4,
             hello_wait: hello_time - round_trip,

@@ -63,8 +63,9 @@ pub const FLOOD_PATIENCE: u8 = 4;
 /// policer dropped the answer.
 pub const FLOOD_PATIENCE_FOR: Duration = Duration::from_millis(300);
 
-/// A hello that takes this much longer than twice the link's handshake has waited somewhere.
-pub const HELLO_LATENESS_MAX: Duration = Duration::from_millis(100);
+/// A hello that takes this much longer than twice the link's handshake has waited somewhere. It allows for a
+/// satellite link, whose modem may answer the handshake itself.
+pub const HELLO_LATENESS_MAX: Duration = Duration::from_millis(700);
 
 /// The requests that are answered in a row, after which one copy fewer is sent.
 pub const COPIES_FADE_AFTER: u32 = 48;

@@ -244,6 +244,7 @@ impl Pace {
             bytes: self.delivered * FRAME_PAYLOAD_BYTES as u64,
             lost_bytes: self.lost * FRAME_PAYLOAD_BYTES as u64,
             is_held_down: self.control.is_held_down(),
+            queue: self.control.path.longest_recent().saturating_sub(self.reference.least),
         }
     }
 

@@ -111,12 +111,17 @@ impl Path {
         self.recent.into_iter().fold(Duration::MAX, Duration::min)
     }
 
+    /// The longest of the latest round trips.
+    pub fn longest_recent(&self) -> Duration {
+        self.recent.into_iter().fold(Duration::ZERO, Duration::max)
+    }
+
     /// `drained` is the pause that was made for that purpose since the burst before.
     pub fn note_round_trip(&mut self, now: Time, round_trip: Duration, drained: Duration) {
         self.recent = self.recent.map(|earlier| earlier.saturating_sub(drained));
         self.recent.rotate_right(1);
         self.recent[0] = round_trip;
-        let fall = self.recent.into_iter().fold(round_trip, Duration::max) - round_trip;
+        let fall = self.longest_recent() - round_trip;
         self.jitter = (self.jitter * 15 + fall) / 16;
         self.least = self.least.min(round_trip + self.jitter * 3);
         if self.excess(round_trip) <= self.least / 32 {

@@ -219,3 +219,35 @@ fn datagrams_that_are_held_to_a_trickle_soon_make_way_for_a_connection() {
     assert!(alone(Shape { policer_bytes: 16_000, ..queued }).is_doubted_within(1, 20));
     assert!(alone(queued).is_doubted_within(1, 20));
 }
+
+#[test]
+fn a_line_that_sags_behind_a_long_queue_is_not_taken_for_a_policer() {
+    let fast = Shape { megabits: 30.0, queue_ms: 66, ..HOME };
+    for (megabits, queue_ms) in [(0.5, 4000), (1.0, 3000)] {
+        for seed in 0..4 {
+            let sagged = Shape { megabits, queue_ms, ..fast };
+            let is_doubted = alone(fast).is_doubted_after_change(sagged, seed, 30);
+            assert!(!is_doubted, "seed {seed} at {megabits} Mbit/s");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a deep sag drives a download off datagrams")]
+fn a_line_that_sags_from_100_mbit_behind_a_long_queue_keeps_to_datagrams() {
+    let fast = Shape { megabits: 100.0, queue_ms: 66, ..HOME };
+    let sagged = Shape { megabits: 0.5, queue_ms: 4000, ..fast };
+    let is_doubted = alone(fast).is_doubted_after_change(sagged, 0, 30);
+    assert!(!is_doubted, "known issue: a deep sag drives a download off datagrams");
+}
+
+#[test]
+fn a_far_line_is_filled_as_soon_if_a_proxy_has_answered_the_handshake() {
+    for round_trip_ms in [600, 900] {
+        let line = Shape { megabits: 20.0, round_trip_ms, queue_ms: 300, ..HOME };
+        let scene = Scene { warm_up: 0, seconds: 15, ..alone(line) };
+        let direct = scene.run(0).percent;
+        let proxied = scene.run_after_a_near_handshake(0).percent;
+        assert!(proxied > 0.95 * direct, "{proxied}% against {direct}% at {round_trip_ms} ms");
+    }
+}

@@ -29,6 +29,7 @@ fn leaves_a_line(lost_percent: u64) -> bool {
         bytes: u64::from(looks) * 5000 * (100 - lost_percent),
         lost_bytes: u64::from(looks) * 5000 * lost_percent,
         is_held_down: true,
+        queue: Duration::ZERO,
     };
     let mut doubt = Doubt::default();
     let exchange = &mut Exchange::new(&[], Duration::MAX, Arc::default());

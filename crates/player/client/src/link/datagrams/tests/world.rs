@@ -117,7 +117,10 @@ struct World {
 
 impl Scene {
     pub fn run(self, seed: u64) -> Outcome {
-        let mut world = World::new(self, seed);
+        self.measure(World::new(self, seed))
+    }
+
+    fn measure(self, mut world: World) -> Outcome {
         world.run_until(self.warm_up);
         world.counts = Counts::default();
         world.line.waits.clear();
@@ -165,20 +168,21 @@ impl Scene {
 
     /// Whether a connection is given a trial within these seconds.
     pub fn is_doubted_within(self, seed: u64, seconds: u64) -> bool {
+        World::new(self, seed).is_doubted_within(seconds)
+    }
+
+    /// The same if the line becomes `later` once it has warmed up.
+    pub fn is_doubted_after_change(self, later: Shape, seed: u64, seconds: u64) -> bool {
         let mut world = World::new(self, seed);
-        let mut doubt = Doubt::default();
-        let end = Time::ZERO + Duration::from_secs(seconds);
-        let mut before = world.pace.flow(Time::ZERO);
-        while before.at < end {
-            let now = before.at + TRIAL_TIME;
-            world.run_to(now);
-            let flow = world.pace.flow(now);
-            if doubt.weigh(before, flow).is_some() || world.is_starved {
-                return true;
-            }
-            before = flow;
-        }
-        false
+        world.run_until(self.warm_up);
+        world.line.shape = later;
+        world.may_end = true;
+        world.is_doubted_within(seconds)
+    }
+
+    /// Like [`Self::run`], if the handshake was answered at once, as by a proxy.
+    pub fn run_after_a_near_handshake(self, seed: u64) -> Outcome {
+        self.measure(World::with_handshake(self, seed, Some(millis(1))))
     }
 
     fn file_length(&self) -> u64 {
@@ -188,12 +192,17 @@ impl Scene {
 
 impl World {
     fn new(scene: Scene, seed: u64) -> Self {
+        Self::with_handshake(scene, seed, None)
+    }
+
+    fn with_handshake(scene: Scene, seed: u64, handshake: Option<Duration>) -> Self {
         let now = Time::ZERO;
         let near = millis(scene.line.round_trip_ms);
         let mut pace = Pace::new(None);
         let link = |&farther: &u64| {
             let round_trip = near + millis(farther);
             let mut exchange = Exchange::new(&[], Duration::MAX, Arc::default());
+            exchange.traffic.handshake = handshake;
             let outbox = Outbox::new(now, Header::hello(1), Bytes::new(), Copies::new(2));
             let at = &mut Surroundings { now, exchange: &mut exchange, pace: &mut pace };
             let hello_time = Duration::from_secs_f64(1400.0 * 8e-6 / scene.line.megabits);
@@ -226,6 +235,22 @@ impl World {
         world.schedule(now, Event::RivalTimer);
         world.read();
         world
+    }
+
+    fn is_doubted_within(&mut self, seconds: u64) -> bool {
+        let mut doubt = Doubt::default();
+        let end = self.now + Duration::from_secs(seconds);
+        let mut before = self.pace.flow(self.now);
+        while before.at < end {
+            let now = before.at + TRIAL_TIME;
+            self.run_to(now);
+            let flow = self.pace.flow(now);
+            if doubt.weigh(before, flow).is_some() || self.is_starved {
+                return true;
+            }
+            before = flow;
+        }
+        false
     }
 
     fn schedule(&mut self, at: Time, event: Event) {
