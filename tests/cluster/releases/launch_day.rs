@@ -66,6 +66,47 @@ fn a_secret_preload_brings_the_part_that_is_asked_for() {
     );
 }
 
+/// The disk has room for the part twice, or for the whole release, but not for that and the part.
+#[test]
+#[cfg(feature = "program-tests")]
+#[should_panic(expected = "known issue: the preload has taken the launch's room")]
+fn a_secret_preload_of_a_further_part_leaves_room_for_the_launch() {
+    let overlay = small();
+    let disk = crate::common::Mount::tmpfs(overlay.path("game"), 32);
+    overlay.line("secret new secret").succeeds();
+    for version in ["1", "2"] {
+        make(&overlay.path(version), &[("pack", Thing::File(noise(11, 4 * MIB)))]);
+    }
+    publish(&overlay, 1, HD, "--channel /studio/stable");
+    overlay.update();
+    publish(&overlay, 2, HD, "--channel /studio/next --delta-from /studio/1 --secret secret");
+    disk.leave_free(MIB as u64 * 11 / 2);
+    overlay.line(&format!("{PRELOAD} --with hd")).succeeds();
+    let left = launch(&overlay, " --with hd --secret secret");
+    assert!(left < 50_000, "known issue: the preload has taken the launch's room");
+}
+
+/// The disk has room for the new file, and for little else until the preload is deleted.
+#[test]
+#[cfg(feature = "program-tests")]
+#[should_panic(expected = "known issue: the record has no room")]
+fn a_preload_makes_way_for_the_last_pages_of_an_update() {
+    const PAGE: usize = 4096;
+    let overlay = small();
+    overlay.release("1", &[("pack", file("1"))]);
+    overlay.line("channel set /studio/old /studio/1").succeeds();
+    overlay.release("2", &[("pack", Thing::File(noise(1, MIB)))]);
+    for pages in 0..6 {
+        let disk = crate::common::Mount::tmpfs(overlay.path("game"), 8);
+        overlay.line("update /studio/old game").succeeds();
+        overlay.line("update /studio/stable game --download-only").succeeds();
+        disk.leave_free((MIB + pages * PAGE) as u64);
+        let update = overlay.line("update /studio/stable game");
+        assert!(!update.stderr.contains("No space left"), "known issue: the record has no room");
+        update.succeeds();
+    }
+}
+
 #[test]
 fn a_secret_preload_brings_a_part_that_joins_the_base_game() {
     let overlay = before_a_secret_launch("once = ['game']");
