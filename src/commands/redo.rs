@@ -113,24 +113,19 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         answers(discard_lost_changes(operator.identity(), &tables, era.number).await, &mut silent);
         "The origins that answered have discarded the lost retires and moves.\n".to_owned()
     } else {
-        match lost {
+        match &lost {
             Some(lost) => {
-                redo = Redo::run(operator, &lost, args.dry_run).await.map_err(retire::failed)?;
-                let signatures = LostSignatures::find(operator, &tables, &lost).await;
+                redo = Redo::run(operator, lost, args.dry_run).await.map_err(retire::failed)?;
+                let signatures = LostSignatures::find(operator, &tables, lost).await;
                 let LostSignatures { obstacles, reminders, has_left_behind } =
                     signatures.map_err(failed)?;
                 redo.obstacles.extend(obstacles);
                 resign = reminders;
                 is_left_behind = has_left_behind;
-                let labels = labels::missing(operator, &tables, era.number, &lost).await;
+                let labels = labels::missing(operator, &tables, era.number, lost).await;
                 redo.obstacles.extend(labels.map_err(failed)?);
                 if !args.dry_run {
-                    match reruns::record_overtaken(operator, &lost).await {
-                        Err(Error::Refused(why)) => doubts.push(format!(
-                            "a job that is run again can take its channel back: {why}"
-                        )),
-                        outcome => outcome.map_err(failed)?,
-                    }
+                    doubts.extend(rerun_doubt(reruns::record_overtaken(operator, lost).await)?);
                 }
                 drop_served(operator, &mut withdrawn, &redo).await.map_err(failed)?;
                 describe(&redo, args.dry_run)
@@ -144,6 +139,11 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
             Err(Error::Refused(why)) => refusals.push(format!("{}: {why}", account.name)),
             outcome => outcome.map_err(failed)?,
         }
+    }
+    let is_last_run =
+        args.force || [&silent, &doubts, &refusals, &redo.obstacles].iter().all(|it| it.is_empty());
+    if let Some(lost) = lost.as_ref().filter(|_| is_last_run && !args.dry_run) {
+        doubts.extend(rerun_doubt(reruns::record_rollouts(operator, lost, era.number).await)?);
     }
     text += &excerpt(
         "These lost names had been withdrawn or rolled back, and now need --revive:",
@@ -198,6 +198,16 @@ async fn drop_served(
         !matches!(states.next(), Some(NameState::Bound(_))) || leaving.contains(name)
     });
     Ok(())
+}
+
+/// What to say if the registry has refused a record for reruns.
+fn rerun_doubt(recorded: Result<(), Error>) -> Result<Option<String>> {
+    match recorded {
+        Err(Error::Refused(why)) => {
+            Ok(Some(format!("a job that is run again can take its channel back: {why}")))
+        }
+        outcome => outcome.map(|()| None).map_err(failed),
+    }
 }
 
 /// Without the removals of groups and the spread folders. Names that came since the restore may be in

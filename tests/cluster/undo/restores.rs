@@ -6,6 +6,7 @@ mod followers;
 mod lost_publishes;
 mod new_hosts;
 mod open;
+mod repeated_jobs;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -7,7 +7,8 @@ use std::num::NonZeroUsize;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Kind, Name, NameError};
 use ridgeline_registry_client::{
-    Error as RegistryError, Log, NameState, Refusal, RegistryClient, Span, StateSighting,
+    ChannelStart, Error as RegistryError, Event, Fact, Log, NameState, Refusal, RegistryClient,
+    Span, StateSighting, Topic,
 };
 pub use ridgeline_release::rollout::Share;
 use ridgeline_release::rollout::{ChannelState, Channels, Staged};
@@ -130,7 +131,7 @@ impl Step {
 /// A rollout that is over.
 struct Past {
     release: Name,
-    /// The entry that began it.
+    /// The entry that began it, or zero if a restore has lost that.
     opened: u64,
 }
 
@@ -376,11 +377,61 @@ impl Rollout {
         }
     }
 
+    /// Notes the rollouts that the restore which began `era` has lost, so that they still count as attempts. `ended`
+    /// has the release of each. Those whose end has been logged from the entry at `branch` on count already.
+    /// It takes the root key, and can be run again.
+    pub async fn note_lost(
+        &self,
+        mut ended: Vec<Name>,
+        era: u64,
+        branch: u64,
+    ) -> Result<(), RegistryError> {
+        let mut counted = Vec::new();
+        let note = |entry, moved: ChannelMove| {
+            if entry >= branch && moved.to.is_none() {
+                counted.extend(moved.from);
+            }
+        };
+        self.client.channel_log(Span::One(self.rows.release.clone()), note).await?;
+        let noted = self.lost().await?.into_iter().filter(|(noted_in, _)| *noted_in == era);
+        for release in counted.into_iter().chain(noted.map(|(_, release)| release)) {
+            if let Some(place) = ended.iter().position(|it| *it == release) {
+                ended.remove(place);
+            }
+        }
+        for release in ended {
+            let start = ChannelStart {
+                channel: self.channel(),
+                target: Some(release),
+                last_move: Some(era),
+            };
+            self.client.begin(&self.rows.release, start).await?;
+        }
+        Ok(())
+    }
+
+    /// The era and the release of each lost rollout. No move to a missing release can be logged, so each is
+    /// recorded as a start under the name of the rollout's row.
+    async fn lost(&self) -> Result<Vec<(u64, Name)>, RegistryError> {
+        let mut lost = Vec::new();
+        let note = |_, Fact { by, event, .. }| {
+            if let Event::Begun(_, start) = event
+                && by.key.is_none()
+            {
+                lost.extend(start.last_move.zip(start.target));
+            }
+        };
+        match self.client.facts(Topic::Starts, Span::One(self.rows.release.clone()), note).await {
+            Ok(()) | Err(RegistryError::Refused(Refusal::NotUpgraded)) => Ok(lost),
+            Err(error) => Err(error),
+        }
+    }
+
     fn put_back_log(&self) -> Option<Name> {
         format!("{}{PUT_BACK_LOG_ENDING}", self.rows.release).parse().ok()
     }
 
-    /// The channel's earlier rollouts, oldest first.
+    /// The channel's earlier rollouts: those that restores have lost, and then the others, oldest first.
     async fn past(&self) -> Result<Vec<Past>, RegistryError> {
         let mut moves = Vec::new();
         let mut notes = Vec::new();
@@ -390,8 +441,9 @@ impl Rollout {
             let Some(log) = self.put_back_log() else { return Ok(()) };
             self.client.log(Log::Channels, Span::One(log), 0, |entry, _| notes.push(entry)).await
         };
-        tokio::try_join!(read_moves, read_notes)?;
-        Ok(Past::all(moves, &notes))
+        let ((), (), lost) = tokio::try_join!(read_moves, read_notes, self.lost())?;
+        let lost = lost.into_iter().map(|(_, release)| Past { release, opened: 0 });
+        Ok(lost.chain(Past::all(moves, &notes)).collect())
     }
 
     async fn look(&self) -> Result<StateSighting, RegistryError> {
