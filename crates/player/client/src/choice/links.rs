@@ -21,6 +21,8 @@ pub struct Traffic {
     pub is_greeted: bool,
     /// Since when it hangs on one TCP connection, which cannot mend itself if its path changes.
     pub connected_at: Option<Time>,
+    /// Whether another link to its edge has taken its place.
+    pub is_replaced: bool,
     /// The HTTP requests of its opening that await a response. Each has a time limit of its own.
     pub requests_open: u32,
     /// The asks that are open, and the bytes of segments that they may still bring.

@@ -293,7 +293,8 @@ impl Choice {
                 trying.iter().all(|(_, link)| is_dead(link)).then_some(first)
             })?,
         };
-        if edge == first {
+        // Each ask on a dead link comes here, and only the first has it replaced.
+        if edge == first && trying.iter().any(|(tried, link)| *tried == edge && !link.is_replaced) {
             self.edges[edge].spared_until = spared_until.clamp(now, now + advance_max) + DETOUR_FOR;
             self.forget_link(edge);
         }
@@ -564,17 +565,21 @@ mod tests {
         assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
     }
 
-    /// Whether a connection that has been silent for half a second is replaced, at each of these times.
-    fn replacements<const N: usize>(is_greeted: bool, seconds: [u64; N]) -> [bool; N] {
-        let mut choice = Choice::new(0, Capacity::default());
-        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
-        let link = Traffic {
+    fn silent_connection(is_greeted: bool) -> Traffic {
+        Traffic {
             handshake: Some(Duration::ZERO),
             is_greeted,
             connected_at: Some(Time::ZERO),
             silent: Duration::from_millis(500),
             ..Traffic::default()
-        };
+        }
+    }
+
+    /// Whether a connection that has been silent for half a second is replaced, at each of these times.
+    fn replacements<const N: usize>(is_greeted: bool, seconds: [u64; N]) -> [bool; N] {
+        let mut choice = Choice::new(0, Capacity::default());
+        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
+        let link = silent_connection(is_greeted);
         seconds.map(|second| {
             let now = Time::ZERO + Duration::from_secs(second);
             choice.relieve(now, Want::Record(None), &[(0, link)]).is_some()
@@ -584,6 +589,21 @@ mod tests {
     #[test]
     fn each_of_two_new_addresses_in_a_minute_costs_half_a_second() {
         assert_eq!(replacements(true, [10, 100, 130]), [true; 3]);
+    }
+
+    #[test]
+    fn a_dead_connection_counts_once_however_many_asks_it_had() {
+        let mut choice = Choice::new(0, Capacity::default());
+        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
+        let link = silent_connection(true);
+        for second in [10, 15, 20] {
+            let now = Time::ZERO + Duration::from_secs(second);
+            assert_eq!(choice.relieve(now, Want::Record(None), &[(0, link)]), Some(0), "{second}");
+            for silent in [link.silent, RECONNECT_AFTER].repeat(ALARMS_FREE as usize) {
+                let link = Traffic { is_replaced: true, silent, ..link };
+                choice.relieve(now, Want::Record(None), &[(0, link)]);
+            }
+        }
     }
 
     #[test]

@@ -176,7 +176,12 @@ impl Edges {
         trying: &[&Arc<EdgeLink>],
     ) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
-        let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
+        let traffic = Vec::from_iter(trying.iter().map(|link| {
+            let succeeds =
+                |held: &Held| held.link.edge == link.edge && !Arc::ptr_eq(&held.link, link);
+            let is_replaced = state.links.iter().any(succeeds);
+            (link.edge, Traffic { is_replaced, ..link.traffic(now) })
+        }));
         let is_dead =
             |(edge, link): &(usize, Traffic)| state.choice.is_connection_silent(now, *edge, link);
         let are_all_dead = traffic.iter().all(is_dead);
