@@ -208,6 +208,12 @@ impl Window {
         self.ask_again(now, edges, |pending| pending.fault().is_some());
     }
 
+    /// The same, and for all that is queued on `link`. An edge answers in order, so a new ask for the first
+    /// segments would otherwise wait behind the whole window.
+    pub fn start_over_on(&mut self, link: &Arc<EdgeLink>, now: Time, edges: &Edges) {
+        self.ask_again(now, edges, |pending| pending.fault().is_some() || pending.is_on(link));
+    }
+
     fn ask_again(&mut self, now: Time, edges: &Edges, is_lost: impl Fn(&Pending) -> bool) {
         let mut place = 0;
         while let Some(pending) = self.pending.get(place) {

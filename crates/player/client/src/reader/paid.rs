@@ -63,6 +63,9 @@ impl Reader {
                 // The link may become a new session, which knows of no proof.
                 self.attempts.proved.retain(|proved| !Arc::ptr_eq(proved, link));
                 effort.setback(link, fault).await?;
+            } else {
+                self.window.start_over_on(link, Time::now(), &shared.edges);
+                return Ok(());
             }
         }
         self.window.recover(Time::now(), &shared.edges);

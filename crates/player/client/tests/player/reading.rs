@@ -3,13 +3,16 @@
 use std::collections::BTreeSet;
 use std::net::Ipv6Addr;
 
+use bytes::Bytes;
 use futures_util::future::try_join_all;
 use proptest::prelude::*;
 use ridgeline_client::{Client, Error, Via};
-use ridgeline_wire::Ask;
+use ridgeline_proof::testing::secret;
+use ridgeline_ticket::{Challenge, mint_for_names};
+use ridgeline_wire::{Ask, Refusal};
 
-use crate::edge::{TestEdge, client, config, fetch, until};
-use crate::overlay::{End, Overlay, SEGMENT};
+use crate::edge::{TestEdge, client, config, fetch, honestly, until};
+use crate::overlay::{Answer, End, Overlay, SEGMENT};
 
 async fn every_length_arrives(overlay: &Overlay, edge: &TestEdge) {
     for via in [Via::Direct, Via::Http] {
@@ -143,6 +146,32 @@ async fn the_ticket_is_shown_on_every_transport() {
         fetch(&Client::new(config).unwrap(), &name).await.unwrap();
         assert_eq!(edge.state().hellos.pop().unwrap(), vec![7; 3000]);
     }
+}
+
+/// A new session refuses the asks that come before its proof, and queues the later ones. Here that queue
+/// never moves, so the download ends only if the player gives up its places in it.
+#[tokio::test]
+async fn asks_that_were_queued_while_the_ticket_was_unproved_are_made_again_in_order() {
+    const REFUSED: u32 = 64;
+    let overlay = Overlay::default();
+    let edge = TestEdge::start(&overlay, "a");
+    let (name, bytes) = overlay.publish("/studio/f", 400 * SEGMENT);
+    let challenge = Challenge { key: secret("session").public(), is_strict: false };
+    let mut times_asked = 0;
+    edge.behave(move |overlay, ask| match ask {
+        Ask::StrictChallenge => Some(Ok(Answer::Record(challenge.encode().into()))),
+        Ask::Prove(_) => Some(Ok(Answer::Record(Bytes::new()))),
+        Ask::Run { span, .. } if span.indexes().contains(&REFUSED) => {
+            times_asked += 1;
+            if times_asked == 1 { Some(Err(Refusal::NotEntitled)) } else { honestly(overlay, ask) }
+        }
+        Ask::Run { span, .. } if span.indexes().start > REFUSED && times_asked == 1 => None,
+        _ => honestly(overlay, ask),
+    });
+    let ticket = mint_for_names(&secret("login"), "ann", &["/studio".into()], u32::MAX.into());
+    let mut config = config(&[&edge]);
+    config.ticket = ticket.unwrap().into_bytes();
+    assert!(fetch(&Client::new(config).unwrap(), &name).await.unwrap() == bytes);
 }
 
 #[tokio::test]
