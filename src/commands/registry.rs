@@ -11,7 +11,7 @@ use ridgeline_config::file::{self, Access};
 use ridgeline_control::Identity;
 use ridgeline_durable::if_present;
 #[cfg(unix)]
-use ridgeline_node::NodeFile;
+use ridgeline_node::{DataDir, NodeFile};
 use ridgeline_overlay::{ERA_MAX, EraTerms, Operator};
 use ridgeline_proof::{EraPermit, EraRequest, Hash, Label, Role};
 use ridgeline_publisher::stored_seatings;
@@ -193,13 +193,17 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         #[cfg(unix)]
         Action::Recover { node_file, force, era } => {
             let node = NodeFile::load(&node_file)?;
-            let summary = match force {
-                true => recovery::recover(&node.identity()?, node.data_dir(), |request| {
-                    era.permit(request, &node, context)
-                }),
-                false => recovery::inspect(&node.identity()?, node.data_dir()),
-            };
-            Ok(report(&summary?, force))
+            let identity = node.identity()?;
+            let id = &identity.member().context("it is not a node's file")?.id;
+            DataDir::check_overlay(node.data_dir(), identity.anchor(), id)?;
+            if !force {
+                return Ok(report(&recovery::inspect(&identity, node.data_dir())?, false));
+            }
+            let permit = |request: &_| era.permit(request, &node, context);
+            let summary = recovery::recover(&identity, node.data_dir(), permit)?;
+            // The disk may have moved to a new host, whose replica has another id.
+            DataDir::hand_over(node.data_dir(), identity.anchor(), id)?;
+            Ok(report(&summary, true))
         }
     }
 }

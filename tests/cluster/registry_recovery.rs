@@ -20,6 +20,34 @@ fn restore(overlay: &mut Overlay, options: &[&str]) -> u64 {
 }
 
 #[test]
+fn a_surviving_disk_is_recovered_by_a_replica_on_a_new_host() {
+    let mut overlay = one_replica();
+    overlay.publish("/studio/a", b"a");
+    overlay.kill("registry-0").unwrap();
+    overlay.take_the_root_key_offline();
+    let place =
+        format!("--region region-0 --host 127.0.0.2 --port {}", overlay.claim_ports().unwrap());
+    let added = overlay.line(&format!("overlay add registry-1 --role registry {place}")).succeeds();
+    overlay.line("overlay expel registry-0 --force").succeeds();
+    overlay.line("overlay stopped registry-0").succeeds();
+    let disk = overlay.node("registry-0").unwrap().data_dir.with_file_name("registry-1");
+    fs::rename(&overlay.node("registry-0").unwrap().data_dir, &disk).unwrap();
+    let recover = "registry recover cluster/nodes/registry-1/node.toml --force";
+
+    let owner = fs::read(disk.join("owner")).unwrap();
+    fs::write(disk.join("owner"), "registry-0 of the overlay another\n").unwrap();
+    assert!(overlay.line(recover).fails_with(1).contains("of the overlay another"));
+    fs::write(disk.join("owner"), owner).unwrap();
+
+    overlay.line(recover).succeeds();
+    overlay.adopt(&serde_json::from_value(added["member"].clone()).unwrap()).unwrap();
+    overlay.wait_until_healthy("registry-1").unwrap();
+    eventually("it has the name", || {
+        overlay.metrics("registry-1").unwrap().sum("registry_catalogue_entries") > 0.0
+    });
+}
+
+#[test]
 fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
     let mut overlay = one_replica();
     overlay.publish("/studio/a", b"a");

@@ -56,6 +56,26 @@ impl DataDir {
         Ok(claim)
     }
 
+    /// Fails if the folder is that of a node of another overlay. It changes nothing.
+    pub fn check_overlay(path: &Path, anchor: &PublicKey, id: &Label) -> Result<()> {
+        let ending = format!(" of the overlay {anchor}\n");
+        let is_peers =
+            |name| fs::read(path.join(name)).is_ok_and(|it| it.ends_with(ending.as_bytes()));
+        if is_peers(OWNER) { Ok(()) } else { check_owner(path, anchor, id) }
+    }
+
+    /// Makes the folder this node's, whichever has used it. Only for a state in which an era has just begun.
+    pub fn hand_over(path: &Path, anchor: &PublicKey, id: &Label) -> Result<()> {
+        if check_owner(path, anchor, id).is_ok() {
+            return Ok(());
+        }
+        // The copy decides, so a crash leaves the folder to one of the two.
+        let line = owner_line(anchor, id);
+        let written = fs::write(path.join(OWNER_COPY), line);
+        written.with_context(|| format!("cannot write in {}", path.display()))?;
+        Self::lock(path, anchor, id, Duration::ZERO).map(drop)
+    }
+
     fn lock(path: &Path, anchor: &PublicKey, id: &Label, patience: Duration) -> Result<Self> {
         let folder = path.display();
         let (mut lock, deadline) = (open_private(path, OWNER)?, Instant::now() + patience);
