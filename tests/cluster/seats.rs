@@ -285,6 +285,55 @@ fn nor_does_one_that_reaches_no_origin_begin_an_era_without_it() {
 }
 
 #[test]
+fn a_missed_change_of_a_witness_stops_an_era_also_on_new_hosts() {
+    use ridgeline_overlay::EraTerms;
+    use ridgeline_proof::{Branch, EraRequest, Seat, catalogue};
+
+    let mut overlay = start(3, 4);
+    overlay.take_the_root_key_offline();
+    let folder = FolderBackup::take(&overlay);
+    for (at, (change, id, is_moved)) in [
+        ("expel", "origin-3", false),
+        ("drain", "registry-2", false),
+        ("drain", "registry-2", true),
+        ("expel", "registry-2", true),
+        ("expel", "origin-3", true),
+        ("rotate", "origin-3", true),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        for is_stale in [false, true] {
+            folder.put_back(&overlay);
+            overlay.line(&format!("overlay {change} {id} --force")).succeeds();
+            let stored = vec![overlay.operator().seating().unwrap().unwrap()];
+            if is_stale {
+                folder.put_back(&overlay);
+            }
+            let mut asker = "registry-0".to_owned();
+            if is_moved {
+                asker = format!("moved-{at}-{is_stale}");
+                let port = overlay.claim_ports().unwrap();
+                let place = format!("--region region-0 --host 127.0.0.2 --port {port}");
+                overlay.line(&format!("overlay add {asker} --role registry {place}")).succeeds();
+                for lost in ["registry-0", "registry-1"] {
+                    overlay.line(&format!("overlay expel {lost} --force")).succeeds();
+                }
+            }
+            let members = overlay.operator().members().unwrap();
+            let replica = Seat::of(members.iter().find(|it| it.id.as_str() == asker).unwrap());
+            let branch =
+                Branch { era: 1, sequence: 1, catalogue: catalogue::Head::of(&Default::default()) };
+            let request = EraRequest { draw: 0, replica, branch };
+            let terms = EraTerms { stored, ..EraTerms::default() };
+            let refusal = overlay.operator().begin_era(&request, &terms).err();
+            let names_it = refusal.map(|it| it.to_string().contains(&format!("date: {id} has")));
+            assert_eq!(names_it, is_stale.then_some(true), "{change} {id}, moved: {is_moved}");
+        }
+    }
+}
+
+#[test]
 fn a_folder_from_a_backup_begins_no_era_with_a_replica_that_was_expelled_or_its_old_key() {
     let mut overlay = start(3, 1);
     let folder = FolderBackup::take(&overlay);

@@ -38,14 +38,25 @@ impl Operator {
             "{} is expelled or has another key, or the operator's folder lacks its record",
             request.replica.id
         );
-        let unseen = self.unseen_seating(&terms.stored, &members)?;
+        let latest = self.latest_seating(&terms.stored)?;
+        let unseen = self.if_unseen(latest.as_ref(), &members)?;
         let mut missed = Vec::from_iter(unseen.iter().flat_map(|it| differences(it, &members)));
+        if let Some(latest) = &latest {
+            for id in self.outdated_witnesses(latest, &members)? {
+                if missed.iter().all(|(listed, _)| *listed != id) {
+                    missed.push((
+                        id,
+                        "has lost its place, and may have been expelled, drained or given another key",
+                    ));
+                }
+            }
+        }
         missed.retain(|(id, _)| !terms.missed.contains(id));
         ensure!(
             missed.is_empty(),
             "nothing was changed, since the operator's folder is out of date: {}. Use the latest folder. \
-             If that is lost, copy each such node's credential.toml to members/ID.toml, and expel again \
-             any that was expelled. To go on without that, give `--missed ID` for each",
+             If that is lost, copy each such node's credential.toml to members/ID.toml, and repeat \
+             each expulsion or drain. To go on without that, give `--missed ID` for each",
             Vec::from_iter(missed.iter().map(|(id, why)| format!("{id} {why}"))).join(", ")
         );
 
@@ -64,18 +75,38 @@ impl Operator {
         })
     }
 
-    /// The latest seating that is known, if another folder has signed it. This one's numbers may have
-    /// overtaken it since, but then it still lacks the records of nodes that were added.
-    fn unseen_seating(
-        &self,
-        stored: &[SignedSeating],
-        members: &[Member],
-    ) -> Result<Option<SignedSeating>> {
+    /// The latest seating that origins have stored, or that the folder knows to have been in force.
+    fn latest_seating(&self, stored: &[SignedSeating]) -> Result<Option<SignedSeating>> {
         let in_force = self.config().seating()?;
         let true_ones = stored.iter().filter(|it| it.check(&self.config().anchor).is_ok());
-        let Some(latest) = true_ones.chain(&in_force).max_by_key(|it| it.rank()) else {
-            return Ok(None);
+        Ok(true_ones.chain(&in_force).max_by_key(|it| it.rank()).cloned())
+    }
+
+    /// The nodes that this folder still gives a place, with a key that had lost it by the `latest` seating.
+    /// That shows even if the folder has signed later ones, as for replicas on new hosts.
+    fn outdated_witnesses(&self, latest: &SignedSeating, members: &[Member]) -> Result<Vec<Label>> {
+        let Some(own) = self.last_signed()? else { return Ok(Vec::new()) };
+        let in_force = self.config().seating()?;
+        let earlier = in_force.iter().chain([&own]).filter(|it| it.rank() <= latest.rank());
+        let had_place = Vec::from_iter(earlier.flat_map(nodes_of).chain(&latest.departed));
+        let is_outdated = |member: &&Member| {
+            let is_it = |seat: &Seat| seat.id == member.id && seat.key == member.key;
+            let has_left = nodes_of(&own).any(is_it) && !nodes_of(latest).any(is_it);
+            let is_drained = own.seats.iter().any(is_it) && latest.drained.iter().any(is_it);
+            had_place.iter().copied().any(is_it) && (has_left || is_drained)
         };
+        let present = members.iter().filter(|member| !member.is_expelled());
+        Ok(present.filter(is_outdated).map(|member| member.id.clone()).collect())
+    }
+
+    /// The `latest` seating, if another folder has signed it. This one's numbers may have
+    /// overtaken it since, but then it still lacks the records of nodes that were added.
+    fn if_unseen(
+        &self,
+        latest: Option<&SignedSeating>,
+        members: &[Member],
+    ) -> Result<Option<SignedSeating>> {
+        let Some(latest) = latest else { return Ok(None) };
         let is_unknown = |seat: &Seat| members.iter().all(|member| member.id != seat.id);
         let is_later = |own: SignedSeating| own != *latest && own.rank() <= latest.rank();
         let is_unseen =
