@@ -7,6 +7,7 @@ mod lost_publishes;
 mod new_hosts;
 mod open;
 mod repeated_jobs;
+mod thefts;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

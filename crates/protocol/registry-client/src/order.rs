@@ -31,8 +31,8 @@ pub struct Order {
     pub from: Moment,
     /// What is to be done.
     pub change: Change,
-    /// Who had made that change before a restore lost it. Only the operator may say so, and only while
-    /// delivery waits for the redo.
+    /// Who had made that change before a restore lost it. Only the operator may say so, and only to a
+    /// registry that has been restored or recovered.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
     pub redoes: Option<Act>,
 }

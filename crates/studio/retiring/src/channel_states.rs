@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::{Name, Tables};
 use ridgeline_registry_client::{
     Error as RegistryError, NameState, Refusal, RegistryClient, StateSighting,
@@ -77,15 +76,6 @@ impl Return {
     /// Makes the change. If the registry refuses it, this still ends a rollout that should not be there,
     /// and moves the channel if it can. It fails all the same.
     pub(crate) async fn make(&self, client: &RegistryClient) -> Result<(), Error> {
-        self.make_or_settle_as(client, None).await
-    }
-
-    /// Like [`Return::make`]. What it settles for is logged as that lost act, if the registry still allows it.
-    pub(crate) async fn make_or_settle_as(
-        &self,
-        client: &RegistryClient,
-        lost_act: Option<Act>,
-    ) -> Result<(), Error> {
         let channel = &self.found.channel;
         let Some(wanted) = &self.wanted else {
             return Ok(client.delete_channels(&rows_of(channel)).await?);
@@ -106,13 +96,12 @@ impl Return {
             Err(RegistryError::Refused(refusal)) => refusal,
             made => return Ok(made?),
         };
-        let author = lost_act.map(|act| client.clone().redoing(act));
         for state in self.lesser_states(wanted) {
-            for settler in author.iter().chain([client]) {
-                match settler.set_channel_state(&seen, state.clone(), true).await {
-                    Ok(()) => return Err(refusal.into()),
-                    Err(RegistryError::Refused(_)) => {}
-                    Err(error) => return Err(error.into()),
+            match client.set_channel_state(&seen, state, true).await {
+                Err(RegistryError::Refused(_)) => {}
+                made => {
+                    made?;
+                    break;
                 }
             }
         }

@@ -1,17 +1,18 @@
 //! Makes again the retires, undos and moves of channels that a restore or a recovery has lost.
 
+mod authors;
 mod replay;
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 
-use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::catalogue::lost::{Fate, LostChanges, content_of};
 use ridgeline_proof::{ChannelRow, Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
 use ridgeline_release::rollout::channel_of;
 
-use self::replay::{SinceRestore, last_moves};
+use self::authors::{Authors, First, by_act, make_as};
+use self::replay::SinceRestore;
 use crate::Error;
 use crate::channel_states::Return;
 use crate::inventory::{Inventory, Recorded};
@@ -74,7 +75,8 @@ impl Redo {
                     redo.delete.push(name.clone());
                 }
                 Some(Fate::Unknown) if item.is_live() => redo.obstacles.push(format!(
-                    "{name} had other content, or may have been deleted; retire it unless it is wanted"
+                    "{name} had other content, or may have been deleted; retire it unless it is wanted. If \
+                     it had been freed, run `retire {name} --now --free` again"
                 )),
                 _ => {}
             }
@@ -137,9 +139,11 @@ impl Redo {
                 redo = rest;
             }
             if mode != Mode::Plan {
-                redo.restore_names(operator, publisher, &tables, &inventory, mode).await?;
-                redo.move_channels(operator, mode, &last_moves(publisher, lost)).await?;
-                redo.retire_names(operator, &inventory, mode).await?;
+                let authors = Authors::of(publisher, lost);
+                redo.restore_names(operator, publisher, &tables, &inventory, &authors, mode)
+                    .await?;
+                redo.move_channels(operator, &authors, mode).await?;
+                redo.retire_names(operator, &inventory, &authors, mode).await?;
                 redo.delete_names(operator, &inventory, mode).await?;
             }
             all.add(redo);
@@ -172,6 +176,7 @@ impl Redo {
         publisher: &Label,
         tables: &Tables,
         inventory: &Inventory,
+        authors: &Authors,
         mode: Mode,
     ) -> Result<(), Error> {
         if self.restore.is_empty() {
@@ -189,23 +194,28 @@ impl Redo {
         if mode != Mode::Make {
             return Ok(());
         }
-        match restore(operator, inventory, &chosen).await {
-            Err(Error::Registry(RegistryError::Refused(why))) => {
-                self.restore.clear();
-                self.obstacles.push(why.to_string());
-                Ok(())
+        self.restore.clear();
+        for (act, items) in by_act(&chosen, &authors.undos, First::Files) {
+            match make_as(operator, act, async |author| restore(author, inventory, &items).await)
+                .await
+            {
+                Err(Error::Registry(RegistryError::Refused(why))) => {
+                    // The releases that follow may need these files.
+                    self.obstacles.push(why.to_string());
+                    break;
+                }
+                restored => restored?,
             }
-            restored => restored,
+            self.restore.extend(names_of(&items));
         }
+        Ok(())
     }
 
-    /// A change that is only half made goes under its channel's act in `last_moves`. The next run would
-    /// take the root key's for a new decision, and leave the other half.
     async fn move_channels(
         &mut self,
         operator: &RegistryClient,
+        authors: &Authors,
         mode: Mode,
-        last_moves: &HashMap<Name, Act>,
     ) -> Result<(), Error> {
         if self.channels.is_empty() {
             return Ok(());
@@ -214,7 +224,8 @@ impl Redo {
         for (channel, change) in Return::all(&tables, &self.channels) {
             let outcome = match mode {
                 Mode::Make => {
-                    change.make_or_settle_as(operator, last_moves.get(&channel).copied()).await
+                    let act = authors.moves.get(&channel).copied();
+                    make_as(operator, act, async |author| change.make(author).await).await
                 }
                 _ => change.foresee(operator, &tables, &self.restore).await,
             };
@@ -250,6 +261,7 @@ impl Redo {
         &mut self,
         operator: &RegistryClient,
         inventory: &Inventory,
+        authors: &Authors,
         mode: Mode,
     ) -> Result<(), Error> {
         if self.retire.is_empty() {
@@ -279,6 +291,11 @@ impl Redo {
         let (deltas, chosen): (Vec<_>, Vec<_>) = all.partition(was_purged);
         let plan = Withdrawal::of_chosen(inventory, &tables, chosen, Depth::Retire);
         if mode == Mode::Make {
+            for (act, items) in by_act(&plan.names, &authors.retires, First::Releases) {
+                let names = names_of(&items);
+                make_as(operator, act, async |author| Ok(author.retire(&names).await?)).await?;
+            }
+            // This adds the deltas that came meanwhile.
             apply(operator, &tables, inventory, &plan, Depth::Retire).await?;
         }
         let deltas = names_of(deltas);

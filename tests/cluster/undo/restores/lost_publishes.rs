@@ -27,13 +27,13 @@ fn a_redo_keeps_what_was_published_with_revive_since_the_restore() {
 }
 
 /// The release that is rolled out after `/studio/3` has been published again, and the redo repeated.
-pub(super) fn rollout_after_next_redo(overlay: &Overlay) -> serde_json::Value {
+fn rollout_after_next_redo(overlay: &Overlay) -> serde_json::Value {
     overlay.line("publish 3 /studio/3").succeeds();
     overlay.line("registry redo").succeeds();
     overlay.line("rollout show /studio/stable").json["release"].clone()
 }
 
-pub(super) const LOST_ROLLOUT: [&str; 2] =
+const LOST_ROLLOUT: [&str; 2] =
     ["publish 3 /studio/3", "rollout start /studio/stable /studio/3 --percent 10 --no-estimate"];
 
 #[test]
@@ -56,6 +56,31 @@ fn so_is_one_whose_predecessor_a_forced_redo_has_ended() {
     overlay.line("registry redo --force").succeeds();
     overlay.line("rollout show /studio/stable").fails_with(3);
     assert_eq!(rollout_after_next_redo(&overlay), "/studio/3");
+}
+
+#[test]
+fn a_rollout_outlasts_a_redo_that_moves_its_channel_after_delivery_has_resumed() {
+    let [publish, begin] = LOST_ROLLOUT;
+    let overlay =
+        restored(&[], &["publish 4 /studio/4 --channel /studio/stable --no-delta", publish, begin]);
+    overlay.line("registry redo --force").succeeds();
+    overlay.line("publish 4 /studio/4").succeeds();
+    overlay.line("registry redo").fails_with(1);
+    assert_eq!(rollout_after_next_redo(&overlay), "/studio/3");
+    assert_eq!(stable(&overlay), "/studio/4");
+}
+
+#[test]
+fn an_abort_that_finds_no_rollout_after_a_forced_redo_outlasts_the_next_one() {
+    let [publish, begin] = LOST_ROLLOUT;
+    let abort = "rollout abort /studio/stable";
+    let overlay = restored(
+        &["rollout start /studio/stable /studio/2 --percent 1 --no-estimate"],
+        &[abort, publish, begin],
+    );
+    overlay.line("registry redo --force").succeeds();
+    overlay.line(abort).succeeds();
+    assert!(rollout_after_next_redo(&overlay).is_null());
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Known issues of restores. Each test asserts the promise, and is expected to fail.
 
 use std::fs;
+use std::time::{Duration, SystemTime};
 
 use ridgeline_proof::testing::name;
 use ridgeline_publisher::Item;
@@ -8,7 +9,6 @@ use tokio::runtime::Runtime;
 
 use super::before_the_redo::{restored, stable};
 use super::differences::compact;
-use super::lost_publishes::{LOST_ROLLOUT, rollout_after_next_redo};
 use super::{ORIGINS, await_index, restore, restore_with_origins, start};
 use crate::common::{eventually, noise};
 use crate::undo::remains::origin_files_with;
@@ -115,20 +115,6 @@ fn a_name_whose_purge_was_compacted_away_is_deleted_again_if_it_is_back_before_t
 }
 
 #[test]
-#[should_panic(expected = "known issue: the third redo forgets the rollout")]
-fn a_rollout_outlasts_a_redo_that_moves_its_channel_after_delivery_has_resumed() {
-    let [publish, begin] = LOST_ROLLOUT;
-    let overlay =
-        restored(&[], &["publish 4 /studio/4 --channel /studio/stable --no-delta", publish, begin]);
-    overlay.line("registry redo --force").succeeds();
-    overlay.line("publish 4 /studio/4").succeeds();
-    overlay.line("registry redo").fails_with(1);
-    let rolled_out = rollout_after_next_redo(&overlay);
-    assert_eq!(stable(&overlay), "/studio/4");
-    assert!(rolled_out == "/studio/3", "known issue: the third redo forgets the rollout");
-}
-
-#[test]
 #[should_panic(expected = "known issue: the later redo reverses the undo")]
 fn an_undo_that_changes_nothing_after_a_forced_redo_outlasts_the_next_one() {
     // The channel cannot leave the first release, so the forced redo cannot retire that.
@@ -179,4 +165,75 @@ fn key_undo_reverses_a_thiefs_move_from_a_release_whose_publish_was_lost() {
     let code = overlay.on("studio", &format!("key undo {stolen} --since 0")).code;
     let is_noticed = code != 0 || stable(&overlay) == "/studio/2";
     assert!(is_noticed, "known issue: the thief's move leaves no trace");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a compacted undo has no author")]
+fn key_undo_reverses_a_thiefs_undo_that_origins_had_compacted_away() {
+    let mut overlay = start();
+    overlay.export("thief");
+    overlay.add_key("");
+    overlay.publish("/studio/old", b"old");
+    overlay.line("retire /studio/old").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.on("thief", "retire /studio/old --undo").succeeds();
+    compact(&overlay);
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.revoke_key();
+    let code = overlay.line(&format!("key undo {} --since 0", overlay.key)).code;
+    let is_noticed = code != 0 || overlay.names("--held") == ["/studio/old"];
+    assert!(is_noticed, "known issue: a compacted undo has no author");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the redone dates seem to go back")]
+fn key_undo_takes_a_time_though_something_was_published_before_the_redo() {
+    let mut overlay = start();
+    overlay.export("thief");
+    overlay.add_key("");
+    overlay.publish("/studio/a", b"a");
+    overlay.publish("/studio/b", b"b");
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("retire /studio/a").succeeds();
+    // Dates are in whole seconds, and the theft must begin in a later one.
+    std::thread::sleep(Duration::from_secs(1));
+    let began = humantime::format_rfc3339_seconds(SystemTime::now());
+    overlay.on("thief", "retire /studio/b").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.publish("/studio/c", b"c");
+    overlay.line("registry redo").succeeds();
+    overlay.revoke_key();
+    let undone = overlay.line(&format!("key undo {} --since {began}", overlay.key));
+    assert!(undone.code == 0 || undone.stderr.contains("went back"), "{}", undone.stderr);
+    assert!(undone.code == 0, "known issue: the redone dates seem to go back");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the freeing is lost")]
+fn a_new_edge_resumes_no_name_whose_freeing_a_restore_has_lost() {
+    let mut overlay = start();
+    overlay.export("thief");
+    overlay.add_key("");
+    overlay.line("registry backup backup").succeeds();
+    fs::write(overlay.path("false"), "the thief's").unwrap();
+    overlay.on("thief", "publish false /studio/patch").succeeds();
+    overlay.revoke_key();
+    overlay.line("retire /studio/patch --now --free").succeeds();
+    overlay.publish("/studio/patch", b"the owner's");
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.publish("/studio/patch", b"the owner's");
+    overlay.publish("/studio/new", b"new");
+    overlay.wipe("edge-0");
+    overlay.revive("edge-0");
+    eventually("the edge follows the restore", || {
+        overlay.curl("edge-0", "/studio/new", &[]).0 == 200
+    });
+    let mut status = 0;
+    eventually("the edge serves it", || {
+        status = overlay.curl("edge-0", "/studio/patch", &["-H", "Range: bytes=4-"]).0;
+        matches!(status, 206 | 428)
+    });
+    assert!(status == 428, "known issue: the freeing is lost");
 }

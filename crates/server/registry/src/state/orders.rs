@@ -72,7 +72,7 @@ fn obey<'a>(
         return Draft::decide(names, ledger, Proposal { id: mark, key: None, action, lengths_max });
     }
     ledger.check_fresh(order.from)?;
-    if order.redoes.is_some() && !(author == Peer::Operator && ledger.holds_back_delivery()) {
+    if order.redoes.is_some() && !(author == Peer::Operator && ledger.was_restored()) {
         return Err(Refusal::Forbidden.into());
     }
     ledger.check_not_overtaken(names, &order)?;

@@ -29,6 +29,12 @@ impl Ledger {
         !self.awaited_origins().is_empty()
     }
 
+    /// Whether a redo may still be run: one can follow a forced one at any time.
+    pub(crate) fn was_restored(&self) -> bool {
+        self.holds_back_delivery()
+            || self.seats().in_force.as_ref().is_some_and(|seating| seating.era.is_some())
+    }
+
     pub(super) fn bar(&mut self, names: &[Name]) -> Result<(), Refusal> {
         let barred = Arc::make_mut(&mut self.sections.barred);
         barred.extend(names.iter().map(Name::id));

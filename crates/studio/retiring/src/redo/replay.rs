@@ -1,6 +1,6 @@
 //! Logs the lost acts under their own authors and dates, so that `key undo` can still tell a thief's.
 //!
-//! Whatever this leaves undone, the redo then does as the root key.
+//! Whatever this leaves undone, the redo then makes in one step for each name and channel.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem::{Discriminant, discriminant};
@@ -13,9 +13,11 @@ use ridgeline_registry_client::{
 };
 use ridgeline_release::rollout::{channel_of, rows_below};
 
+use super::authors::Authors;
 use super::{Mode, Redo};
 use crate::Error;
 use crate::channel_states::rows_of;
+use crate::theft::is_repeated_abort;
 
 /// The same for a lost entry and for the one that replays it.
 type Mark = (Discriminant<Entry>, Name, Act);
@@ -57,6 +59,18 @@ impl SinceRestore {
                         && position >= lost.branch
                     {
                         since.decided.extend(rows_of(&channel));
+                    }
+                    // An abort that finds no rollout still means that there should be none.
+                    if let Entry::Channel(kept) = &entry
+                        && position >= lost.branch
+                        && is_repeated_abort(kept)
+                        && !lost_marks.contains(&widen((
+                            discriminant(&entry),
+                            kept.channel.clone(),
+                            kept.by,
+                        )))
+                    {
+                        since.decided.extend(rows_below(&channel_of(&kept.channel)));
                     }
                 }
                 Some(mark) if lost_marks.contains(&widen(mark.clone())) => {
@@ -156,24 +170,21 @@ async fn replay_moves(
     is_last_move: impl Fn(&Name) -> bool,
 ) -> Result<(), Error> {
     let mut made = Redo { channels: rows.clone(), ..Redo::default() };
-    made.move_channels(author, Mode::Make, &HashMap::new()).await?;
+    made.move_channels(author, &Authors::default(), Mode::Make).await?;
     let refused = rows.keys().filter(|row| !made.channels.contains_key(row)).map(channel_of);
     let mut back = Redo::default();
     for row in refused.filter(is_last_move).flat_map(|channel| rows_of(&channel)) {
         let target = before.channels.get(&row.id()).map(|it| it.release.clone());
         back.channels.insert(row, target);
     }
-    back.move_channels(author, Mode::Make, &HashMap::new()).await
-}
-
-/// Who last changed each of the publisher's channels or its rollout, and when.
-pub(super) fn last_moves(publisher: &Label, lost: &LostChanges) -> HashMap<Name, Act> {
-    let moves = acts_of(publisher, lost).filter(|entry| matches!(entry, Entry::Channel(_)));
-    moves.filter_map(act_of).map(|(row, by)| (channel_of(row), by)).collect()
+    back.move_channels(author, &Authors::default(), Mode::Make).await
 }
 
 /// Those of the publisher's acts whose outcome the redo goes on to check.
-fn acts_of<'a>(publisher: &Label, lost: &'a LostChanges) -> impl Iterator<Item = &'a Entry> {
+pub(super) fn acts_of<'a>(
+    publisher: &Label,
+    lost: &'a LostChanges,
+) -> impl Iterator<Item = &'a Entry> {
     lost.acts.iter().filter(move |entry| {
         let is_checked = |name| match entry {
             Entry::Channel(_) => lost.channels.contains_key(name),
