@@ -334,6 +334,23 @@ fn a_missed_change_of_a_witness_stops_an_era_also_on_new_hosts() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the latest folder is called out of date")]
+fn the_latest_folder_begins_an_era_after_a_resume_that_never_came_into_force() {
+    let mut overlay = start(3, 1);
+    overlay.line("registry backup backup").succeeds();
+    overlay.take_the_root_key_offline();
+    overlay.line("overlay drain registry-2 --force").succeeds();
+    let latest = overlay.path("cluster/seats-latest.toml");
+    fs::copy(latest, overlay.path("cluster/seats.toml")).unwrap();
+    overlay.line("overlay resume registry-2").succeeds();
+    overlay.wipe("registry-0");
+    let said = overlay.line(RESTORE).stderr;
+    overlay.wipe("registry-0");
+    overlay.line(&format!("{RESTORE} --missed registry-2")).succeeds();
+    assert!(!said.contains("out of date"), "known issue: the latest folder is called out of date");
+}
+
+#[test]
 fn a_folder_from_a_backup_begins_no_era_with_a_replica_that_was_expelled_or_its_old_key() {
     let mut overlay = start(3, 1);
     let folder = FolderBackup::take(&overlay);
