@@ -9,17 +9,21 @@ delta from the hotfix, and downloaded the whole build, though the launch could u
 **Cause.** Only the secret says which manifest a held delta needs, and which blocks a part has.
 
 **Fix.** The preload keeps the installed manifest beside the delta, as the bytes of that release's name. A later preload goes on with that delta if
-the installed release still has fifteen sixteenths of that manifest's bytes, and the launch applies it to the kept manifest. The file has no new kind of record.
+the installed release still has fifteen sixteenths of that manifest's bytes, and fetches the rest from the earlier release. The launch applies the delta to those and the kept manifest. The file has no new kind of record.
 `--with` now preloads the whole of the installed release, as it does any other.
 
 Leaving a complete preload alone would not do. An install keeps only one earlier manifest, so after a second hotfix the launch could not have used the delta.
 
-**Tests.** `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
+**What that broke.** At first the rest was left for the launch. A tester showed that a hotfix of four bytes then moved a whole build there, since one missing chunk voids a patch of 8 MiB.
+
+**Tests.** `a_secret_preload_fetches_what_hotfixes_take_from_its_patch`, `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
 `a_secret_preload_takes_the_whole_release_once_its_base_is_gone`, `a_secret_preload_brings_a_part_of_the_installed_release`.
 
-**Cost.** The manifest's room, if the disk has it. What the hotfix took away is downloaded at the launch. For a build of 11 MB, the second preload fell
-from 5.8 MB to 1 kB, and the launch rose from 17 kB to 51 kB.
+**Cost.** The manifest's room, if the disk has it, and a download of what the hotfix took away.
 
-**What is left.** A `later` part that has yet to come is left for the launch (`a_secret_preload_brings_a_part_that_has_yet_to_come`). Without the secret,
+**What is left.** The whole build is still preloaded if the earlier release has another secret, since a call keeps only one (`a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix`),
+or if it was retired before the preload could fetch from it.
+
+A `later` part that has yet to come is left for the launch (`a_secret_preload_brings_a_part_that_has_yet_to_come`). Without the secret,
 only the whole release is sure to have it. Every new player whose launcher preloads between `--first-parts` and `--complete` would then download the game twice,
 so that takes `--with`. Preloading the installed release's own copy of the part would avoid that, where that release is public. It has not been tried.

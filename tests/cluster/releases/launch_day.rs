@@ -203,20 +203,60 @@ fn a_secret_preload_fetches_little_more_after_a_hotfix() {
 }
 
 /// Preloads a secret release that patches all of the first one's pack, which it also gives.
-fn preload_a_secret_patch() -> (Overlay, Vec<u8>) {
+/// The first is published with the `first_options`, and the second with the `options`.
+fn preload_a_secret_patch_of(first_options: &str, options: &str) -> (Overlay, Vec<u8>) {
     let overlay = small();
-    overlay.line("secret new secret").succeeds();
-    let first = noise(1, 2 * MIB);
-    overlay.release("1", &[("game", file("1")), ("pack", Thing::File(first.clone()))]);
-    overlay.update();
+    for secret in ["secret", "old"] {
+        overlay.line(&format!("secret new {secret}")).succeeds();
+    }
+    let first = noise(1, 4 * MIB);
+    install(&overlay, "1", &first, first_options);
     let mut pack = first.clone();
     pack.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1);
     make(&overlay.path("2"), &[("game", file("2")), ("pack", Thing::File(pack))]);
-    overlay
-        .line("publish 2 /studio/2 --channel /studio/next --delta-from /studio/1 --secret secret")
-        .succeeds();
+    let publish = "publish 2 /studio/2 --channel /studio/next --delta-from /studio/1";
+    overlay.line(&format!("{publish} --secret secret{options}")).succeeds();
     overlay.line(PRELOAD).succeeds();
     (overlay, first)
+}
+
+fn preload_a_secret_patch() -> (Overlay, Vec<u8>) {
+    preload_a_secret_patch_of("", "")
+}
+
+fn install(overlay: &Overlay, version: &str, pack: &[u8], options: &str) {
+    make(&overlay.path(version), &[("game", file(version)), ("pack", Thing::File(pack.into()))]);
+    let publish = format!("publish {version} /studio/{version} --channel /studio/stable");
+    overlay.line(&format!("{publish}{options}")).succeeds();
+    overlay.line(&format!("update /studio/stable game{options}")).succeeds();
+}
+
+/// Says how much is preloaded after two hotfixes of the patched pack. The launch must download no content.
+fn preloaded_after_hotfixes_of_the_pack(first_options: &str, options: &str) -> usize {
+    let (overlay, mut pack) = preload_a_secret_patch_of(first_options, options);
+    let mut preloaded = 0;
+    for (hotfix, offset) in [("1.1", MIB), ("1.2", 3 * MIB)] {
+        pack[offset] ^= 2;
+        install(&overlay, hotfix, &pack, first_options);
+        preloaded += downloaded(&overlay.line(PRELOAD).succeeds());
+    }
+    assert!(launch(&overlay, " --secret secret") < 50_000);
+    overlay.assert_installed("2");
+    preloaded
+}
+
+#[test]
+fn a_secret_preload_fetches_what_hotfixes_take_from_its_patch() {
+    for first_options in ["", " --secret secret"] {
+        assert!(preloaded_after_hotfixes_of_the_pack(first_options, "") < MIB / 2);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a preload is fetched again")]
+fn a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix() {
+    let preloaded = preloaded_after_hotfixes_of_the_pack(" --secret old", " --previous-secret old");
+    assert!(preloaded < MIB / 2, "known issue: a preload is fetched again");
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::fs;
 
-use ridgeline_proof::Name;
+use ridgeline_proof::{Hash, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
 use ridgeline_release::{
     DeltaHead, Header, Manifest, Node, Part, Secret, delta_name, held_runs, is_delta_name,
@@ -115,7 +115,9 @@ impl Reader<'_> {
         let installed = self.kept.installed_manifest();
         let at_hand = [previous, last.as_ref().map(|last| &last[..]), Some(&installed), Some(&[])];
         let on_disk = self.kept.others.iter().filter_map(|path| fs::read(path).ok());
-        let preloaded = self.preload.bases_in(log).map(|(_, encoded)| encoded);
+        let noted = log.bases();
+        let preloaded =
+            noted.iter().filter_map(|(_, blob)| self.preload.read_start(blob.digest, blob.length));
         let at_hand = at_hand.into_iter().flatten().map(<[u8]>::to_vec);
         let mut bases = at_hand.chain(on_disk).chain(preloaded);
         let make = |base: Vec<u8>| {
@@ -125,8 +127,15 @@ impl Reader<'_> {
         };
         let (made, base) = bases.find_map(make)?;
         drop(bases);
+        let is_base =
+            |blob: &Blob| blob.length == base.len() as u64 && blob.digest == Hash::of(&base);
+        let base_name = noted.into_iter().find(|(_, blob)| is_base(blob));
 
         if let (Ok(base), Ok(release)) = (Manifest::decode(&base), Manifest::decode(&made)) {
+            // What a hotfix has taken from the patches' sources.
+            if let Some((name, _)) = base_name {
+                self.read_runs(log, &name, &base);
+            }
             let mut patches = index.patches([&base, &release], head_length..length)?;
             patches.retain(|patch| self.preload.holds(digest, patch.range.clone()));
             self.add(delta, patches.into_iter().map(Piece::Patch).collect(), &release);

@@ -41,6 +41,7 @@ mod found;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
 mod game;
+mod hotfixed;
 mod in_place;
 mod inode;
 mod install;

@@ -62,7 +62,7 @@ pub const PRELOADS_MAX: usize = ridgeline_release::limits::CHAIN_LINKS_MAX;
 pub const PRELOAD_KEPT_ONE_IN: u64 = 4;
 
 /// A preload that cannot be read yet outlasts updates that take away at most one in this many bytes of the release
-/// that its delta starts from. What it needs of those is left for the launch.
+/// that its delta starts from. It fetches those bytes, and the launch needs room to unpack them.
 pub const PRELOAD_BASE_LOST_ONE_IN: u64 = 16;
 
 /// They are spent once an update has taken one in this many of their bytes.

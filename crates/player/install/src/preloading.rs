@@ -1,6 +1,5 @@
 //! Fills a preload, and deletes those that are of no more use.
 
-use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,14 +7,15 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_client::File;
 use ridgeline_durable::folder_of;
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::{Chunk, Header, Manifest, ManifestError, block_name};
+use ridgeline_release::{Header, ManifestError, block_name};
 
 use crate::deltas;
 use crate::download::{self, Job, Source};
 use crate::error::Error;
 use crate::fetch::{Fetcher, Origin, optional};
+use crate::hotfixed::Hotfixed;
 use crate::kept::Kept;
-use crate::limits::{DOWNLOADS_MAX, PRELOAD_BASE_LOST_ONE_IN, PRELOAD_RECORD_BYTES_MAX};
+use crate::limits::{DOWNLOADS_MAX, PRELOAD_RECORD_BYTES_MAX};
 use crate::plan::Plan;
 use crate::preload::{Log, Preload};
 use crate::progress::Watcher;
@@ -93,21 +93,20 @@ impl Preloading<'_> {
         {
             return self.keep(parts).await;
         }
-        let hotfixed = self.hotfixed_bases(kept).await;
-        for base in installed.into_iter().chain(&hotfixed).map(Some).chain([None]) {
-            if let Some(parts) = self.parts_from(base).await? {
-                let is_lent = |(origin, _): &(Origin, _)| {
-                    let Origin::Open(file) = origin else { return false };
-                    preload.others.iter().any(|log| log.has_any(file.binding().digest))
-                };
-                if !parts.iter().any(is_lent) {
-                    remove_others(preload).await?;
-                }
-                if base == installed {
-                    self.keep_base(kept, &parts).await?;
-                }
-                return self.keep(parts).await;
-            }
+        if installed.is_some()
+            && let Some(parts) = self.parts_from(installed).await?
+        {
+            self.remove_others_unless_lending(&parts).await?;
+            self.keep_base(kept, &parts).await?;
+            return self.keep(parts).await;
+        }
+        let parts = match self.parts_after_a_hotfix(kept, secret).await? {
+            Some(parts) => Some(parts),
+            None => self.parts_from(None).await?,
+        };
+        if let Some(parts) = parts {
+            self.remove_others_unless_lending(&parts).await?;
+            return self.keep(parts).await;
         }
         // A delta that needs a ticket counts as none, but then the ticket is what the caller lacks.
         if let Ok(block) = block_name(&release.binding().name, 0) {
@@ -121,23 +120,40 @@ impl Preloading<'_> {
         Err(ManifestError::NoSecret.into())
     }
 
-    /// The releases that were installed when this preload ran before, and of which nearly all is still there.
-    async fn hotfixed_bases(&self, kept: &Arc<Kept>) -> Vec<Name> {
+    async fn remove_others_unless_lending(&self, parts: &Parts) -> Result<(), Error> {
+        let is_lent = |(origin, _): &(Origin, _)| {
+            let Origin::Open(file) = origin else { return false };
+            self.preload.others.iter().any(|log| log.has_any(file.binding().digest))
+        };
+        if parts.iter().any(is_lent) { Ok(()) } else { remove_others(self.preload).await }
+    }
+
+    /// The delta that this preload began with, and what the install has lost of its base since. A patch is of no
+    /// use if one chunk of its source is missing. `secret` is that of the preloaded release.
+    async fn parts_after_a_hotfix(
+        &self,
+        kept: &Arc<Kept>,
+        secret: Option<Hash>,
+    ) -> Result<Option<Parts>, Error> {
         let kept = kept.clone();
-        let find = move |preload: &Preload| {
-            let Some(installed) = &kept.installed else { return Vec::new() };
-            let mut names = Vec::new();
-            for (name, encoded) in preload.bases_in(&preload.own) {
-                if name != installed.name
-                    && let Ok(base) = Manifest::decode(&encoded)
-                    && installed.manifest().is_some_and(|now| has_nearly_all_of(now, &base))
-                {
-                    names.push(name);
+        for base in blocking(self.preload, move |it| Hotfixed::find(it, &kept)).await {
+            // The launch will have only the new release's secret.
+            if base.is_secret && !base.lost.is_empty() {
+                let direct = self.fetcher.direct();
+                let its_secret =
+                    async { secret_of(&direct, &direct.open(&base.name).await?).await };
+                if optional(its_secret.await)? != Some(secret) {
+                    continue;
                 }
             }
-            names
-        };
-        blocking(self.preload, find).await
+            if let Some(mut parts) = self.parts_from(Some(&base.name)).await?
+                && let Some(lost) = self.open_all(base.lost).await?
+            {
+                parts.extend(lost);
+                return Ok(Some(parts));
+            }
+        }
+        Ok(None)
     }
 
     /// Keeps the installed release's manifest, if there is room for that beside `parts`.
@@ -192,6 +208,18 @@ impl Preloading<'_> {
                 _ => return Ok(None),
             }
         }
+        let Some(mut parts) = self.open_all(blocks).await? else {
+            // If the blocks have gone with their release, that is the failure.
+            return fetcher.open(name).await.map(|_| None);
+        };
+        let whole = 0..delta.len();
+        parts.insert(0, (Origin::Open(delta), vec![whole]));
+        Ok(Some(parts))
+    }
+
+    /// `None` if one of these names is not served, or is too short for its ranges.
+    async fn open_all(&self, blocks: Vec<(Name, Vec<Range<u64>>)>) -> Result<Option<Parts>, Error> {
+        let fetcher = self.fetcher;
         let open = |(block, ranges): (Name, Vec<Range<u64>>)| async move {
             let unopened = Origin::Name(block.clone());
             if ranges.iter().all(|range| fetcher.holds(&unopened, range.clone())) {
@@ -203,14 +231,7 @@ impl Preloading<'_> {
                 false => Err(Error::Manifest(ManifestError::Malformed)),
             }
         };
-        let parts = stream::iter(blocks).map(open).buffered(DOWNLOADS_MAX).try_collect().await;
-        let Some(mut parts): Option<Parts> = optional(parts)? else {
-            // If the blocks have gone with their release, that is the failure.
-            return fetcher.open(name).await.map(|_| None);
-        };
-        let whole = 0..delta.len();
-        parts.insert(0, (Origin::Open(delta), vec![whole]));
-        Ok(Some(parts))
+        optional(stream::iter(blocks).map(open).buffered(DOWNLOADS_MAX).try_collect().await)
     }
 
     async fn keep(&self, mut parts: Parts) -> Result<(), Error> {
@@ -280,16 +301,6 @@ pub(crate) async fn overtaken(fetcher: &Fetcher, preload: &Preload, release: &Na
         overtaken.push(has_moved_on || ancestors.iter().any(|earlier| log.is_for(earlier)));
     }
     overtaken
-}
-
-fn has_nearly_all_of(installed: &Manifest, base: &Manifest) -> bool {
-    fn chunks(manifest: &Manifest) -> impl Iterator<Item = &Chunk> {
-        manifest.files().flat_map(|(_, content)| &content.chunks)
-    }
-    let there = HashSet::<_>::from_iter(chunks(installed).map(Chunk::id));
-    let bytes = |chunk: &Chunk| u64::from(chunk.length);
-    let lost: u64 = chunks(base).filter(|it| !there.contains(&it.id())).map(bytes).sum();
-    lost <= chunks(base).map(bytes).sum::<u64>() / PRELOAD_BASE_LOST_ONE_IN
 }
 
 fn length<'a>(ranges: impl Iterator<Item = &'a Range<u64>>) -> u64 {

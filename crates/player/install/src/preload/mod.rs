@@ -105,20 +105,6 @@ impl Preload {
         self.read_start(digest, length)
     }
 
-    /// The releases that the deltas in `log` start from, each with its manifest, where that has been kept.
-    pub fn bases_in(&self, log: &Log) -> impl Iterator<Item = (Name, Vec<u8>)> {
-        let bases = log.notes(|notes| {
-            let has_delta_from = |base: &Name| {
-                let delta = notes.subject.as_ref().map(|it| delta_name(&it.name, Some(base)));
-                matches!(delta, Some(Ok(delta)) if notes.parts.contains_key(&delta))
-            };
-            let bases = notes.parts.iter().filter(|(name, _)| has_delta_from(name));
-            Vec::from_iter(bases.map(|(name, &(_, blob))| (name.clone(), blob)))
-        });
-        let read = |(name, Blob { digest, length })| Some((name, self.read_start(digest, length)?));
-        bases.into_iter().filter_map(read)
-    }
-
     /// Says what is being preloaded, unless that is known. The caller holds the install's lock, as
     /// for all that follow.
     pub fn begin(&self, name: &Name, channel: &Name, secret: Option<Hash>) -> Result<(), Error> {
@@ -200,6 +186,18 @@ impl Log {
     /// What `name` was bound to when it was preloaded.
     pub fn part(&self, name: &Name) -> Option<Blob> {
         self.notes(|it| it.parts.get(name).map(|&(_, blob)| blob))
+    }
+
+    /// The releases that its deltas start from, each with its manifest, which may be among the records.
+    pub fn bases(&self) -> Vec<(Name, Blob)> {
+        self.notes(|notes| {
+            let has_delta_from = |base: &Name| {
+                let delta = notes.subject.as_ref().map(|it| delta_name(&it.name, Some(base)));
+                matches!(delta, Some(Ok(delta)) if notes.parts.contains_key(&delta))
+            };
+            let bases = notes.parts.iter().filter(|(name, _)| has_delta_from(name));
+            bases.map(|(name, &(_, blob))| (name.clone(), blob)).collect()
+        })
     }
 
     /// Whether it was for a release of this name.
