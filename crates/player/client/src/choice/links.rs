@@ -184,6 +184,12 @@ impl Choice {
         })
     }
 
+    /// The edges whose links have such a connection.
+    pub(super) fn silent_connections(&self, now: Time) -> impl Iterator<Item = usize> {
+        let is_silent = move |it: &&Watched| self.is_connection_silent(now, it.edge, &it.traffic);
+        self.links.iter().filter(is_silent).map(|link| link.edge)
+    }
+
     /// Rests an edge that begins to falter, and ends its rest if it recovers.
     fn judge(&mut self, now: Time, edge: usize, condition: Condition, has_answered: bool) {
         let faltered = self.falters(edge);

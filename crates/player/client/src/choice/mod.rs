@@ -270,7 +270,12 @@ impl Choice {
         if best == Condition::Fine {
             return None;
         }
-        let (first, tried) = (trying[0].0, Vec::from_iter(trying.iter().map(|(edge, _)| *edge)));
+        let first = trying[0].0;
+        let mut tried = Vec::from_iter(trying.iter().map(|(edge, _)| *edge));
+        if best == Condition::Silent {
+            // A new address ends every connection at once, and an ask tries only two at a time.
+            tried.extend(self.silent_connections(now));
+        }
         let reconnect_after = self.patience(now, RECONNECT_AFTER);
         let was_answered = |(_, link): &(usize, Traffic)| {
             link.is_greeted && link.connected_at.is_some_and(|at| now - at > link.silent)
@@ -603,6 +608,32 @@ mod tests {
                 let link = Traffic { is_replaced: true, silent, ..link };
                 choice.relieve(now, Want::Record(None), &[(0, link)]);
             }
+        }
+    }
+
+    #[test]
+    fn a_dead_connection_is_replaced_unless_another_edges_is_alive() {
+        let now = Time::ZERO + Duration::from_secs(10);
+        let dead = Traffic { asks: 1, ..silent_connection(true) };
+        let alive = Traffic { silent: Duration::ZERO, ..dead };
+        // The links to each edge, and the edge that an ask on the first two turns to.
+        let cases = [
+            (vec![dead; 2], 0),
+            (vec![dead; 3], 0),
+            (vec![dead; 4], 0),
+            (vec![dead, dead, dead, alive], 3),
+        ];
+        for (links, expected) in cases {
+            let links = Vec::from_iter(links.into_iter().enumerate());
+            let mut choice = Choice::new(0, Capacity::default());
+            let edges = ["a", "b", "c", "d"].map(|id| Candidate::new(id, 1, FIRST_REGION));
+            choice.set_edges(&edges[..links.len()]);
+            for (edge, _) in &links {
+                choice.engage(now, Want::Record(None), *edge);
+            }
+            choice.observe(now, &links);
+            let other = choice.relieve(now, Want::Record(None), &links[..2]);
+            assert_eq!(other, Some(expected), "{} edges", links.len());
         }
     }
 
