@@ -7,13 +7,17 @@ use crate::common::{Overlay, eventually};
 const FREED: &str = "/studio/patch";
 const KEPT: &str = "/studio/other";
 
-fn free_and_publish_again() -> Overlay {
-    let overlay = Overlay::start_with(|plan| {
+fn one_of_each() -> Overlay {
+    Overlay::start_with(|plan| {
         plan.registries = 1;
         plan.origins = 1;
         plan.cores = 1;
         plan.edges = 1;
-    });
+    })
+}
+
+fn free_and_publish_again() -> Overlay {
+    let overlay = one_of_each();
     overlay.publish(FREED, b"the thief's");
     overlay.revoke_key();
     overlay.line("key add studio").succeeds();
@@ -61,4 +65,20 @@ fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
     overlay.revive("edge-0");
     assert_eq!(resume(&overlay, FREED, ""), 428);
     assert_eq!(resume(&overlay, KEPT, ""), 206);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edge forgets a deleted channel")]
+fn a_name_that_takes_a_deleted_channels_place_is_not_resumed_blindly() {
+    let overlay = one_of_each();
+    let await_bytes = |bytes: &[u8]| {
+        eventually("the edge serves it", || overlay.curl("edge-0", FREED, &[]).1 == bytes);
+    };
+    overlay.publish(KEPT, b"the channel's");
+    overlay.line(&format!("channel set {FREED} {KEPT}")).succeeds();
+    await_bytes(b"the channel's");
+    overlay.line(&format!("channel delete {FREED}")).succeeds();
+    overlay.publish(FREED, b"the new file's");
+    await_bytes(b"the new file's");
+    assert_eq!(resume(&overlay, FREED, ""), 428, "known issue: an edge forgets a deleted channel");
 }
