@@ -266,7 +266,7 @@ async fn changes_to_redo(
     silent: &mut Vec<String>,
 ) -> Result<(Option<LostChanges>, Vec<String>)> {
     let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
-    told.sort_by_key(|(_, lost)| lost.as_ref().map(|lost| (lost.reached, lost.is_whole)));
+    told.sort_by_key(|(_, lost)| lost.as_ref().map(accord::extent));
     accord.keep_shared(&mut told);
     let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =

@@ -20,6 +20,12 @@ pub(super) enum Accord {
     FurthestTwo,
 }
 
+/// Is greater for an origin that has got further. Those that are level in the last era can still differ
+/// in what they know of earlier ones, and the one that knows more has more to tell.
+pub(super) fn extent(lost: &LostChanges) -> impl Ord + use<> {
+    (lost.reached, lost.is_whole, lost.acts.len() + lost.names.len() + lost.withdrawn.len())
+}
+
 impl Accord {
     pub(super) fn new(tables: &Tables, trusted: Option<Label>) -> Self {
         match trusted {

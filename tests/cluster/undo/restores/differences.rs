@@ -300,3 +300,26 @@ fn a_channel_whose_last_target_is_lost_is_not_left_on_a_retired_release() {
     overlay.line("registry redo").succeeds();
     assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/3");
 }
+
+#[test]
+fn origins_whose_disks_are_newer_than_one_restore_hide_nothing_at_the_next() {
+    for second_backup in ["before", "between"] {
+        let mut overlay = start();
+        overlay.publish("/studio/leak", b"leak");
+        overlay.line("registry backup before").succeeds();
+        overlay.line("retire /studio/leak").succeeds();
+        restore_with_origins(&mut overlay, "before");
+        overlay.line("registry backup between").succeeds();
+        for id in &ORIGINS[1..] {
+            overlay.wipe(id);
+            overlay.revive(id);
+            await_index(&overlay, id);
+        }
+        restore(&mut overlay, second_backup);
+        eventually("every origin answers", || overlay.line("registry redo --dry-run").code != 5);
+        let refused = overlay.line("registry redo").fails_with(1);
+        assert!(refused.contains("no second origin bears origin-0 out"), "{refused}");
+        overlay.line("registry redo --trust origin-0").succeeds();
+        assert_eq!(overlay.names("--held"), ["/studio/leak"]);
+    }
+}

@@ -105,6 +105,7 @@ pub(super) fn between(
     if branch.era == last.reached.0 && news_start < branch.catalogue.size {
         seen_size = branch.catalogue.size;
     }
+    let has_followed = known.is_some() && last.first_era <= branch.era;
     let deleted_content = |name: &Name| {
         let state = last.names.get(&name.id()).filter(|state| state.fate == Fate::Gone)?;
         Some((name.clone(), state.content?))
@@ -114,7 +115,7 @@ pub(super) fn between(
         branch: branch.catalogue.size,
         channels: channels.collect(),
         has_all_channels: last.has_all_channels,
-        is_whole: last.has_all_channels && known.is_some() && seen_size >= last.attested_size,
+        is_whole: last.has_all_channels && has_followed && seen_size >= last.attested_size,
         origins: last.origins.clone(),
         acts: last.acts.iter().filter(concerns_branch).cloned().collect(),
         withdrawn: last.withdrawn.clone(),

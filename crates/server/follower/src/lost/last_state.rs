@@ -17,6 +17,8 @@ use super::{Checkpoint, kept_entries};
 pub(super) struct LastState {
     /// The last era, and the size of its catalogue.
     pub reached: (u64, u64),
+    /// The first era that this disk has followed. Of earlier ones it knows only what a backup had.
+    pub first_era: u64,
     /// How far each era is known. A name that was bound there, and is not among `names`, is gone.
     pub known: BTreeMap<u64, Head>,
     pub names: BTreeMap<NameId, NameState>,
@@ -75,7 +77,7 @@ impl LastState {
             Some(branch) if position < branch.catalogue.size => branch.era,
             _ => era,
         };
-        let mut state = Self { reached: (era, size), ..Self::default() };
+        let mut state = Self { reached: (era, size), first_era: era, ..Self::default() };
         state.known.extend(branch.map(|branch| (branch.era, branch.catalogue)));
         state.known.insert(era, catalogue.head());
 
@@ -208,6 +210,7 @@ impl LastState {
     /// `is_compacted` has delivered, so the operator has accepted what it has.
     fn take_over(&mut self, earlier: Self, is_compacted: bool) {
         let era = self.reached.0;
+        self.first_era = earlier.first_era;
         for (other_era, head) in earlier.known {
             let known = self.known.entry(other_era).or_insert(head);
             if head.size > known.size {

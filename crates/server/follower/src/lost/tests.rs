@@ -239,3 +239,18 @@ fn a_lost_names_deletion_outlasts_any_number_of_later_ones() {
     let is_remembered = is_remembered_before(crate::limits::DELETED_NAMES_KEPT);
     assert!(is_remembered, "known issue: an early deletion is forgotten");
 }
+
+#[test]
+fn a_disk_that_is_newer_than_a_restore_vouches_for_no_backup_from_before_it() {
+    let newcomer = || {
+        let mut origin = Origin::after("");
+        fs::remove_file(origin.folder.path().join("checkpoint")).unwrap();
+        assert_eq!(origin.restore(1, "+a"), "cannot tell");
+        origin
+    };
+    assert_eq!(newcomer().restore(1, "+a +b"), "cannot tell");
+    let mut origin = newcomer();
+    origin.follow("-a");
+    assert_eq!(origin.restore(2, "+a"), "a:Held");
+    assert_eq!(origin.restore(1, "+a"), "cannot tell");
+}
