@@ -267,13 +267,18 @@ async fn changes_to_redo(
 ) -> Result<(Option<LostChanges>, Vec<String>)> {
     let mut told = answers(lost_changes(operator.identity(), tables, era.number).await, silent);
     told.sort_by_key(|(_, lost)| lost.as_ref().map(accord::extent));
+    let mut doubts = Vec::from_iter(accord.passed_over(&told).iter().map(|origin| {
+        format!(
+            "{origin} has missed an earlier restore, and knows of changes from before it that the \
+             furthest origins lack. Read them with `--trust {origin} --dry-run`"
+        )
+    }));
     accord.keep_shared(&mut told);
     let whole = told.iter().filter(|(_, lost)| lost.as_ref().is_some_and(|it| it.is_whole)).count();
     let plan =
         async |lost: &LostChanges| Redo::called_for(operator, lost).await.map_err(retire::failed);
     let lost = accord.choose(told, silent, plan, list_changes).await?;
 
-    let mut doubts = Vec::new();
     if whole < accord.origins_needed() || !lost.as_ref().is_some_and(|lost| lost.is_whole) {
         doubts.push(
             "too few origins remember all that came before the restore. Check `channel list`, `ls`, \

@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 
 use anyhow::{Context as _, Result, anyhow};
-use ridgeline_proof::catalogue::lost::LostChanges;
+use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 use ridgeline_proof::{Label, Role, Tables, codec};
 
 use crate::exit::Exit;
@@ -41,6 +41,21 @@ impl Accord {
             Self::Trusted(_) | Self::Sole => 1,
             Self::FurthestTwo => 2,
         }
+    }
+
+    /// The origins that have missed the era of the furthest, which comes last, and yet know of acts that it lacks.
+    /// It may have been behind when that era began.
+    pub(super) fn passed_over(&self, told: &[(Label, Option<LostChanges>)]) -> Vec<Label> {
+        let (Self::FurthestTwo, [others @ .., (_, Some(furthest))]) = (self, told) else {
+            return Vec::new();
+        };
+        let known: HashSet<_> = furthest.acts.iter().filter_map(act_of).collect();
+        let knows_more = |lost: &LostChanges| {
+            lost.reached.0 < furthest.reached.0
+                && lost.acts.iter().filter_map(act_of).any(|act| !known.contains(&act))
+        };
+        let others = others.iter().filter(|(_, lost)| lost.as_ref().is_some_and(knows_more));
+        others.map(|(origin, _)| origin.clone()).collect()
     }
 
     /// Leaves the furthest origin, which comes last, only those acts and withdrawn names that some other has told too.

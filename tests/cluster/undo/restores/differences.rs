@@ -323,3 +323,48 @@ fn origins_whose_disks_are_newer_than_one_restore_hide_nothing_at_the_next() {
         assert_eq!(overlay.names("--held"), ["/studio/leak"]);
     }
 }
+
+#[test]
+fn origins_that_missed_a_retire_hide_nothing_from_the_redo_of_a_repeated_restore() {
+    const BEHIND: [&str; 2] = ["origin-3", "origin-4"];
+    for others_follow in [true, false] {
+        let mut overlay = Overlay::start_with(|plan| {
+            (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 5, 1, 1);
+        });
+        overlay.publish("/studio/leak", b"leak");
+        overlay.line("registry backup backup").succeeds();
+        for id in BEHIND {
+            await_index(&overlay, id);
+            overlay.kill(id).unwrap();
+        }
+        overlay.line("retire /studio/leak").succeeds();
+        for id in ORIGINS {
+            await_index(&overlay, id);
+            overlay.kill(id).unwrap();
+        }
+        restore(&mut overlay, "backup");
+        let followers = [&BEHIND[..], if others_follow { &ORIGINS } else { &[] }].concat();
+        followers.iter().for_each(|id| overlay.revive(id));
+        eventually("they have followed the restore", || {
+            let run = overlay.line("registry redo --dry-run");
+            let says = |text| run.stderr.contains(text);
+            run.code == 0 || says("did not answer") && !followers.iter().any(|id| says(id))
+        });
+        for id in followers {
+            await_index(&overlay, id);
+            overlay.kill(id).unwrap();
+        }
+
+        restore(&mut overlay, "backup");
+        ORIGINS.iter().chain(&BEHIND).for_each(|id| overlay.revive(id));
+        eventually("every origin answers", || overlay.line("registry redo --dry-run").code != 5);
+        let mut redo = overlay.line("registry redo");
+        if !others_follow {
+            let refused = redo.fails_with(1);
+            assert!(refused.contains("origin-0 has missed an earlier restore"), "{refused}");
+            redo = overlay.line("registry redo --trust origin-0");
+        }
+        redo.succeeds();
+        assert_eq!(overlay.names("--held"), ["/studio/leak"]);
+    }
+}
