@@ -88,10 +88,20 @@ pub fn failed(error: impl Into<Error>) -> anyhow::Error {
             Exit::NotFound
         }
         Error::Refused(KeyRevoked(_)) => Exit::Revoked,
-        Error::Unavailable { .. } | Error::Refused(Refusal::GroupNotCopied { .. }) => {
-            Exit::Unavailable
-        }
+        Error::Unavailable { .. }
+        | Error::Refused(Refusal::GroupNotCopied { .. } | Refusal::StaleOrder) => Exit::Unavailable,
         _ => Exit::Other,
     };
     exit.because(error)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A follower outlasts only such errors, and its fence gets this one if it meets a restore.
+    #[test]
+    fn an_order_that_has_gone_stale_is_worth_another_try() {
+        assert_eq!(Exit::of(&failed(Refusal::StaleOrder)), Exit::Unavailable);
+    }
 }

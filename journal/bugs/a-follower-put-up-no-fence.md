@@ -8,6 +8,8 @@ Found by reading the code.
 
 **Fix.** The follower puts up the same fence before its first pass, and tries again through an outage as it does for its files.
 
-**Test.** `a_cancelled_retire_does_not_land_after_a_follower_has_started`.
+A tester of this fix found that 8 of 42 followers ended if a restore made the fence's order stale. That refusal now counts as temporary for every command, as it did for a publish.
+
+**Test.** `a_cancelled_retire_does_not_land_after_a_follower_has_started`, and `an_order_that_has_gone_stale_is_worth_another_try`.
 
 **Cost.** One small commit for each start of a follower.
