@@ -20,5 +20,5 @@ before a trial, which favours it. Pairs are peace and flood.
 | | | 24.1; 20.7 | 0; 0 | 0.48; 1.06 | 3.0 | Missed |
 
 Peace costs the same, and `target/800` is within the spread of its runs. In the flood `half/5000` is about 3% slower than 0.4.0's two
-good runs, and one download failed in every run. The cause is not known. Single runs of `31ab92f0` and `d10d5a7f` on another
+good runs, and one download failed in every run. [The cause](bugs/a-slow-players-repairs-were-lost-again-and-again.md) was found later. Single runs of `31ab92f0` and `d10d5a7f` on another
 machine [had no failure](bugs/a-hellos-wait-counted-as-distance.md).

@@ -23,6 +23,7 @@ The later build also has [the fixes for a policer](a-busy-edge-kept-players-behi
 | Failed in that | 0 | 0 |
 
 More may fail than before, though earlier runs without these changes gave 60 to 139. The worker is full for over 10 s after the pause, with about 12,000 sessions and 3,000 connections for 5,000 players.
+Later logs of 16 failed players show why that cause was not it: XDP answers hellos during the pause, within a round trip. So a player opens a new session after each silence of 0.5 s or more, and a second link after 2 s.
 Left to try: dropping the sessions and connections that were abandoned during the pause before serving any.
 
 **Cost.** Behind a queue that has grown since the handshake, a session's first requests are repeated.

@@ -6,7 +6,7 @@
 The client left for TCP, and each new connection was given up before its first answer had crossed the queue.
 
 **Fix.** That rule holds only while none of the last four round trips is 500 ms over the session's shortest. A policer has no queue.
-Six runs on that line then had no failure, but their readers still waited 17 to 30 s for their next bytes once.
+Ten runs on that line then had no failure, but their readers still waited 17 to 34 s for their next bytes once.
 
 Simulated downloads that left datagrams within 50 s of the sag, of 8:
 

@@ -1,18 +1,20 @@
 //! How many times each request is sent. A flood can displace most packets on their way into an edge,
 //! while the way out is clear.
 
-use super::limits::{COPIES_FADE_AFTER, COPIES_MAX};
+use super::limits::{COPIES_FADE_AFTER, COPIES_MAX, WARY_COPIES, WARY_SENDS};
 
 #[derive(Debug)]
 pub(super) struct Copies {
     count: u32,
     answered: u32,
     has_lost: bool,
+    /// How many more times requests are sent with at least [`WARY_COPIES`].
+    wary_sends: u32,
 }
 
 impl Copies {
     pub fn new(count: u32) -> Self {
-        Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false }
+        Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false, wary_sends: 0 }
     }
 
     /// The copies of the hello in this round, counted from 0.
@@ -45,6 +47,15 @@ impl Copies {
     /// Takes note that a request or its answer was lost.
     pub fn note_silence(&mut self) {
         self.has_lost = true;
+        self.wary_sends = WARY_SENDS;
+    }
+
+    /// The fewest copies of the requests that are being sent. Behind a queue no loss is sure enough to
+    /// raise the count, so this is all that keeps one loss from following another.
+    pub fn take_least(&mut self) -> u32 {
+        let least = if self.wary_sends > 0 { WARY_COPIES } else { 1 };
+        self.wary_sends = self.wary_sends.saturating_sub(1);
+        least
     }
 
     /// Takes note that a request was lost. One that closely follows another doubles the copies.

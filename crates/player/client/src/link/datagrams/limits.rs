@@ -52,6 +52,13 @@ pub const REPEATS_MAX: u8 = 2;
 /// The most copies of one datagram of requests. One of them gets through 70% loss, 16 times in 17.
 pub const COPIES_MAX: u32 = 8;
 
+/// The fewest copies of requests that closely follow one with no answer. A repeat has as many.
+pub const WARY_COPIES: u32 = 3;
+
+/// The sends that count as close. They take in the repairs that were lost with that request, which go under
+/// new numbers, and the first try whose answer ends the back-off.
+pub const WARY_SENDS: u32 = 3;
+
 /// The least time between copies. An edge's receive queue is full in spells, so those that are sent
 /// together are lost together.
 pub const COPIES_APART: Duration = Duration::from_micros(400);

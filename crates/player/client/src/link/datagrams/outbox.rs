@@ -101,7 +101,7 @@ impl Outbox {
             self.echo_at = now + COPIES_APART;
         }
         let is_urgent = std::mem::take(&mut self.is_urgent);
-        let copies = if std::mem::take(&mut self.is_insistent) {
+        let mut copies = if std::mem::take(&mut self.is_insistent) {
             COPIES_MAX.min(2 * self.copies.count() + 1)
         } else if is_urgent {
             self.copies.count_if_urgent()
@@ -109,6 +109,7 @@ impl Outbox {
             self.copies.count()
         };
         if !self.open.is_empty() {
+            copies = copies.max(self.copies.take_least());
             self.full.push(std::mem::take(&mut self.open));
             self.last_sent = now;
         }

@@ -164,6 +164,17 @@ fn neither_a_tight_policer_nor_a_flood_stalls_a_slow_download_for_a_second() {
     }
 }
 
+/// Its own queue keeps such a player from being sure of any loss.
+#[test]
+fn a_light_flood_stalls_none_of_many_slow_downloads_for_a_second() {
+    for seed in 0..200 {
+        let line = usual(1.0 + (seed % 5) as f64, 20 + seed % 7 * 10);
+        let line = Shape { request_loss_percent: 10.0, ..line };
+        let stall = alone(line).run(seed).longest_stall_ms;
+        assert!(stall < 1000, "seed {seed} stalls for {stall} ms");
+    }
+}
+
 #[test]
 fn a_tight_policer_near_the_edge_holds_no_repair_up_for_long() {
     let line = Shape { megabits: 2.0, policer_bytes: 42_000, round_trip_ms: 0, ..HOME };
