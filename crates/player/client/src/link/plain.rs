@@ -28,13 +28,15 @@ use ridgeline_wire::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, interval};
+use tokio::time::{Instant, interval, timeout};
 
 use super::dial::{self, Dialled, Dialler};
 use super::pieces::PieceSize;
 use super::proxy::Proxy;
+use crate::error::Fault;
 use crate::limits::{
-    BLOCK_BYTES, PLAIN_GREETING_AFTER, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX, PLAIN_SILENCE,
+    BLOCK_BYTES, CONNECT_WITHIN, PLAIN_GREETING_AFTER, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX,
+    PLAIN_SILENCE,
 };
 
 struct Plain {
@@ -78,7 +80,9 @@ pub(super) async fn open(
         held,
         is_strict: AtomicBool::new(false),
     };
-    let mut sender = plain.connect().await?;
+    // The longer wait for a greeting is for scanners. A handshake may be from an address that is gone.
+    let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
+    let mut sender = timeout(CONNECT_WITHIN, plain.connect()).await.map_err(unanswered)??;
     let began = Instant::now();
     let body = plain.get(&mut sender, Request::Level(LEVEL)).await?;
     let body = http_body_util::Limited::new(body, HEADER_BYTES).collect().await;
@@ -320,5 +324,28 @@ impl Plain {
             Some(proxy) => proxy.authorised(get, |get| send(get)).await,
             None => send(get).await,
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::net::TcpSocket;
+
+    use super::*;
+    use crate::limits::TICK;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_unanswered_handshake_is_not_awaited_as_long_as_a_scanner() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = socket.listen(0).unwrap();
+        let address = listener.local_addr().unwrap();
+        // It fills the queue, and Linux then drops further handshakes.
+        let _first = std::net::TcpStream::connect(address).unwrap();
+        let dialler = Dialler { source: None, round_trip: None, is_narrow: false };
+        let target = address.to_string();
+        let opened = timeout(CONNECT_WITHIN + TICK, open(dialler, &target, None, Arc::default()));
+        let error = opened.await.expect("it still waits").err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
     }
 }
