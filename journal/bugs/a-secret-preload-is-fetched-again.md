@@ -19,7 +19,8 @@ Leaving a complete preload alone would not do. An install keeps only one earlier
 **Tests.** `a_secret_preload_fetches_what_hotfixes_take_from_its_patch`, `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
 `a_secret_preload_takes_the_whole_release_once_its_base_is_gone`, `a_secret_preload_brings_a_part_of_the_installed_release`.
 
-**Cost.** The manifest's room, if the disk has it, and a download of what the hotfix took away.
+**Cost.** The manifest's room, if the disk has it, and a download of what the hotfix took away. For a build of 11 MB, the second preload fell from 5.8 MB to 65 kB or less.
+A launcher of 0.4.0 that comes back with a rollback cannot use the kept manifest.
 
 **What is left.** The whole build is still preloaded if the earlier release has another secret, since a call keeps only one (`a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix`),
 or if it was retired before the preload could fetch from it.

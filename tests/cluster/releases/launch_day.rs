@@ -293,6 +293,26 @@ fn a_secret_preload_brings_a_part_of_the_installed_release() {
 }
 
 #[test]
+fn a_secret_preload_that_follows_one_of_a_part_outlasts_a_hotfix() {
+    let overlay = before_a_secret_launch(HD);
+    overlay.line("update /studio/stable game --download-only --with hd").succeeds();
+    overlay.line(PRELOAD).succeeds();
+    publish(&overlay, 3, HD, "--channel /studio/stable");
+    overlay.update();
+    assert!(downloaded(&overlay.line(PRELOAD).succeeds()) < 50_000);
+}
+
+#[test]
+#[cfg(feature = "program-tests")]
+fn a_secret_preload_leaves_a_part_of_the_installed_release_that_does_not_fit() {
+    let overlay = before_a_secret_launch(HD);
+    let disk = crate::common::Mount::tmpfs(overlay.path("small"), 8);
+    overlay.line("update /studio/next small --secret secret").succeeds();
+    disk.leave_free(MIB as u64 / 2);
+    overlay.line("update /studio/next small --download-only --with hd").succeeds();
+}
+
+#[test]
 #[should_panic(expected = "known issue: a later part is left for the launch")]
 fn a_secret_preload_brings_a_part_that_has_yet_to_come() {
     let overlay = small();

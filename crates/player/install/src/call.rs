@@ -254,17 +254,18 @@ impl Call {
         if let Some(name) = installed.filter(|_| !findings.lost.is_empty()) {
             let lost = std::mem::take(&mut findings.lost);
             let rescue = async {
-                match Release::fetch_if_able(&direct, name, self.secret(), &kept).await? {
-                    Some(old) => fetch_lost(&site, &old, lost, gaps.room + plan.kept_bytes()).await,
-                    None => Err(ridgeline_client::Error::NotFound(name.clone()).into()),
-                }
+                let Some(old) = Release::fetch_if_able(&direct, name, self.secret(), &kept).await?
+                else {
+                    return Ok(Some(format!(
+                        "{name} is not served, or needs another secret or ticket"
+                    )));
+                };
+                fetch_lost(&site, &old, lost, gaps.room + plan.kept_bytes()).await.map(|()| None)
             };
             // The player has deleted those bytes, so they must not keep the game from being updated.
-            if let Err(error) = Box::pin(rescue).await {
+            if let Some(why) = Box::pin(rescue).await.unwrap_or_else(|it| Some(it.to_string())) {
                 watcher.check().map_err(at(&site.root))?;
-                outcome
-                    .warnings
-                    .push(format!("a replaced file can no longer be restored: {error}"));
+                outcome.warnings.push(format!("a replaced file can no longer be restored: {why}"));
             }
         }
         let spent = match self.mode {

@@ -80,6 +80,7 @@ impl Preloading<'_> {
             match self.keep(parts).await {
                 // The changes alone may fit.
                 Err(Error::NoSpace { .. }) if !is_installed => {}
+                Err(Error::NoSpace { .. }) => return Ok(()),
                 done => return done,
             }
         }
@@ -91,6 +92,9 @@ impl Preloading<'_> {
             && last.name != release.binding().name
             && let Some(parts) = self.parts_from(Some(&last.name)).await?
         {
+            if installed == Some(&last.name) {
+                self.keep_base(kept, &parts).await?;
+            }
             return self.keep(parts).await;
         }
         if installed.is_some()

@@ -68,6 +68,8 @@ impl Repeat {
         let Ok(log) = log.parse() else { return Ok(()) };
         match client.keep_channel(log).await {
             Err(RegistryError::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+            // Such a key could not have made the change either.
+            Err(RegistryError::Refused(Refusal::AddOnly(_))) => Ok(()),
             outcome => Ok(outcome?),
         }
     }

@@ -101,6 +101,20 @@ fn an_undo_keeps_the_return_of_a_name_that_the_owner_has_repeated() {
 }
 
 #[test]
+fn an_add_only_key_can_find_a_name_live_that_another_has_brought_back() {
+    let overlay = start();
+    let name = "/studio/replays/1";
+    overlay.publish(name, b"1");
+    let key = overlay.line("key add studio --folder /studio/replays --add-only").succeeds();
+    let key = key["key_id"].as_str().unwrap();
+    overlay.line(&format!("overlay export publisher studio server --key {key}")).succeeds();
+    steal_key(&overlay);
+    overlay.line(&format!("retire {name}")).succeeds();
+    overlay.line(&format!("retire {name} --undo{AS_THIEF}")).succeeds();
+    overlay.line(&format!("retire {name} --undo --config server/ridgeline.toml")).succeeds();
+}
+
+#[test]
 fn a_rollout_that_an_undo_has_put_back_goes_on_as_the_same_attempt() {
     let overlay = start();
     take_steps(&overlay, &["start /studio/stable /studio/2 --percent 10"], "");
