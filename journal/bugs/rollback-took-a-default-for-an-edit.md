@@ -22,4 +22,7 @@ An install of 0.4.0 also lost sight of a rollback from a retired release, whose 
 The manifest that it had before now shows one step back. Nothing shows more (`settings_from_0_4_outlast_two_steps_back_from_a_retired_release`):
 a manifest has neither its release's name nor a date, and lists of ancestors point only backwards. The install sees the same as in a step forward to a release that drops the mark, where the file must be replaced.
 
+Notes from before 0.4.0 ran can show it, but are replaced unasked (`an_edit_outlasts_a_rollback_from_a_retired_release_that_a_launcher_of_0_4_installed`).
+Asking them has not been tried: they do not say that 0.4.0 went forward.
+
 Found by: a tester of installs.

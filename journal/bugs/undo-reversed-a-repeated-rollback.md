@@ -17,4 +17,6 @@ So does a `retire --undo` that finds a name which another key has brought back (
 Its note does not keep what the thief had published again after a purge, nor a release that needs such a file, since the owner's command could not have brought those back
 (`a_repeated_undo_keeps_only_what_was_back_by_then_and_had_not_been_deleted`).
 
+**What is left.** A restore loses such notes, and the redo does not make them again (`a_repeated_undo_outlasts_a_restore`). No fix has been tried.
+
 Found by: a tester of rollouts.

@@ -476,6 +476,17 @@ fn an_edit_outlasts_a_rollback_with_stale_notes() {
     assert_eq!(after_a_rollback_with_stale_notes(edit).text_at("settings"), "mine");
 }
 
+#[test]
+#[should_panic(expected = "known issue: the earlier notes are not asked")]
+fn an_edit_outlasts_a_rollback_from_a_retired_release_that_a_launcher_of_0_4_installed() {
+    let overlay = after_a_rollback_with_stale_notes(|overlay| {
+        fs::write(overlay.path("game/settings"), "mine").unwrap();
+        overlay.line("channel set /studio/stable /studio/2").succeeds();
+        overlay.retire_and_wait("3");
+    });
+    assert_eq!(overlay.text_at("settings"), "mine", "known issue: the earlier notes are not asked");
+}
+
 /// After this, nothing shows that the notes are stale.
 fn step_forward(overlay: &Overlay) {
     overlay.release_in_parts("4", "game settings", ONCE);

@@ -81,3 +81,21 @@ fn an_abort_and_a_rollback_stand_though_a_revocation_kept_the_redo_from_logging_
     overlay.line(job_2).fails_with(1);
     assert_eq!(overlay.line("channel show /studio/stable").succeeds()["release"], "/studio/1");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the redo makes no note again")]
+fn a_repeated_undo_outlasts_a_restore() {
+    let mut overlay = start();
+    overlay.publish("/studio/a", b"a");
+    let stolen = overlay.line("key add studio").succeeds()["key_id"].take();
+    let stolen = stolen.as_str().unwrap();
+    overlay.line(&format!("overlay export publisher studio thief --key {stolen}")).succeeds();
+    let undo = "retire /studio/a --undo";
+    let as_thief = format!("{undo} --config thief/ridgeline.toml");
+    run(&overlay, &["retire /studio/a", &as_thief, "registry backup backup", undo]);
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
+    restore_with_origins(&mut overlay, "backup");
+    let revoke = format!("key revoke {stolen}");
+    run(&overlay, &["registry redo", &revoke, &format!("key undo {stolen} --since 1h")]);
+    assert!(overlay.line("ls /studio/a").code == 0, "known issue: the redo makes no note again");
+}
