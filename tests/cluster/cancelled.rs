@@ -93,7 +93,7 @@ fn a_fence_fails_no_publish_of_0_4() {
     std::fs::write(overlay.path("replay"), "replay").unwrap();
     let publish = |name| {
         let mut command = overlay.command();
-        command.env("RIDGELINE_LAB", "level-3").args([
+        command.env("RIDGELINE_LAB", "level-3,keep-moment").args([
             "publish",
             "replay",
             name,
@@ -113,7 +113,8 @@ fn a_fence_fails_no_publish_of_0_4() {
         ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
         let before = outlooks();
         let mut old = publish(name);
-        // One each to connect, to check the name and to plan the upload. It signs from the last.
+        // One each to connect, to check the name and to plan the upload. It signs from the first,
+        // however long the fence takes.
         crate::common::eventually("it waits for the origins", || outlooks() >= before + 3.0);
         overlay.line(fence).succeeds();
         ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());

@@ -25,6 +25,7 @@
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
 //! | `previous-level`, `level-3` | A program's control links are those of 0.3.1; of 0.4 |
 //! | `heir-is-not-asked` | The registry lets a group be removed before its heir has copied it |
+//! | `keep-moment` | A command signs its first order from the first moment that it learnt, as if that were new |
 //! | `no-holes` | An origin's file system cannot punch holes |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
 //! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |

@@ -1,13 +1,25 @@
 //! Orders: changes that carry their author's signature, so that every replica can check who asked.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use ridgeline_control::{Credential, Identity, Peer};
 use ridgeline_proof::catalogue::Act;
-use ridgeline_proof::{Invalid, PublicKey, Record, Signed, codec};
+use ridgeline_proof::{Invalid, PublicKey, Record, Signed, codec, lab};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::limits::MOMENT_AGE_MAX;
 use crate::{Answer, Backing, Change, ChangeId, Error, Query, Refusal, RegistryClient, Request};
+
+/// For [`keeps_moment`] alone.
+static HAS_SIGNED: AtomicBool = AtomicBool::new(false);
+
+/// Whether the first moment that this process has learnt stays new, which it does until its first order.
+/// A test can so put a fence between the two, however long that takes.
+fn keeps_moment() -> bool {
+    lab::switch("keep-moment") && !HAS_SIGNED.load(Relaxed)
+}
 
 /// How far the registry has got.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,6 +162,10 @@ impl RegistryClient {
     }
 
     async fn recent_moment(&self) -> Result<Option<Moment>, Error> {
+        if keeps_moment() {
+            HAS_SIGNED.store(true, Relaxed);
+            self.last_moment.lock().iter_mut().for_each(|(at, _)| *at = Instant::now());
+        }
         let last = *self.last_moment.lock();
         match last {
             Some((at, moment)) if at.elapsed() < MOMENT_AGE_MAX => Ok(Some(moment)),
@@ -157,11 +173,19 @@ impl RegistryClient {
         }
     }
 
+    /// Keeps a moment to sign the next orders from.
+    pub(crate) fn note_moment(&self, moment: Moment) {
+        let mut last = self.last_moment.lock();
+        if last.is_none() || !keeps_moment() {
+            *last = Some((Instant::now(), moment));
+        }
+    }
+
     /// `None` until every replica is upgraded.
     pub(crate) async fn moment(&self) -> Result<Option<Moment>, Error> {
         match self.query(Query::Moment).await {
             Ok(Answer::Moment(moment)) => {
-                *self.last_moment.lock() = Some((Instant::now(), moment));
+                self.note_moment(moment);
                 Ok(Some(moment))
             }
             Ok(_) => Err(Error::Unexpected),

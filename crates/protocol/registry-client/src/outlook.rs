@@ -2,7 +2,6 @@
 
 use ridgeline_proof::{Challenge, Label, Name, Tables};
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use crate::limits::NAMES_MAX;
 use crate::{
@@ -69,7 +68,7 @@ impl RegistryClient {
             if states.len() == names.len() {
                 let Outlook { balance, channels, challenge, moment, .. } = page;
                 if let Some(moment) = moment {
-                    *self.last_moment.lock() = Some((Instant::now(), moment));
+                    self.note_moment(moment);
                 }
                 return Ok(Outlook { tables, balance, channels, states, challenge, moment });
             }
