@@ -7,7 +7,7 @@ and `status` said that some players got only cached files.
 
 **Cause.** The plan, the cores and the verdict went by the groups that have origins, and not by those that publishers use.
 
-**Fix.** The plan lets them go, one in each run, if a publisher has removed the group, none uses it, and an origin of each heir has every tree.
+**Fix.** The plan lets them go, one in each run, if a publisher has removed the group, none uses it, and it is [known to store nothing](a-restore-made-a-used-group-look-empty.md).
 That takes the registry's tables, so with the root key offline they stay. So do those of a group that no account names, since a restore may have lost the account.
 Cores count only groups in use as lost. Replicas mark the others in `registry_group_is_unused`, and the verdict passes over those.
 

@@ -5,6 +5,7 @@ mod guard;
 mod overdue;
 mod roster;
 mod seats;
+mod storage;
 mod votes;
 mod witnesses;
 

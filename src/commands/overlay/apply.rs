@@ -1,6 +1,6 @@
 //! `ridgeline overlay apply`: makes the overlay's members match a layout file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail};
@@ -10,6 +10,7 @@ use serde_json::json;
 
 use super::guard::Seen;
 use super::roster::{Roster, Turn};
+use super::storage::Storage;
 use super::{
     DATA_ROOT, announce_again, open_with_roster, seeds_advice, votes, warn_of_weak_points,
     witnesses,
@@ -38,7 +39,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let members = roster.records.clone();
     let steps = difference(&members, &read_layout(&args.layout)?)?;
-    let unneeded = unneeded_groups(&steps, &roster, context);
+    let storage = storage_of_groups(&steps, &roster, context)?;
+    // That no account names a group is not enough, since a restore may have lost the account.
+    let is_unneeded =
+        |group: &&Label| storage[*group] == Storage::Nothing && roster.is_removed(group);
+    let unneeded = BTreeSet::from_iter(storage.keys().filter(is_unneeded).cloned());
     let plan_as = |seen: &Seen| pace(steps.clone(), &members, &unneeded, |member| seen.of(member));
     let count_due = |plan: Vec<(Step, Option<String>)>| {
         plan.iter().filter(|(_, obstacle)| obstacle.is_none()).count()
@@ -53,7 +58,11 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
     let mut after = members.clone();
     for (step, mut obstacle) in plan {
-        if let (Step::Expel(node), None) = (&step, &obstacle) {
+        if let Step::Expel(Member { group: Some(group), .. }) = &step
+            && let Storage::InDoubt(why) = &storage[group]
+        {
+            obstacle = Some(why.clone());
+        } else if let (Step::Expel(node), None) = (&step, &obstacle) {
             obstacle = witnesses::hazard(Departure::Expel, node, &after, context)?;
         } else if let (Step::Add(node), None) = (&step, &obstacle) {
             obstacle = witnesses::hazard_of_adding(node, &after, context)?;
@@ -104,21 +113,21 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     Ok(Report::new(text, json!({"steps": due, "later": later, "done": args.yes, "parcel": parcel})))
 }
 
-/// The groups that lose an origin, and are known to be removed and to store nothing. That no account names
-/// a group is not enough, since a restore may have lost the account.
-fn unneeded_groups(steps: &[Step], roster: &Roster, context: &Context) -> BTreeSet<Label> {
-    let mut asked = BTreeSet::new();
-    let mut unneeded = BTreeSet::new();
+/// What each group stores that loses an origin.
+fn storage_of_groups(
+    steps: &[Step],
+    roster: &Roster,
+    context: &Context,
+) -> Result<BTreeMap<Label, Storage>> {
+    let mut storage = BTreeMap::new();
     for step in steps {
         if let Step::Expel(origin @ Member { group: Some(group), .. }) = step
-            && asked.insert(group)
-            && roster.is_removed(group)
-            && roster.stores_nothing(origin, context)
+            && !storage.contains_key(group)
         {
-            unneeded.insert(group.clone());
+            storage.insert(group.clone(), roster.storage(origin, context)?);
         }
     }
-    unneeded
+    Ok(storage)
 }
 
 /// A new replica joins a sole voter, as after a recovery, only once all others answer or are expelled.

@@ -1,19 +1,20 @@
 //! Looks at the nodes that would stay, before a change takes one out of service.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use ridgeline_control::{Identity, Purpose, dial};
 use ridgeline_overlay::{Condition, Departure, stand_ins};
-use ridgeline_proof::{Label, Member, Role, Tables};
+use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::{Query, Reply, Request};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Reading, in_parallel};
 use tokio::time::timeout;
 
 use super::roster::{Roster, Turn};
+use super::storage::Storage;
 use crate::context::Context;
 
 /// How long nodes have to show that they can stand in. It is longer than a lease, so every node
@@ -73,9 +74,18 @@ impl Leaving {
         let at_worst = departure.hazard(&node, &members, |it| {
             if it.id == *id { Condition::Whole } else { Condition::Absent }
         });
-        if self.force || at_worst.is_none() || roster.stores_nothing(&node, context) {
+        if self.force || at_worst.is_none() {
             return Ok(());
-        } else if context.config()?.outbox.is_some() {
+        }
+        match roster.storage(&node, context)? {
+            Storage::Nothing => return Ok(()),
+            Storage::InDoubt(why) if departure == Departure::Expel => bail!(
+                "nothing was changed: {why}. See to that first. If {id} is stolen, or you accept \
+                 the loss, add --force"
+            ),
+            Storage::InDoubt(_) | Storage::InUse => {}
+        }
+        if context.config()?.outbox.is_some() {
             refuse(id, departure.hazard(&node, &members, |_| Condition::Whole))?;
             ensure!(
                 (node.role, departure) != (Role::Origin, Departure::Expel),
@@ -88,22 +98,6 @@ impl Leaving {
         }
         refuse(id, look(departure, &node, &members, context)?)
     }
-}
-
-/// Whether `node` is an origin of a group that no publisher needs. A removed group is needed until one
-/// origin of its heir is whole, since it keeps its copies for as long as the heir lacks any.
-pub fn stores_nothing(node: &Member, tables: &Tables, context: &Context) -> bool {
-    let Some(group) = &node.group else { return false };
-    if tables.uses_group(group) {
-        return false;
-    }
-    let removals = tables.publishers.rows().flat_map(|account| account.pool.removals());
-    let heirs = removals.filter(|(removed, _)| *removed == group).map(|(_, heir)| heir);
-    BTreeSet::from_iter(heirs).into_iter().all(|heir| {
-        let origins = Vec::from_iter(tables.origins(heir));
-        let has_whole = |seen: &Seen| origins.iter().any(|it| seen.of(it) == Condition::Whole);
-        Seen::until(&origins, has_whole, context).is_ok_and(|seen| has_whole(&seen))
-    })
 }
 
 /// Watches the nodes that could stand in for `node`, and says what the overlay would lack without it.

@@ -10,7 +10,8 @@ use ridgeline_overlay::{Departure, Operator};
 use ridgeline_proof::{Label, Member, Role};
 use ridgeline_registry_client::RegistryClient;
 
-use super::guard::{look, stores_nothing};
+use super::guard::look;
+use super::storage::is_given_up;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::output::excerpt;
@@ -38,8 +39,10 @@ impl Held {
         let (leaving, staying): (Vec<_>, Vec<_>) = admitted.partition(is_leaving);
         let (mut held, mut hazards) = (Vec::new(), HashMap::new());
         for origin in leaving {
+            let is_spare =
+                || origin.group.as_ref().is_some_and(|it| is_given_up(it, &tables, context));
             // One hazard holds back a whole group, so that it is waited for only once.
-            if !hazards.contains_key(&origin.group) && !stores_nothing(&origin, &tables, context) {
+            if !hazards.contains_key(&origin.group) && !is_spare() {
                 let found = look(Departure::Expel, &origin, &staying, context)?;
                 hazards.extend(found.map(|why| (origin.group.clone(), why)));
             }

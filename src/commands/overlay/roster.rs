@@ -8,6 +8,7 @@ use anyhow::{Result, anyhow, ensure};
 use ridgeline_overlay::Operator;
 use ridgeline_proof::{Label, Member, Tables};
 
+use super::storage::Storage;
 use crate::context::Context;
 use crate::exit::Exit;
 
@@ -96,11 +97,15 @@ impl Roster {
         members
     }
 
-    /// Whether `node` is an origin of a group that no publisher needs.
-    pub fn stores_nothing(&self, node: &Member, context: &Context) -> bool {
-        self.tables
-            .as_ref()
-            .is_some_and(|tables| super::guard::stores_nothing(node, tables, context))
+    /// What the group of `node` stores. Unless the registry says that no account uses it, it is in use.
+    pub fn storage(&self, node: &Member, context: &Context) -> Result<Storage> {
+        match (&node.group, &self.tables) {
+            (Some(group), Some(tables)) if !tables.uses_group(group) => {
+                let client = crate::registry::as_operator(context.config()?)?;
+                Ok(Storage::of(group, &client.with_patience(TABLE_TIME_MAX), context))
+            }
+            _ => Ok(Storage::InUse),
+        }
     }
 
     /// Whether the registry says that a publisher has given up this group.

@@ -229,7 +229,6 @@ fn names_are_signed_again_though_their_group_is_removed_meanwhile() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a plan takes a removed group for one with data")]
 fn a_layout_expels_the_last_origin_of_a_removed_group() {
     let mut overlay = start(&[]);
     let layout = overlay.layout();
@@ -239,7 +238,7 @@ fn a_layout_expels_the_last_origin_of_a_removed_group() {
     overlay.remove_group("c");
     let plan = overlay.apply(&layout, &[]).succeeds();
     let is_held_back = plan["later"].to_string().contains("no other node would have its data");
-    assert!(!is_held_back, "known issue: a plan takes a removed group for one with data");
+    assert!(!is_held_back, "a plan takes a removed group for one with data");
     assert!(plan["steps"].to_string().contains("expel origin-5"), "{plan}");
 }
 
@@ -339,7 +338,7 @@ fn the_last_origin_of_a_group_that_is_removed_too_early_is_not_expelled() {
     let mut layout = overlay.layout();
     layout.retain(|line| !line.contains("origin-0"));
     let plan = overlay.apply(&layout, &["--yes"]).succeeds();
-    assert!(plan["later"][0].to_string().contains("no other node would have its data"), "{plan}");
+    assert!(plan["later"][0].to_string().contains("no origin of the group b"), "{plan}");
 }
 
 #[test]
@@ -365,6 +364,39 @@ fn a_restore_that_forgets_a_handover_loses_nothing() {
     overlay.line("registry redo").succeeds();
     assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
     overlay.assert_replays(0..8);
+}
+
+#[test]
+fn no_origin_is_expelled_from_a_group_whose_new_use_a_restore_has_forgotten() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.line("publisher add indie --group b").succeeds();
+    overlay.line("publisher set indie --drain-group b=c").succeeds();
+    eventually("it is removed", || overlay.line("publisher set indie --remove-group b").code == 0);
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.remove_group("main");
+    assert_eq!(overlay.settle_groups(1), [0, 1, 0]);
+    overlay.restore_registry();
+    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
+
+    let assert_kept = |leaving: &[&str], why: &str| {
+        let mut layout = overlay.layout();
+        layout.retain(|line| leaving.iter().all(|id| !line.contains(id)));
+        let (plan, refusal) = std::thread::scope(|scope| {
+            let plan = scope.spawn(|| overlay.apply(&layout, &[]).succeeds());
+            let expelled = overlay.line("overlay expel origin-3");
+            (plan.join().unwrap(), expelled)
+        });
+        assert!(plan["steps"][0].is_null() && plan["later"].to_string().contains(why), "{plan}");
+        let refusal = refusal.fails_with(1);
+        assert!(refusal.contains(why), "{refusal}");
+    };
+    assert_kept(&B, "`registry redo`");
+    // The origin that would stay is whole only because nothing is asked of it.
+    assert_kept(&B[..1], "`registry redo`");
+    overlay.line("registry redo --discard").succeeds();
+    assert_kept(&B, "no origin of the group main");
 }
 
 #[test]
