@@ -14,4 +14,8 @@ This came with [the redo's deletion of names that are back](redo-only-retired-a-
 
 **Cost:** one more entry for each such name. The rule is of level 3, so a registry that still has a replica of 0.4.0 logs none, and its redo deletes the name as before.
 
+**Still open,** and new with this fix: the entry is also logged for a name that had never been withdrawn. If its key is stolen, and `--since` reaches back before it, `key undo` takes it for a deleted name
+and retires it. It lists the name and exits 1, and `retire --undo` brings it back, whereas the redo's deletion was for good. Passing over such entries where the machine has a record of the publish
+would serve a purged leak that a thief has revived, since the record has that too. The expected failure is `key_undo_keeps_a_name_that_was_published_with_a_needless_revive_before_a_redo`.
+
 Found by: a tester of restores.

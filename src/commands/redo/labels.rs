@@ -4,12 +4,14 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use futures_util::future::join_all;
 use ridgeline_proof::catalogue::lost::LostChanges;
 use ridgeline_proof::catalogue::{ChannelMove, Entry};
 use ridgeline_proof::{Hash, Label, Name, Tables};
 use ridgeline_publisher::Origins;
 use ridgeline_registry_client::{Error, NameState, RegistryClient};
 use ridgeline_release::game_name;
+use ridgeline_retiring::Redo;
 
 /// Says what to do about each label that origins still hold, and that the registry lacks.
 pub(super) async fn missing(
@@ -17,11 +19,16 @@ pub(super) async fn missing(
     tables: &Tables,
     era: u64,
     lost: &LostChanges,
+    redo: &Redo,
 ) -> Result<Vec<String>, Error> {
-    let mut advice = Vec::new();
-    for (publisher, releases) in unlabelled(operator, lost).await? {
-        let Ok(origins) = Origins::new(operator.identity(), tables, &publisher) else { continue };
+    let ask = async |(publisher, releases): (Label, BTreeMap<Name, Name>)| {
+        let origins = Origins::new(operator.identity(), tables, &publisher).ok()?;
         let unbound = origins.unbound(&publisher, era, |file| releases.contains_key(file)).await;
+        Some((releases, unbound))
+    };
+    let answers = join_all(unlabelled(operator, lost, redo).await?.into_iter().map(&ask)).await;
+    let mut advice = Vec::new();
+    for (releases, unbound) in answers.into_iter().flatten() {
         for (origin, why) in unbound.silent {
             tracing::debug!("cannot learn of lost labels: {origin} {why}");
         }
@@ -37,17 +44,24 @@ pub(super) async fn missing(
     Ok(advice)
 }
 
-/// The lost releases that channels had in the end and that have no label now, by the name of that.
+/// The releases that have been published again with no label, and that the redo gives to a channel or has
+/// given to one. They come by the name of the label's file.
 async fn unlabelled(
     operator: &RegistryClient,
     lost: &LostChanges,
+    redo: &Redo,
 ) -> Result<BTreeMap<Label, BTreeMap<Name, Name>>, Error> {
-    let last_targets: HashSet<_> = lost.channels.values().flatten().collect();
-    let targets = moves(lost).filter_map(|moved| moved.to.as_ref());
+    let tables = operator.tables().await?;
+    let mut releases = HashSet::new();
+    for ChannelMove { channel, to, .. } in moves(lost) {
+        let present = tables.channels.get(&channel.id()).map(|row| &row.release);
+        let target = redo.channels.get(channel).map_or(present, Option::as_ref);
+        releases.extend(to.as_ref().filter(|to| Some(*to) == target));
+    }
     let mut unlabelled = BTreeMap::<_, BTreeMap<_, _>>::new();
-    for release in targets.filter(|it| last_targets.contains(it)).collect::<HashSet<_>>() {
+    for release in releases {
         if let Ok(file) = game_name(release)
-            && operator.known(release).await?.is_none_or(|known| known.first >= lost.branch)
+            && operator.known(release).await?.is_some_and(|known| known.first >= lost.branch)
             && operator.known(&file).await?.is_none()
         {
             unlabelled.entry(release.publisher()).or_default().insert(file, release.clone());

@@ -23,11 +23,6 @@ pub enum Error {
     NeededByHeld { file: Name, release: Name },
     #[error("{release} stays retired, since {file} was retired meanwhile; try again")]
     Overtaken { release: Name, file: Name },
-    #[error(
-        "the names are deleted, but those whose publish a restore has lost, such as {example}, can be \
-         published again without --revive, so take them out of your sources: {why}"
-    )]
-    Unbarred { example: Name, why: Refusal },
     #[error("someone else has just moved it")]
     ChannelMoved,
     #[error("key {0} is still valid; first run `key revoke {0}`")]

@@ -26,7 +26,6 @@ mod channel_states;
 mod error;
 mod handover;
 mod inventory;
-mod lost_publishes;
 mod reading;
 mod recovery;
 mod redo;

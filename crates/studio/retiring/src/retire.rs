@@ -11,11 +11,11 @@ use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Fenced, Footing, Known, Life, Log, Refusal, RegistryClient, Span};
 use ridgeline_release::STATE_FOLDER;
 
+use crate::Error;
 use crate::inventory::{Inventory, Recorded};
 use crate::reading::Reader;
 use crate::repeats::{Repeat, Wish};
 use crate::withdrawal::{Cutoff, Depth, Reach, Withdrawal, delta_file_name, releases_with_content};
-use crate::{Error, lost_publishes};
 
 /// A request to retire or to purge.
 #[derive(Clone, Debug)]
@@ -108,13 +108,6 @@ impl Retire {
         let mut remains = Remains { names: withdrawal.keepers.clone(), origins: Vec::new() };
         if !self.dry_run {
             remains = apply(client, &tables, &reader.inventory, &withdrawal, self.depth).await?;
-            if self.depth == Depth::Purge && self.recursive && self.older_than.is_none() {
-                for (origin, why) in lost_publishes::purge(client, &tables, &self.name).await? {
-                    if remains.origins.iter().all(|(listed, _)| *listed != origin) {
-                        remains.origins.push((origin, why));
-                    }
-                }
-            }
             if self.depth == Depth::Retire && self.older_than.is_none() {
                 let repeat = Repeat {
                     name: self.name.clone(),

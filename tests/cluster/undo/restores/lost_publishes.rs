@@ -98,14 +98,17 @@ fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
     let job = "publish 4/game /studio/leaks/lost";
     // The lost retire makes sure that a redo is needed.
     let overlay = restored(&["publish 3/game /studio/leaks/known"], &[job, "retire /studio/2"]);
-    overlay.line("retire /studio/leaks --recursive --now").succeeds();
-    overlay.line("registry redo").succeeds();
+    let purge = "retire /studio/leaks --recursive --now";
+    assert!(overlay.line(purge).fails_with(1).contains("/studio/leaks/lost"));
+    assert_eq!(overlay.line("retire /studio/leaks/known --undo").code, 3);
+    for step in ["registry redo", job, purge] {
+        overlay.line(step).succeeds();
+    }
     assert!(overlay.line(job).fails_with(1).contains("--revive"));
-    overlay.line(&format!("{job} --revive")).succeeds();
 }
 
 #[test]
-fn a_recursive_purge_after_the_redo_erases_the_lost_publishes_in_its_folder_and_no_others() {
+fn a_recursive_purge_after_the_redo_fails_while_origins_keep_a_lost_publish_in_its_folder() {
     let mut overlay = start();
     overlay.publish("/studio/leaks/known", b"known");
     overlay.line("registry backup backup").succeeds();
@@ -118,12 +121,13 @@ fn a_recursive_purge_after_the_redo_erases_the_lost_publishes_in_its_folder_and_
     restore_with_origins(&mut overlay, "backup");
     overlay.line("registry redo").succeeds();
     let is_stored = |seed| !origin_files_with(&overlay, &noise(seed, 9000)[4000..4064]).is_empty();
+    let purge = "retire /studio/leaks --recursive --now";
+    let said = overlay.line(purge).fails_with(1);
+    assert!(said.contains("/studio/leaks/lost") && !said.contains("leaks-not"), "{said}");
     assert!(is_stored(0));
-    overlay.line("retire /studio/leaks --recursive --now").succeeds();
+    overlay.line("publisher abort-uploads studio").succeeds();
     eventually("origins erase it", || !is_stored(0));
-    assert!(is_stored(1));
-    assert!(overlay.line(jobs[0]).fails_with(1).contains("--revive"));
-    overlay.line(jobs[1]).succeeds();
+    overlay.line(purge).succeeds();
 }
 
 #[test]
@@ -132,12 +136,21 @@ fn a_redo_asks_for_the_label_of_a_lost_release_that_is_published_again_without_i
         &["publish 3 /studio/3 --channel /studio/beta --game fern"],
         &["publish 4 /studio/4 --channel /studio/beta --no-delta"],
     );
-    assert!(overlay.line("registry redo").fails_with(1).contains("--game fern"));
     overlay.line("publish 4 /studio/4").succeeds();
+    assert!(overlay.line("registry redo --dry-run").fails_with(1).contains("--game fern"));
     assert!(overlay.line("registry redo").fails_with(1).contains("--game fern"));
     overlay.line("publish 4 /studio/4 --game fern").succeeds();
     overlay.line("registry redo").succeeds();
     overlay.line("publish 2 /studio/other --game other").succeeds();
     let said = overlay.line("channel set /studio/beta /studio/other --no-estimate").fails_with(1);
     assert!(said.contains("another game"), "{said}");
+}
+
+#[test]
+fn a_redo_asks_for_no_label_of_a_lost_release_that_the_operator_has_overruled() {
+    let overlay =
+        restored(&[], &["publish 3 /studio/3 --channel /studio/stable --no-delta --game fern"]);
+    overlay.line("channel set /studio/stable /studio/2 --no-estimate").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_eq!(stable(&overlay), "/studio/2");
 }

@@ -237,3 +237,35 @@ fn a_new_edge_resumes_no_name_whose_freeing_a_restore_has_lost() {
     });
     assert!(status == 428, "known issue: the freeing is lost");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the name passes for one that had been deleted")]
+fn key_undo_keeps_a_name_that_was_published_with_a_needless_revive_before_a_redo() {
+    // The lost retire makes sure that a redo is needed.
+    let overlay = restored(&[], &["retire /studio/2"]);
+    overlay.line("publish 3/game /studio/new --revive").succeeds();
+    overlay.line("registry redo").succeeds();
+    overlay.add_key("");
+    overlay.revoke_key();
+    overlay.line(&format!("key undo {} --since 0", overlay.key));
+    let is_retired = overlay.names("--held").iter().any(|name| name == "/studio/new");
+    assert!(!is_retired, "known issue: the name passes for one that had been deleted");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the repeated undo is lost")]
+fn key_undo_keeps_a_name_whose_return_the_owner_had_repeated_before_a_restore() {
+    let mut overlay = start();
+    overlay.export("thief");
+    overlay.add_key("");
+    overlay.publish("/studio/old", b"old");
+    overlay.line("retire /studio/old").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.on("thief", "retire /studio/old --undo").succeeds();
+    overlay.line("retire /studio/old --undo").succeeds();
+    restore_with_origins(&mut overlay, "backup");
+    overlay.line("registry redo").succeeds();
+    overlay.revoke_key();
+    overlay.line(&format!("key undo {} --since 0", overlay.key)).succeeds();
+    assert!(overlay.names("--held").is_empty(), "known issue: the repeated undo is lost");
+}
