@@ -122,7 +122,7 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
                 redo.obstacles.extend(obstacles);
                 resign = reminders;
                 is_left_behind = has_left_behind;
-                let labels = labels::missing(operator, &tables, era.number, &lost, &redo).await;
+                let labels = labels::missing(operator, &tables, era.number, lost, &redo).await;
                 redo.obstacles.extend(labels.map_err(failed)?);
                 if !args.dry_run {
                     doubts.extend(rerun_doubt(reruns::record_overtaken(operator, lost).await)?);

@@ -418,6 +418,29 @@ fn a_purge_reaches_a_group_that_a_restore_has_forgotten() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: only another group has the name's bytes")]
+fn a_name_that_was_revived_into_another_group_outlasts_a_restore() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.publish_replays([0]);
+    overlay.line("publisher set studio --add-group c").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.line(&format!("retire {} --now", replay(0))).succeeds();
+    assert_eq!(overlay.settle_groups(1), [1, 0, 0]);
+    overlay.set_full(&ORIGINS, true);
+    overlay.publish_purged(&replay(0), &noise(0, REPLAY_BYTES));
+    assert_eq!(overlay.settle_groups(2), [1, 0, 1]);
+    overlay.set_full(&ORIGINS, false);
+
+    overlay.restore_registry();
+    let redone = overlay.line("registry redo");
+    let is_named = format!("{}{}", redone.json, redone.stderr).contains(&replay(0));
+    std::thread::sleep(TIME_TO_COLLECT);
+    let is_copied_back = overlay.metric(ORIGINS[0], "origin_trees") == 2;
+    assert!(is_named || is_copied_back, "known issue: only another group has the name's bytes");
+}
+
+#[test]
 fn a_revived_name_is_kept_by_the_group_that_acknowledged_it() {
     let mut overlay = three_groups();
     overlay.line("publisher set studio --group c --add-group b").succeeds();

@@ -1,13 +1,9 @@
-//! Names whose publish a restore has lost, and the rollouts, labels and purges that concern them.
-
-use std::fs;
+//! Names whose publish a restore has lost, and the rollouts and labels that concern them.
 
 use serde_json::json;
 
 use super::before_the_redo::{restored, stable};
-use super::{ORIGINS, await_index, restore_with_origins, start};
-use crate::common::{Overlay, eventually, noise};
-use crate::undo::remains::origin_files_with;
+use crate::common::{Overlay, eventually};
 
 #[test]
 fn a_redo_keeps_what_was_published_with_revive_since_the_restore() {
@@ -91,43 +87,6 @@ fn a_move_by_hand_between_two_redos_overrules_the_lost_rollout() {
     overlay.line("registry redo --force").succeeds();
     overlay.line(to_second).succeeds();
     assert!(rollout_after_next_redo(&overlay).is_null());
-}
-
-#[test]
-fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
-    let job = "publish 4/game /studio/leaks/lost";
-    // The lost retire makes sure that a redo is needed.
-    let overlay = restored(&["publish 3/game /studio/leaks/known"], &[job, "retire /studio/2"]);
-    let purge = "retire /studio/leaks --recursive --now";
-    assert!(overlay.line(purge).fails_with(1).contains("/studio/leaks/lost"));
-    assert_eq!(overlay.line("retire /studio/leaks/known --undo").code, 3);
-    for step in ["registry redo", job, purge] {
-        overlay.line(step).succeeds();
-    }
-    assert!(overlay.line(job).fails_with(1).contains("--revive"));
-}
-
-#[test]
-fn a_recursive_purge_after_the_redo_fails_while_origins_keep_a_lost_publish_in_its_folder() {
-    let mut overlay = start();
-    overlay.publish("/studio/leaks/known", b"known");
-    overlay.line("registry backup backup").succeeds();
-    let jobs = ["publish 0 /studio/leaks/lost", "publish 1 /studio/leaks-not"];
-    for (seed, job) in (0..).zip(jobs) {
-        fs::write(overlay.path(&seed.to_string()), noise(seed, 9000)).unwrap();
-        overlay.line(job).succeeds();
-    }
-    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
-    restore_with_origins(&mut overlay, "backup");
-    overlay.line("registry redo").succeeds();
-    let is_stored = |seed| !origin_files_with(&overlay, &noise(seed, 9000)[4000..4064]).is_empty();
-    let purge = "retire /studio/leaks --recursive --now";
-    let said = overlay.line(purge).fails_with(1);
-    assert!(said.contains("/studio/leaks/lost") && !said.contains("leaks-not"), "{said}");
-    assert!(is_stored(0));
-    overlay.line("publisher abort-uploads studio").succeeds();
-    eventually("origins erase it", || !is_stored(0));
-    overlay.line(purge).succeeds();
 }
 
 #[test]

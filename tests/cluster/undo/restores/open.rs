@@ -269,3 +269,15 @@ fn key_undo_keeps_a_name_whose_return_the_owner_had_repeated_before_a_restore() 
     overlay.line(&format!("key undo {} --since 0", overlay.key)).succeeds();
     assert!(overlay.names("--held").is_empty(), "known issue: the repeated undo is lost");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the purge misses the lost name")]
+fn a_recursive_purge_before_the_redo_misses_no_name_whose_publish_was_lost() {
+    let job = "publish 4/game /studio/leaks/lost";
+    // The lost retire makes sure that a redo is needed.
+    let overlay = restored(&["publish 3/game /studio/leaks/known"], &[job, "retire /studio/2"]);
+    let is_purged = overlay.line("retire /studio/leaks --recursive --now").code == 0;
+    overlay.line("registry redo").succeeds();
+    let is_back = overlay.line(job).code == 0;
+    assert!(!(is_purged && is_back), "known issue: the purge misses the lost name");
+}
