@@ -9,21 +9,19 @@ same id. On loopback it sent everything within those 2 s, which is why no test s
 
 **Fix.**
 
-- An origin keeps the other trees of such an upload if it has a link. The publisher sends the one tree again, hears of the abort, and its next attempt finds all of them.
-- An upload's own chunks of zeros are no remnant. They can be in each of its trees.
-- A publisher starts a new attempt if it has failed because origins lack trees that it has sent. That covers an origin that has restarted, runs 0.4.0, or had yet to get the tree.
+- A publisher starts a new attempt if it has failed because origins lack trees that it has sent. It stops sending to an origin that has been
+  losing them for its patience. Each further tree would end that origin's fault, so a majority might never be at fault at once.
+- An upload's own chunks of one repeated byte are no remnant. They can be in each of its trees.
 
 | Design | Outcome |
 |---|---|
-| Only start a new attempt | Not built alone. Each purge would cost the whole upload, and eight in a row would fail it |
+| Keep the other trees of an upload that has a link | Built, and taken back: [it kept purged bytes](an-interrupted-upload-kept-purged-bytes.md). The publish took 26 s |
 | Leave an upload with a link alone | Not built. "Deleted" would be false if it then died |
 | Keep the other trees of any upload, live or dead | Written, and dropped. A dead upload would keep, for a day, the end of a purged file that reaches into its next tree by less than a chunk |
 
-**Tests.** `a_purge_costs_a_publish_under_way_only_the_tree_that_has_some_of_the_bytes`, `a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_zeros`,
-`a_dead_upload_keeps_no_end_of_a_purged_file_that_reaches_into_its_next_tree`, `only_the_loss_of_a_tree_that_was_sent_calls_for_a_new_upload`.
+**Tests.** `a_publish_under_way_outlasts_a_purge_and_keeps_no_end_of_the_file_in_its_next_tree`, `a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_padding`,
+`only_the_loss_of_a_tree_that_was_sent_calls_for_a_new_upload`. The slow line was tried only with the tester's script.
 
-**Cost.** The publish sends the trees with such chunks twice, and origins read all of its trees back. The publish of 84 MB took 21 s beside
-a purge that shared zeros, 26 s with noise, and 79 s if every origin was restarted after the purge. If it dies after the purge,
-its other trees stay for ten minutes, with any stretch of the purged file that holds no whole chunk.
+**Cost.** The publish sends everything about three times. That of 84 MB took 21 s beside a purge that shared zeros, and 59 s with noise. Purges that abort eight of its uploads fail it.
 
 Found by: a tester of the last fixes.

@@ -567,38 +567,48 @@ fn a_dead_upload_keeps_no_stretch_of_a_purged_file_that_is_shorter_than_a_chunk(
     assert!(!is_kept_by_a_dead_upload(&bytes, 1), "known issue: a purge finds only whole chunks");
 }
 
-/// Purges the leak while a file of three trees is being published. Both files have the bytes `shared`.
-/// The upload's key may not borrow them, so it has its own copy.
-fn purge_during_a_publish(shared: &[u8], trees_left: u64) {
+/// Purges the `leak` while a file of three trees is being published, which must then succeed. The upload's key
+/// may not borrow bytes of the leak, so it has its own copy of any that they share.
+fn purge_during_a_publish(leak: &[u8], bytes: Vec<u8>, after_the_purge: impl FnOnce(&Overlay)) {
     let overlay = start(&[]);
-    overlay.publish("/studio/leak", &[&bytes_of("/studio/leak"), shared, &noise(7, 99)].concat());
+    overlay.publish("/studio/leak", leak);
     overlay.settle(&ORIGINS, 1);
     overlay.revoke_key();
     overlay.line("key add studio --folder /studio/clips").succeeds();
-    let bytes = [&noise(8, 100_000), shared, &noise(9, THREE_TREES)].concat();
     let items = vec![Item::bytes(name("/studio/clips/1"), bytes.clone())];
     let published = overlay.publish_around(items, || {
         overlay.settle(&ORIGINS, 4);
         let purged = overlay.line("retire /studio/leak --now").succeeds();
         assert_eq!(purged["bytes_may_be_on"], json!([]));
-        std::thread::sleep(TIME_TO_COLLECT);
-        for id in ORIGINS {
-            assert_eq!(overlay.metric(id, "origin_trees"), trees_left, "{id}");
-        }
-        let own = &bytes_of("/studio/leak")[50_000..50_032];
-        let has_it = |pack: Vec<u8>| pack.windows(32).any(|window| window == own);
-        assert!(!overlay.packs("origin-0").iter().flat_map(fs::read).any(has_it));
+        after_the_purge(&overlay);
     });
     published.unwrap();
     assert!(overlay.get("/studio/clips/1", &[]).unwrap() == bytes);
 }
 
 #[test]
-fn a_purge_costs_a_publish_under_way_only_the_tree_that_has_some_of_the_bytes() {
-    purge_during_a_publish(&noise(6, 200_000), 2);
+fn a_publish_under_way_outlasts_a_purge_and_keeps_no_end_of_the_file_in_its_next_tree() {
+    let leak = bytes_of("/studio/leak");
+    let bytes = [&noise(8, TREE_BYTES_MAX - 97_000)[..], &leak, &noise(9, TREE_BYTES_MAX)].concat();
+    purge_during_a_publish(&leak, bytes, |overlay| {
+        for id in ORIGINS {
+            assert!(!overlay.stores(id, "/studio/leak"), "{id}");
+        }
+    });
 }
 
 #[test]
-fn a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_zeros() {
-    purge_during_a_publish(&[0; 200_000], 3);
+fn a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_padding() {
+    let padding = [vec![0; 200_000], vec![0xff; 200_000]].concat();
+    let leak = [&bytes_of("/studio/leak")[..], &padding, &noise(7, 99)].concat();
+    let bytes = [&noise(8, 100_000)[..], &padding, &noise(9, THREE_TREES)].concat();
+    purge_during_a_publish(&leak, bytes, |overlay| {
+        std::thread::sleep(TIME_TO_COLLECT);
+        for id in ORIGINS {
+            assert_eq!(overlay.metric(id, "origin_trees"), 3, "{id}");
+        }
+        let own = &bytes_of("/studio/leak")[50_000..50_032];
+        let has_it = |pack: Vec<u8>| pack.windows(32).any(|window| window == own);
+        assert!(!overlay.packs("origin-0").iter().flat_map(fs::read).any(has_it));
+    });
 }

@@ -16,7 +16,7 @@ use ridgeline_registry_client::{Commit, Error, Refusal, Terms};
 use ridgeline_upload::{Layout, Need, Put, Refused, Reply, Request, Run, Sketch, Success};
 
 use super::{ORIGINS, block_on, start, studio};
-use crate::common::Overlay;
+use crate::common::{Overlay, eventually};
 
 const BYTES: &[u8] = b"payload";
 
@@ -95,6 +95,25 @@ impl Raw {
 #[track_caller]
 fn assert_invalid(outcome: Result<(), Refused>, why: &str) {
     assert!(matches!(&outcome, Err(Refused::Invalid(text)) if text.contains(why)), "{outcome:?}");
+}
+
+#[test]
+fn an_upload_that_a_purge_has_aborted_keeps_no_tree_that_it_sends_afterwards() {
+    let overlay = start(&[]);
+    overlay.publish("/studio/leak", BYTES);
+    overlay.settle(&ORIGINS, 1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut raw = runtime.block_on(Raw::open(&overlay, "origin-0", UploadId(random_bytes())));
+    let [early, late] = ["/studio/a", "/studio/b"].map(|name| raw.tree(name, Hash::of(BYTES)));
+    runtime.block_on(raw.put(&early, BYTES)).unwrap();
+    overlay.line("retire /studio/leak --now").succeeds();
+    overlay.settle(&["origin-0"], 0);
+
+    runtime.block_on(raw.put(&late, BYTES)).unwrap();
+    eventually("the late tree is gone", || {
+        runtime.block_on(raw.call(Request::Hashes(vec![late.1.trees[0].root]))).err()
+            == Some(Refused::Lacking(late.1.trees[0].root))
+    });
 }
 
 #[test]

@@ -200,9 +200,6 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
                     edits.push((root, row.clone(), Some(TreeRow { pins: live, ..row })))
                 }
                 Verdict::Erase => to_erase.push((root, row, held)),
-                Verdict::Delete
-                    if (now - changed).as_secs() < replica.settings.abandon_after_seconds
-                        && replica.interrupted.keeps(now, &row, is_revoked) => {}
                 Verdict::Delete => edits.push((root, row, None)),
             }
         }

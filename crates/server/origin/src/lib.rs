@@ -17,7 +17,6 @@ mod health;
 mod holds;
 mod indexer;
 mod intake;
-mod interrupted;
 mod limits;
 mod metrics;
 mod piecing;
@@ -58,7 +57,6 @@ use ridgeline_registry_client::RegistryClient;
 use crate::disk::Disk;
 use crate::health::Standing;
 use crate::intake::Intake;
-use crate::interrupted::Interrupted;
 use crate::limits::{DISK_HUNG_AFTER, PURGE_ROOM_BYTES_MAX};
 use crate::metrics::Metrics;
 use crate::quota::Unsynced;
@@ -88,7 +86,6 @@ struct Parts {
     accounts_era: std::sync::atomic::AtomicU64,
     store: Store,
     intake: Intake,
-    interrupted: Interrupted,
     unsynced: Unsynced,
     suspects: Suspects,
     /// The trees that repair is fetching.
@@ -129,7 +126,6 @@ impl Origin {
             accounts_era: 0.into(),
             store,
             intake,
-            interrupted: Interrupted::default(),
             unsynced,
             suspects,
             fetching: Mutex::default(),

@@ -167,10 +167,6 @@ pub const COLLECT_REST_MAX: Duration = Duration::from_secs(4);
 /// How long a tree stays after its last name, or its upload's abort, in case a rerun wants it.
 pub const COLLECT_GRACE: Duration = Duration::from_secs(2);
 
-/// How long the trees of an upload that a purge has interrupted outlast its last link. Its next attempt
-/// has them read back before it pins them, and sends again those that it does not reach in this time.
-pub const NEXT_ATTEMPT_TIME: Duration = Duration::from_secs(600);
-
 /// How long a tree's ended leaves wait for the uploads that pin it, unless the operator is waiting. Holds
 /// end all day, and must not abort a `key resign` that has only just sealed their neighbours.
 pub const ERASE_PATIENCE: Duration = Duration::from_secs(30);

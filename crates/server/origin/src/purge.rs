@@ -8,7 +8,7 @@
 use std::collections::HashSet;
 use std::io;
 
-use ridgeline_proof::{Hash, Label, Name, Time};
+use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::limits::PURGED_MAX;
 use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
 
@@ -58,7 +58,6 @@ fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Opti
     let mut why = None;
     let mut changes = Vec::new();
     let mut settled = Vec::new();
-    let mut interrupted = Vec::new();
     let rows = replica.store.rows(roots)?;
     let mut traces = HashSet::new();
     if rows.iter().flatten().any(|row| row.leaves.count == 0) {
@@ -82,14 +81,10 @@ fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Opti
             marked.leaves.ended = marked.leaves.ended.union(&remnants);
         }
         why = why.max(content.mark(&mut marked, layout));
-        if marked.dropped && !row.dropped {
-            interrupted.extend(replica.store.read(|index| index.not_aborted(&row.pins))?);
-        }
         if marked != row {
             changes.push((root, row, Some(marked)));
         }
     }
-    replica.interrupted.note(Time::now(), &interrupted);
     if !changes.is_empty() || !settled.is_empty() {
         // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
         let replace = crate::collector::replace;

@@ -2,7 +2,7 @@
 //!
 //! Such a file has another name and digest, so once the name's tree is gone nothing leads to it. Its
 //! leaves are therefore marked as ended in the same commit. The mark erases nothing by itself, and a
-//! commit of the upload clears it. It tells a [purge](crate::purge) that the tree must go.
+//! commit of the upload clears it. It tells a [purge](crate::purge) that the upload must go.
 //!
 //! That misses an upload which comes later, or has none of the bytes among its hooks. So the fingerprints
 //! of what is erased are kept for a while, and a purge compares every upload with those *traces*.
@@ -13,7 +13,7 @@ use std::sync::LazyLock;
 
 use ridgeline_proof::{Hash, Label};
 use ridgeline_upload::limits::CHUNK_BYTES_MAX;
-use ridgeline_upload::{Fingerprint, Ranges, RunSketch};
+use ridgeline_upload::{Chunk, Fingerprint, Ranges, RunSketch};
 
 use crate::limits::{TRACES_BYTES_MAX, TRACES_ROOM_FACTOR};
 use crate::store::{
@@ -27,8 +27,14 @@ type Change = (Hash, TreeRow, Option<TreeRow>);
 /// A file's digest, and its chunks in one tree.
 type Trace = (Hash, RunSketch);
 
-/// What a long stretch of zeros is cut into. Unrelated files have it, and it tells nothing of any of them.
-static ZEROS: LazyLock<Fingerprint> = LazyLock::new(|| Fingerprint::of(&vec![0; CHUNK_BYTES_MAX]));
+/// What long stretches of one byte are cut into. Unrelated files have them, and they tell nothing of any.
+static PADDING: LazyLock<HashSet<Fingerprint>> = LazyLock::new(|| {
+    let mut chunks = Vec::new();
+    for byte in 0..=u8::MAX {
+        Chunk::cut(&vec![byte; CHUNK_BYTES_MAX], false, &mut chunks);
+    }
+    chunks.iter().map(|chunk| chunk.id).collect()
+});
 
 /// What is left of erased files.
 pub struct Remnants {
@@ -140,7 +146,7 @@ fn uncommitted_copy(store: &Store, root: &Hash) -> io::Result<Option<Placement>>
     Ok(row.filter(|row| row.leaves.count == 0).and_then(|row| row.stored))
 }
 
-/// The leaves that have any of these pieces other than zeros, in bytes that no live or held name uses.
+/// The leaves that have any of these pieces other than padding, in bytes that no live or held name uses.
 pub fn nameless_leaves(store: &Store, tree: &Located, ids: &HashSet<Fingerprint>) -> Ranges {
     let is_nameless = |(_, extent)| {
         store
@@ -149,7 +155,7 @@ pub fn nameless_leaves(store: &Store, tree: &Located, ids: &HashSet<Fingerprint>
             .any(|(_, users)| users[Purpose::Live as usize] + users[Purpose::Held as usize] == 0)
     };
     let pieces = tree.header.sketch.pieces();
-    let alike = pieces.filter(|piece| ids.contains(&piece.id) && piece.id != *ZEROS);
+    let alike = pieces.filter(|piece| ids.contains(&piece.id) && !PADDING.contains(&piece.id));
     let mut bytes = Ranges::default();
     for piece in alike.filter(|piece| tree.map.locate(piece.range.clone()).any(is_nameless)) {
         bytes = bytes.union(&piece.range.into());

@@ -17,7 +17,6 @@ use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::interrupted::Attendance;
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::quota::{Charge, Spared};
@@ -39,9 +38,8 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     let level = link.level();
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let (upload, attendance, offered, sealed, signed) = Default::default();
-    let mut session =
-        Session { replica, reader, level, key, upload, attendance, offered, sealed, signed };
+    let (upload, offered, sealed, signed) = Default::default();
+    let mut session = Session { replica, reader, level, key, upload, offered, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
@@ -158,7 +156,6 @@ struct Session<'a> {
     level: u8,
     key: GrantedKey,
     upload: Option<UploadId>,
-    attendance: Option<Attendance<'a>>,
     /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
     offered: HashMap<Hash, u32>,
     /// The hash of the bindings last sealed, and the leaves that they need of each tree.
@@ -243,7 +240,6 @@ impl Session<'_> {
     fn begin(&mut self, upload: Option<UploadId>) {
         if self.upload != upload {
             self.offered = HashMap::new();
-            self.attendance = upload.map(|upload| self.replica.interrupted.attend(upload));
         }
         self.upload = upload;
         self.sealed = None;

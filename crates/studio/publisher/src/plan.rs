@@ -79,13 +79,16 @@ impl Plan {
     }
 
     /// Whether an upload has failed since an origin keeps losing trees that it was sent. It does so once
-    /// the upload is aborted, so only a new one helps. A copy has no bytes to send.
+    /// the upload is aborted, so only a new one helps.
     pub(crate) fn has_lost_trees(&self, error: &Error) -> bool {
         let Error::NoMajority { faults, .. } = error else { return false };
-        faults.iter().any(|(_, fault)| {
-            let Fault::Refused(Refused::Lacking(root)) = fault else { return false };
-            self.trees.iter().any(|tree| tree.root == *root && tree.original().is_none())
-        })
+        faults.iter().any(|(_, fault)| self.is_lost_tree(fault))
+    }
+
+    /// Whether an origin lacks a tree that it was sent. A copy has no bytes to send.
+    pub(crate) fn is_lost_tree(&self, fault: &Fault) -> bool {
+        let Fault::Refused(Refused::Lacking(root)) = fault else { return false };
+        self.trees.iter().any(|tree| tree.root == *root && tree.original().is_none())
     }
 
     /// The length of all payloads.

@@ -100,11 +100,14 @@ impl Replica {
                 Failure::Origin(fault) => fault,
             };
             tracing::debug!(origin = %self.origin.id, %fault, "an upload link failed");
-            if fault.is_lasting() {
+            let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+            let is_overdue = failing_for >= self.publisher.patience;
+            // Sending lost trees yet again would end the fault, perhaps each time before another origin's
+            // begins. The upload would then never fail, and so never start anew.
+            if fault.is_lasting() || is_overdue && self.plan.is_lost_tree(&fault) {
                 return (self.report)(Event::Down(fault));
             }
-            let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
-            if matches!(fault, Fault::Stalled(_)) || failing_for >= self.publisher.patience {
+            if matches!(fault, Fault::Stalled(_)) || is_overdue {
                 (self.report)(Event::Down(fault));
             }
             tokio::time::sleep(back_off(RETRY_PAUSE, failing_for)).await;
