@@ -117,8 +117,17 @@ fn a_large_publish_that_is_killed_leaves_none_of_its_files_served() {
     publish.kill().unwrap();
     publish.wait().unwrap();
 
-    let [file, release] =
-        ["/studio/game/00000", "/studio/game"].map(|name| overlay.curl("edge-0", name, &[]).0);
+    // The catalogue is one log, so an edge that serves a later name knows of that commit.
+    overlay.publish("/studio/later", b"later");
+    eventually("the edge has caught up", || overlay.curl("edge-0", "/studio/later", &[]).0 == 200);
+    let [file, release] = ["/studio/game/00000", "/studio/game"].map(|name| {
+        let mut status = 0;
+        eventually(&format!("the edge says whether it has {name}"), || {
+            status = overlay.curl("edge-0", name, &[]).0;
+            matches!(status, 200 | 404)
+        });
+        status
+    });
     assert_eq!(release, 404, "the kill came too late");
-    assert_eq!(file, release, "known issue: a part of a release is served");
+    assert_eq!(file, 404, "known issue: a part of a release is served");
 }
