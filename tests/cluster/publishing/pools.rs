@@ -4,6 +4,7 @@ use std::fs;
 
 use ridgeline_overlay::local::Tweak;
 use ridgeline_publisher::Scope;
+use ridgeline_registry_client::NameState;
 
 use super::evidence::TIME_TO_COLLECT;
 use super::groups::add_origin;
@@ -226,6 +227,26 @@ fn names_are_signed_again_though_their_group_is_removed_meanwhile() {
     assert_eq!(resigned.unwrap().names, 2);
     overlay.revoke_key();
     assert!(overlay.get(&replay(1), &[]).unwrap() == noise(1, REPLAY_BYTES));
+}
+
+#[test]
+fn the_bytes_of_names_are_found_though_their_group_is_removed_meanwhile() {
+    let overlay = three_groups();
+    overlay.publish_replays(0..2);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let publisher = runtime.block_on(super::studio(&overlay));
+    let origins = runtime.block_on(publisher.origins()).unwrap();
+    let names = [0, 1].map(|number| ridgeline_proof::testing::name(&replay(number)));
+    let states = runtime.block_on(publisher.registry().look_up(&names)).unwrap();
+    let bindings = Vec::from_iter(states.into_iter().map(|state| match state {
+        NameState::Bound(binding) => binding,
+        other => panic!("{other:?}"),
+    }));
+    overlay.line("publisher set studio --drain-group main=b").succeeds();
+    overlay.settle(&B, 2);
+    overlay.remove_group("main");
+    overlay.settle(&ORIGINS, 0);
+    runtime.block_on(origins.check_stored(publisher.registry(), &bindings)).unwrap();
 }
 
 #[test]

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Binding, Hash, Member, Name, UploadId, random_bytes};
+use ridgeline_registry_client::RegistryClient;
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Ranges, Refused, Request, Success, leaves_of};
 use tokio::time::sleep;
@@ -55,7 +56,15 @@ impl Scarce {
 impl Origins {
     /// Has the origins read back the trees of these live or held names. Fails with
     /// [`Error::Unstored`] if a majority does not have each of them within the patience.
-    pub async fn check_stored(&self, bindings: &[Binding]) -> Result<(), Error> {
+    pub async fn check_stored(
+        &self,
+        registry: &RegistryClient,
+        bindings: &[Binding],
+    ) -> Result<(), Error> {
+        self.clone().despite_removals(registry, |origins| origins.check_once(bindings)).await
+    }
+
+    async fn check_once(self, bindings: &[Binding]) -> Result<(), Error> {
         let mut scarce = Scarce::default();
         for (origins, together) in self.locate(bindings.to_vec(), |binding| &binding.name).await? {
             let found = origins.await_repair(parts_of(&together)).await?;

@@ -8,10 +8,12 @@ use ridgeline_proof::limits::{SEGMENT_BYTES, TREE_LEAVES_MAX};
 use ridgeline_proof::{
     Binding, Hash, KeyId, Label, Member, Name, Publisher as Account, Role, Tables,
 };
+use ridgeline_registry_client::{Error as RegistryError, RegistryClient};
 use ridgeline_release::Manifest;
 use ridgeline_upload::{Request, Success};
+use tokio::time::timeout;
 
-use crate::limits::{PATIENCE, QUESTION_TIME_MAX};
+use crate::limits::{ATTEMPTS_MAX, PATIENCE, QUESTION_TIME_MAX};
 use crate::line::Lines;
 use crate::stored::account_of;
 use crate::{Error, Fault, Publisher};
@@ -66,6 +68,32 @@ impl Origins {
         let is_origin = |it: &&Member| it.role == Role::Origin && !it.is_expelled();
         origins.members = tables.members.rows().filter(is_origin).cloned().collect();
         Ok(origins)
+    }
+
+    /// Does `work` at these origins. If it fails and the publisher's groups have changed, it is done again
+    /// at the new ones: a group that has been removed meanwhile has left its names to its heir.
+    pub(crate) async fn despite_removals<F: Future<Output = Result<(), Error>>>(
+        mut self,
+        registry: &RegistryClient,
+        work: impl Fn(Self) -> F,
+    ) -> Result<(), Error> {
+        for _ in 1..ATTEMPTS_MAX {
+            let outcome = work(self.clone()).await;
+            if matches!(outcome, Ok(()) | Err(Error::Registry(RegistryError::Unavailable { .. }))) {
+                return outcome;
+            }
+            let asked = timeout(QUESTION_TIME_MAX.min(self.patience), registry.tables());
+            let Ok(Ok(tables)) = asked.await else {
+                return outcome;
+            };
+            match Self::new(&self.identity, &tables, &self.account.name) {
+                Ok(now) if now.account.groups() != self.account.groups() => {
+                    self = Self { lines: self.lines, patience: self.patience, ..now };
+                }
+                _ => return outcome,
+            }
+        }
+        work(self).await
     }
 
     /// Those of one group: at least one.

@@ -7,12 +7,10 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{Binding, KeyId, KeyRow, Kind, Name, SignedRoot, Tables};
 use ridgeline_registry_client::{Error as RegistryError, Known, Life, Membership, Refusal, Span};
 use ridgeline_release::is_short_cut;
-use tokio::time::timeout;
 
 use crate::census::parts_of;
 use crate::item::unreadable;
 use crate::ledger::{Grounds, Vouched};
-use crate::limits::{ATTEMPTS_MAX, QUESTION_TIME_MAX};
 use crate::mend::releases_among;
 use crate::plan::Plan;
 use crate::publisher::Mode;
@@ -315,22 +313,11 @@ impl Publisher {
     /// owner's. Names that are not live are passed over. [`Error::Unstored`] says that all but its
     /// names have been signed.
     pub async fn take_over(&self, bindings: Vec<Binding>) -> Result<(), Error> {
-        let mut origins = self.origins().await?;
-        for _ in 1..ATTEMPTS_MAX {
-            let outcome = self.take_over_at(&origins, bindings.clone()).await;
-            if matches!(outcome, Ok(()) | Err(Error::Registry(RegistryError::Unavailable { .. }))) {
-                return outcome;
-            }
-            // A group that has been removed meanwhile has left its names to its heir.
-            match timeout(QUESTION_TIME_MAX.min(self.patience), self.origins()).await {
-                Ok(Ok(now)) if now.account.groups() != origins.account.groups() => origins = now,
-                _ => return outcome,
-            }
-        }
-        self.take_over_at(&origins, bindings).await
+        let work = |origins| self.take_over_at(origins, bindings.clone());
+        self.origins().await?.despite_removals(self.registry(), work).await
     }
 
-    async fn take_over_at(&self, origins: &Origins, bindings: Vec<Binding>) -> Result<(), Error> {
+    async fn take_over_at(&self, origins: Origins, bindings: Vec<Binding>) -> Result<(), Error> {
         let located = origins.locate(bindings, |binding| &binding.name).await?;
         let mut unstored = Vec::new();
         let mut is_any_lost = false;

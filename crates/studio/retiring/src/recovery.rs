@@ -360,7 +360,7 @@ impl Repair<'_> {
 
     async fn restore(&mut self, evidence: &Evidence, damage: &Damage) -> Result<(), Error> {
         let mut names = self.without_hiding(evidence, damage).await?;
-        let unstored = drop_unstored(&self.owner.origins().await?, &mut names).await?;
+        let unstored = drop_unstored(self.client, &self.owner.origins().await?, &mut names).await?;
         let why = |name| format!("too few origins have the bytes of {name}");
         self.obstacles.extend(unstored.names.iter().map(why));
         restore(self.client, &evidence.inventory, &names).await

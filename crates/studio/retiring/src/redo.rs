@@ -187,7 +187,8 @@ impl Redo {
         self.obstacles.extend(broken.iter().map(|broken| format!("cannot bring back {broken}")));
         let mut chosen = chosen.into_iter().cloned().collect();
         let origins = Origins::new(operator.identity(), tables, publisher)?;
-        let unstored = drop_unstored(&origins, &mut chosen).await.map_err(Error::Unchecked)?;
+        let unstored =
+            drop_unstored(operator, &origins, &mut chosen).await.map_err(Error::Unchecked)?;
         let why = |name| format!("too few origins have the bytes of {name}");
         self.obstacles.extend(unstored.names.iter().map(why));
         self.restore = names_of(&chosen);

@@ -97,8 +97,9 @@ impl Revive {
 
         if let Some(first) = revival.names.first() {
             let origins = witnesses(config, client, &tables, first.name()).await?;
-            unstored =
-                drop_unstored(&origins, &mut revival.names).await.map_err(Error::Unchecked)?;
+            unstored = drop_unstored(client, &origins, &mut revival.names)
+                .await
+                .map_err(Error::Unchecked)?;
             restore(client, &inventory, &revival.names).await?;
         }
         let repeat =
@@ -225,11 +226,12 @@ async fn witnesses(
 /// Takes out of `chosen` the names whose bytes too few origins have, with the releases that need
 /// them. A restored registry may hold names that origins have deleted.
 pub(crate) async fn drop_unstored(
+    client: &RegistryClient,
     origins: &Origins,
     chosen: &mut Vec<Recorded>,
 ) -> Result<Unstored, PublishError> {
     let bindings = Vec::from_iter(chosen.iter().map(|item| item.binding.clone()));
-    let (names, is_lost) = match origins.check_stored(&bindings).await {
+    let (names, is_lost) = match origins.check_stored(client, &bindings).await {
         Err(PublishError::Unstored { names, is_lost }) => (names, is_lost),
         checked => return checked.map(|()| Unstored::default()),
     };
