@@ -638,6 +638,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: an ask turns only to the edge that is down")]
+    fn a_dead_connection_is_replaced_though_another_edge_is_down() {
+        let mut choice = Choice::new(0, Capacity::default());
+        choice.set_edges(&["up", "down"].map(|id| Candidate::new(id, 1, FIRST_REGION)));
+        let (want, moved) = (Want::Record(None), Time::ZERO + Duration::from_secs(10));
+        choice.engage(moved, want, 0);
+        let is_replaced = (1..20).map(Duration::from_secs).any(|silent| {
+            let now = moved + silent;
+            let links = [(0, Traffic { asks: 1, silent, ..silent_connection(true) })];
+            choice.blame(now, 1, Setback::Failed);
+            choice.observe(now, &links);
+            choice.relieve(now, want, &links).expect("a silent link is relieved") == 0
+        });
+        assert!(is_replaced, "known issue: an ask turns only to the edge that is down");
+    }
+
+    #[test]
     fn an_edge_that_answers_no_connection_gets_only_one_early() {
         assert_eq!(replacements(false, [10, 11, 70]), [true, false, true]);
     }
