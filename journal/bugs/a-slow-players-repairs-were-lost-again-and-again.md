@@ -28,6 +28,17 @@ The flooded trial of `half/5000` alone, on 32 Zen 3 cores. One build ran four ti
 
 The host held the machine back for 45 s in the second round with the rule off. Eight earlier runs without the rule had longest waits of 2.5 to 4.3 s, and no failure.
 
+Then the row itself, in turn with 0.4.0 on a machine of that kind: `ridgeline lab rows half/5000 --repeats 1`. Each build used its own rig, and no download failed in peace.
+
+| | 0.4.0 (`c038b9fa`) | Fixed (`19507248`) |
+|---|--:|--:|
+| Gbit/s in peace | 10.2; 11.9; 11.9; 11.9 | 11.9 in each |
+| In the flood | 4.9; 10.7; 11.4; 11.0 | 11.2; 11.2; 11.3; 11.1 |
+| Failed in the flood | 58; 0; 0; 0 | 0 in each |
+| Outcome | Missed; missed; met; met | Met in each |
+
+The first run of 0.4.0 was the machine's first, and the host held its second back for 15 s. A host that is busy enough can still lengthen the tail.
+
 **Also tried.**
 
 - The rig warms the edge from the first player's address, which might have left that in debt. Warming from another changed nothing.
