@@ -8,6 +8,8 @@ Once delivery had resumed, it made every change as the root key.
 
 **Fix:** each retire, undo and move that the replay has left goes under the last lost act on that name or channel. The registry takes that from the root key at any time after a restore.
 
+After a forced redo, `key undo` may already have run and found nothing. So a later redo that makes a revoked key's change exits 1, and says to run that again.
+
 **Not taken:** replaying after a forced redo too. Players would be served the states that were overtaken.
 
 **Tests:** `a_thiefs_retire_stays_the_thiefs_though_one_of_its_names_is_still_in_use`, `what_a_redo_makes_for_a_thief_after_a_forced_one_stays_the_thiefs`.

@@ -6,7 +6,8 @@ key. The redo moved the channel, and exited 1. Once the release was mended, the 
 **Cause:** the first redo settled for the move alone, or for ending an earlier rollout, as the root key. The second took that for a decision made since the restore.
 
 **Fix:** what a redo settles for is logged under the author and date of the channel's last lost act. Later runs, and origins at a later restore, already take such entries for replays.
-An abort that then finds no rollout counts as a decision, so that the rollout stays away.
+An abort that names no release and then finds no rollout leaves a note, so that the lost one stays away. At first any repeated abort counted, even one of an earlier release
+(`a_repeated_abort_of_an_earlier_rollout_keeps_no_lost_one_away`).
 
 **Not taken:** settling only with `--force`. The redo after a forced one would still have forgotten the rollout.
 

@@ -6,12 +6,12 @@ mod reruns;
 mod rollbacks;
 mod signatures;
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 
 use anyhow::{Result, anyhow};
 use indicatif::DecimalBytes;
-use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges};
-use ridgeline_proof::{Era, Label, Name, Publisher, SecretKey, Tables};
+use ridgeline_proof::catalogue::lost::{KnownAccounts, LostChanges, act_of};
+use ridgeline_proof::{Era, KeyId, Label, Name, Publisher, SecretKey, Tables};
 use ridgeline_publisher::{Fault, discard_lost_changes, known_accounts, lost_changes};
 use ridgeline_registry_client::{Error, NameState, Refusal, RegistryClient};
 use ridgeline_retiring::Redo;
@@ -158,6 +158,16 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         text += "If one was expelled after the backup, run `overlay sync`.\n";
     }
     text += &excerpt("More may have been lost:", &doubts);
+    // Until delivery resumes no `key undo` can have run, so only later can this overrule one.
+    let revoked = match &lost {
+        Some(lost) if !is_waiting && !args.dry_run => revoked_authors(lost, &redo, &tables),
+        _ => Vec::new(),
+    };
+    text += &excerpt(
+        "These revoked keys had made some of the changes. Run `key undo` now for each that was stolen, \
+         even if you have run it before:",
+        &revoked,
+    );
 
     let is_whole = [&silent, &doubts, &refusals, &redo.obstacles].iter().all(|it| it.is_empty());
     if !is_whole && !args.force {
@@ -177,6 +187,9 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
                  `key resign` as listed.";
         return Err(anyhow!("\n{text}"));
     }
+    if !revoked.is_empty() && !args.force {
+        return Err(anyhow!("\n{}", text.trim_end()));
+    }
     let json = json!({
         "restored": redo.restore, "channels": redo.channels, "retired": redo.retire,
         "accounts": accounts, "refused_accounts": refusals, "deleted_deltas": deleted,
@@ -184,6 +197,15 @@ async fn redo(args: &Args, operator: &RegistryClient, root: &SecretKey) -> Resul
         "obstacles": redo.obstacles, "silent": silent, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
+}
+
+/// The revoked keys that had acted on a name or channel which the `redo` has changed.
+fn revoked_authors(lost: &LostChanges, redo: &Redo, tables: &Tables) -> Vec<KeyId> {
+    let changed: HashSet<_> =
+        redo.restore.iter().chain(&redo.retire).chain(redo.channels.keys()).collect();
+    let acts = lost.acts.iter().filter_map(act_of).filter(|(name, _)| changed.contains(name));
+    let keys: BTreeSet<_> = acts.filter_map(|(_, by)| by.key).collect();
+    keys.into_iter().filter(|key| tables.is_revoked(*key)).collect()
 }
 
 /// Takes out the names that are live and stay so, since they have been revived.

@@ -17,6 +17,9 @@ pub fn chosen_channel(log: &Name) -> Option<Name> {
     log.as_str().strip_suffix(CHOICE_LOG_ENDING)?.parse().ok()
 }
 
+/// The log of a channel's name with this ending has the times at which a key has asked for no rollout at all.
+pub const NO_ROLLOUT_LOG_ENDING: &str = "/.ridgeline/no-rollout";
+
 /// A channel as its mover saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
@@ -126,6 +129,18 @@ impl RegistryClient {
                     outcome => outcome,
                 }
             }
+            _ => Ok(()),
+        }
+    }
+
+    /// After a restore, logs that this key wants no rollout on a channel that has none. A later redo could
+    /// bring a lost one back otherwise.
+    pub async fn choose_no_rollout(&self, channel: &Name) -> Result<(), Error> {
+        match format!("{channel}{NO_ROLLOUT_LOG_ENDING}").parse() {
+            Ok(log) if self.was_restored().await? => match self.keep_channel(log).await {
+                Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
+                outcome => outcome,
+            },
             _ => Ok(()),
         }
     }

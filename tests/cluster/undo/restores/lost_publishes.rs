@@ -80,6 +80,19 @@ fn an_abort_that_finds_no_rollout_after_a_forced_redo_outlasts_the_next_one() {
 }
 
 #[test]
+fn a_repeated_abort_of_an_earlier_rollout_keeps_no_lost_one_away() {
+    let [publish, begin] = LOST_ROLLOUT;
+    let abort = "rollout abort /studio/stable /studio/2";
+    let overlay = restored(
+        &["rollout start /studio/stable /studio/2 --percent 1 --no-estimate", abort],
+        &[publish, begin],
+    );
+    overlay.line("registry redo --force").succeeds();
+    overlay.line(abort).succeeds();
+    assert_eq!(rollout_after_next_redo(&overlay), "/studio/3");
+}
+
+#[test]
 fn a_move_by_hand_between_two_redos_overrules_the_lost_rollout() {
     let [publish, begin] = LOST_ROLLOUT;
     let to_second = "channel set /studio/stable /studio/2 --no-estimate";

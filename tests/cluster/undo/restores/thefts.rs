@@ -34,9 +34,7 @@ fn robbed(theft: &[&str]) -> (Overlay, String) {
 const MOVE_AND_RETIRE: [&str; 2] =
     ["channel set /studio/stable /studio/beta --no-estimate", "retire /studio/g --recursive"];
 
-fn assert_is_undone_after_next_redo(overlay: &Overlay, stolen: &str) {
-    overlay.on("studio", "publish 3 /studio/beta").succeeds();
-    overlay.line("registry redo").succeeds();
+fn assert_is_undone(overlay: &Overlay, stolen: &str) {
     assert_eq!(stable(overlay), "/studio/beta");
     overlay.on("studio", &format!("key undo {stolen} --since 0")).succeeds();
     assert_eq!(overlay.names("--held"), ["/studio/old/1"]);
@@ -47,12 +45,20 @@ fn assert_is_undone_after_next_redo(overlay: &Overlay, stolen: &str) {
 fn a_thiefs_retire_stays_the_thiefs_though_one_of_its_names_is_still_in_use() {
     let (overlay, stolen) = robbed(&MOVE_AND_RETIRE);
     assert!(overlay.line("registry redo").fails_with(1).contains("/studio/g/1"));
-    assert_is_undone_after_next_redo(&overlay, &stolen);
+    overlay.on("studio", "publish 3 /studio/beta").succeeds();
+    overlay.line("registry redo").succeeds();
+    assert_is_undone(&overlay, &stolen);
 }
 
 #[test]
 fn what_a_redo_makes_for_a_thief_after_a_forced_one_stays_the_thiefs() {
     let (overlay, stolen) = robbed(&MOVE_AND_RETIRE);
     overlay.line("registry redo --force").succeeds();
-    assert_is_undone_after_next_redo(&overlay, &stolen);
+    overlay.on("studio", "publish 3 /studio/beta").succeeds();
+    overlay.on("studio", &format!("key undo {stolen} --since 0")).succeeds();
+    let said = overlay.line("registry redo").fails_with(1);
+    assert!(said.contains("key undo") && said.contains(&stolen), "{said}");
+    assert_is_undone(&overlay, &stolen);
+    overlay.line("registry redo").succeeds();
+    assert_eq!(stable(&overlay), "/studio/g/2");
 }

@@ -9,7 +9,7 @@ use ridgeline_proof::catalogue::lost::{LostChanges, act_of};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{Label, Name, Tables};
 use ridgeline_registry_client::{
-    Error as RegistryError, Log, RegistryClient, Span, chosen_channel,
+    Error as RegistryError, Log, NO_ROLLOUT_LOG_ENDING, RegistryClient, Span, chosen_channel,
 };
 use ridgeline_release::rollout::{channel_of, rows_below};
 
@@ -17,7 +17,6 @@ use super::authors::Authors;
 use super::{Mode, Redo};
 use crate::Error;
 use crate::channel_states::rows_of;
-use crate::theft::is_repeated_abort;
 
 /// The same for a lost entry and for the one that replays it.
 type Mark = (Discriminant<Entry>, Name, Act);
@@ -63,14 +62,11 @@ impl SinceRestore {
                     // An abort that finds no rollout still means that there should be none.
                     if let Entry::Channel(kept) = &entry
                         && position >= lost.branch
-                        && is_repeated_abort(kept)
-                        && !lost_marks.contains(&widen((
-                            discriminant(&entry),
-                            kept.channel.clone(),
-                            kept.by,
-                        )))
+                        && let Some(channel) =
+                            kept.channel.as_str().strip_suffix(NO_ROLLOUT_LOG_ENDING)
+                        && let Ok(channel) = channel.parse()
                     {
-                        since.decided.extend(rows_below(&channel_of(&kept.channel)));
+                        since.decided.extend(rows_below(&channel));
                     }
                 }
                 Some(mark) if lost_marks.contains(&widen(mark.clone())) => {

@@ -24,7 +24,6 @@ use ridgeline_release::rollout::channel_of;
 pub(crate) use self::ages::place;
 use self::ages::{Age, Ages};
 pub use self::boundary::Since;
-pub(crate) use self::rollouts::is_repeated_abort;
 pub use self::trail::Original;
 use self::trail::{Trail, Trails};
 use crate::Error;

@@ -87,7 +87,7 @@ pub(super) fn row_decided_by(evidence: &Evidence, moved: &ChannelMove) -> Option
     }
 }
 
-pub(crate) fn is_repeated_abort(moved: &ChannelMove) -> bool {
+fn is_repeated_abort(moved: &ChannelMove) -> bool {
     let rows = Channels::of(&channel_of(&moved.channel));
     moved.to.is_none() && rows.is_ok_and(|rows| rows.release == moved.channel)
 }

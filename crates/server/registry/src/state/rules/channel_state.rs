@@ -59,12 +59,10 @@ impl Draft<'_> {
             self.move_channel(target, allow_kind_change, exemption)?;
         }
         let is_idle = self.entries.is_empty() && self.target_of(&rows.release).is_none();
-        let is_news = follows_another_key || self.ledger.level() >= 3 && self.ledger.was_restored();
         match state.rollout {
             Some(staged) => self.stage(&rows, staged, room),
-            None if is_idle && is_news && room.is_ok() => {
-                // It tells `key undo` that the owner has aborted a rollout which a thief had ended, and a
-                // redo that a lost one is not wanted.
+            None if is_idle && follows_another_key && room.is_ok() => {
+                // It tells `key undo` that the owner has aborted a rollout which a thief had ended.
                 self.log(rows.release, None, None);
                 Ok(())
             }
