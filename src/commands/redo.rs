@@ -291,8 +291,8 @@ async fn changes_to_redo(
     told.sort_by_key(|(_, lost)| lost.as_ref().map(accord::extent));
     let mut doubts = Vec::from_iter(accord.passed_over(&told).iter().map(|origin| {
         format!(
-            "{origin} has missed an earlier restore, and knows of changes from before it that the \
-             furthest origins lack. Read them with `--trust {origin} --dry-run`"
+            "{origin} knows of changes from before an earlier restore that the furthest origins \
+             lack. Read them with `--trust {origin} --dry-run`"
         )
     }));
     accord.keep_shared(&mut told);

@@ -21,9 +21,9 @@ pub(super) enum Accord {
 }
 
 /// Is greater for an origin that has got further. Those that are level in the last era can still differ
-/// in what they know of earlier ones, and the one that knows more has more to tell.
+/// in how far they know the earlier ones.
 pub(super) fn extent(lost: &LostChanges) -> impl Ord + use<> {
-    (lost.reached, lost.is_whole, lost.acts.len() + lost.names.len() + lost.withdrawn.len())
+    (lost.reached, lost.is_whole, Vec::from_iter(lost.known_sizes.clone().into_iter().rev()))
 }
 
 impl Accord {
@@ -43,15 +43,17 @@ impl Accord {
         }
     }
 
-    /// The origins that have missed the era of the furthest, which comes last, and yet know of acts that it lacks.
-    /// It may have been behind when that era began.
+    /// The origins that know more of an earlier era than the furthest, which comes last, and acts that it lacks.
     pub(super) fn passed_over(&self, told: &[(Label, Option<LostChanges>)]) -> Vec<Label> {
         let (Self::FurthestTwo, [others @ .., (_, Some(furthest))]) = (self, told) else {
             return Vec::new();
         };
         let known: HashSet<_> = furthest.acts.iter().filter_map(act_of).collect();
         let knows_more = |lost: &LostChanges| {
-            lost.reached.0 < furthest.reached.0
+            let is_further = |(era, size): (&u64, &u64)| {
+                *era < furthest.reached.0 && Some(size) > furthest.known_sizes.get(era)
+            };
+            lost.known_sizes.iter().any(is_further)
                 && lost.acts.iter().filter_map(act_of).any(|act| !known.contains(&act))
         };
         let others = others.iter().filter(|(_, lost)| lost.as_ref().is_some_and(knows_more));

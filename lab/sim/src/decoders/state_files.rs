@@ -81,6 +81,7 @@ fn lost() -> Vec<Vec<u8>> {
         withdrawn: [name("/a/3")].into(),
         deleted: [(name("/a/3"), [1; 6])].into(),
         signed_again: [(KeyId([1; 16]), vec![(name("/a/1"), KeyId([2; 16]))])].into(),
+        known_sizes: [(1, 9)].into(),
         origins: vec![label("origin-0")],
         acts: vec![Entry::Hold { name: name("/a/2"), by: Act { key: None, unix_seconds: 7 } }],
     };

@@ -333,10 +333,15 @@ fn origins_that_missed_a_retire_hide_nothing_from_the_redo_of_a_repeated_restore
         });
         overlay.publish("/studio/leak", b"leak");
         overlay.line("registry backup backup").succeeds();
+        // Those that are behind have more to tell, since they miss the undo of this.
+        overlay.build("game");
+        overlay.line("publish game /studio/game").succeeds();
+        overlay.line("retire /studio/game").succeeds();
         for id in BEHIND {
             await_index(&overlay, id);
             overlay.kill(id).unwrap();
         }
+        overlay.line("retire /studio/game --undo").succeeds();
         overlay.line("retire /studio/leak").succeeds();
         for id in ORIGINS {
             await_index(&overlay, id);
@@ -361,7 +366,7 @@ fn origins_that_missed_a_retire_hide_nothing_from_the_redo_of_a_repeated_restore
         let mut redo = overlay.line("registry redo");
         if !others_follow {
             let refused = redo.fails_with(1);
-            assert!(refused.contains("origin-0 has missed an earlier restore"), "{refused}");
+            assert!(refused.contains("origin-0 knows of changes from before"), "{refused}");
             redo = overlay.line("registry redo --trust origin-0");
         }
         redo.succeeds();

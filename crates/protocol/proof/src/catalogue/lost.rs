@@ -71,6 +71,8 @@ pub struct LostChanges {
     pub deleted: BTreeMap<Name, [u8; 6]>,
     /// For each key of the restored state, some of its names that were live under another in the end.
     pub signed_again: BTreeMap<KeyId, Vec<(Name, KeyId)>>,
+    /// How many entries it knows of each era, also of those before the one that it `reached`.
+    pub known_sizes: BTreeMap<u64, u64>,
 }
 
 /// [`LostChanges`] in the file of version 0.4, which could miss some.

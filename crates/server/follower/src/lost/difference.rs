@@ -121,6 +121,7 @@ pub(super) fn between(
         withdrawn: last.withdrawn.clone(),
         deleted: last.withdrawn.iter().filter_map(deleted_content).collect(),
         signed_again,
+        known_sizes: last.known.iter().map(|(era, head)| (*era, head.size)).collect(),
         names: lost.names,
     };
     Ok((lost, last))
