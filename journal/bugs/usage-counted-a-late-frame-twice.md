@@ -9,7 +9,9 @@
   The edge cannot tell that from another player, and bytes by UDP count once they are sent.
 
 **Fix.** A request that such a repair has passed is counted as a repair is: only for frames that have not been sent. The guide now names the second cause.
-The test's middlebox counts what more than one session has asked for, and what connections have carried. The bound of 1.01 copies applies to the rest, which is everything if one session lasts.
+The test keeps its bound of 1.01 copies, and so can still fail on a host that holds the edge up for half a second.
+
+**Also tried.** Having the test leave out what a second session had asked for, and what connections had carried. That had no upper bound, and could have hidden counted repairs.
 
 **Test.** `a_frame_counts_once_in_the_usage_if_its_repair_is_served_before_its_original`.
 

@@ -7,10 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use ridgeline_proof::{Budget, NameId, Time};
 use ridgeline_wire::Refusal;
-use ridgeline_wire::datagram::{
-    Datagram, FRAME_PAYLOAD_BYTES, Frame, Header, Kind, Label, Notice, Request,
-};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use ridgeline_wire::datagram::{Datagram, Frame, Header, Kind, Label, Notice, Request};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 
 use super::{Overlay, eventually, noise};
@@ -53,26 +50,22 @@ struct Record {
     /// The bytes of the edge's datagrams, and the treatment that is due after so many.
     answered_bytes: usize,
     change: Option<(usize, Treatment)>,
-    /// The bytes that the edge has sent on connections.
-    connection_bytes: usize,
-    /// The sessions that have asked for each frame of each run.
-    askers: HashMap<(Label, u16), HashSet<u64>>,
-    repaired_frames: usize,
+    /// The frames that were asked for as repairs, each with its run.
+    repaired: HashSet<(Label, u16)>,
 }
 
 impl Record {
     fn note_requests(&mut self, datagram: &[u8]) {
-        let Ok(Datagram::Message(Header { kind: Kind::Requests, session, .. }, body)) =
+        let Ok(Datagram::Message(Header { kind: Kind::Requests, .. }, body)) =
             Datagram::decode(datagram)
         else {
             return;
         };
         for request in Request::decode_all(body) {
-            let Ok(Request::Frames(ask)) = request else { continue };
-            self.repaired_frames += if ask.is_repair { ask.frames.len() } else { 0 };
-            for frame in ask.frames {
-                let run = Label::common(ask.name, ask.run);
-                self.askers.entry((run, frame)).or_default().insert(session);
+            if let Ok(Request::Frames(ask)) = request
+                && ask.is_repair
+            {
+                self.repaired.extend(ask.frames.map(|frame| (ask.label, frame)));
             }
         }
     }
@@ -144,7 +137,7 @@ impl Middlebox {
         };
         let address = front.local_addr().unwrap();
         let shared = Arc::new(Shared { treatment: first.into(), record: Mutex::default() });
-        tokio::spawn(pass_connections(listener, edge, first, shared.clone()));
+        tokio::spawn(pass_connections(listener, edge, first));
         tokio::spawn(pass_requests(front, edge, shared.clone()));
         Self { address, shared }
     }
@@ -161,47 +154,19 @@ impl Middlebox {
 
     /// The frames that were asked for as repairs.
     pub fn repaired_frames(&self) -> usize {
-        self.shared.record().repaired_frames
-    }
-
-    /// The most bytes that the edge may have sent again because the player changed its session, or used a
-    /// connection. It is 0 if one session carried everything.
-    pub fn bytes_of_detours(&self) -> usize {
-        let record = self.shared.record();
-        let frames: usize = record.askers.values().map(|sessions| sessions.len() - 1).sum();
-        frames * FRAME_PAYLOAD_BYTES + record.connection_bytes
+        self.shared.record().repaired.len()
     }
 }
 
-async fn pass_connections(
-    listener: TcpListener,
-    edge: SocketAddr,
-    treatment: Treatment,
-    shared: Arc<Shared>,
-) {
+async fn pass_connections(listener: TcpListener, edge: SocketAddr, treatment: Treatment) {
     while let Ok((mut player, _)) = listener.accept().await {
-        let shared = shared.clone();
         tokio::spawn(async move {
             if treatment == Treatment::BlockTcp {
                 std::future::pending::<()>().await;
             }
             let mut edge = TcpStream::connect(edge).await?;
             player.set_nodelay(true).and(edge.set_nodelay(true))?;
-            let (mut requests, mut to_player) = player.split();
-            let (mut answers, mut to_edge) = edge.split();
-            let up = async {
-                tokio::io::copy(&mut requests, &mut to_edge).await?;
-                to_edge.shutdown().await
-            };
-            let down = async {
-                let mut buffer = [0; 8192];
-                while let length @ 1.. = answers.read(&mut buffer).await? {
-                    shared.record().connection_bytes += length;
-                    to_player.write_all(&buffer[..length]).await?;
-                }
-                to_player.shutdown().await
-            };
-            tokio::try_join!(up, down)
+            tokio::io::copy_bidirectional(&mut player, &mut edge).await
         });
     }
 }

@@ -282,12 +282,10 @@ fn usage_leaves_out_the_frames_that_a_lossy_path_needs_again() {
     });
     // They are over the 1% that is allowed below.
     assert!(middlebox.repaired_frames() > 50, "{}", middlebox.repaired_frames());
-    // A busy host can make a player begin anew, and the edge counts what it sends to each session.
-    let detours = middlebox.bytes_of_detours() as f64 / patch().len() as f64;
     let copies = || {
         let bytes = overlay.line("usage").succeeds()["publishers"][0]["bytes"].as_f64();
         bytes.unwrap_or_default() / patch().len() as f64
     };
     eventually("the figures have come", || copies() >= 1.0);
-    assert!(copies() - detours < 1.01, "{} copies, {detours} by detours", copies());
+    assert!(copies() < 1.01, "{}", copies());
 }
