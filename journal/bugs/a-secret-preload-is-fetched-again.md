@@ -15,12 +15,21 @@ the installed release still has fifteen sixteenths of that manifest's bytes, and
 Leaving a complete preload alone would not do. An install keeps only one earlier manifest, so after a second hotfix the launch could not have used the delta.
 
 **What that broke.** At first the rest was left for the launch. A tester showed that a hotfix of four bytes then moved a whole build there, since one missing chunk voids a patch of 8 MiB.
+Another showed the same once a second build of the secret release was preloaded: that preload took the delta from the first build, and looked at no base.
+It now fetches what is lost of every preload's base, and the launch looks for those bytes in every preload.
 
-**Tests.** `a_secret_preload_fetches_what_hotfixes_take_from_its_patch`, `a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
+**Tests.** `a_secret_preload_fetches_what_hotfixes_take_from_its_patch`, `a_secret_preload_of_a_second_build_fetches_what_a_hotfix_takes`,
+`a_secret_preload_fetches_little_more_after_a_hotfix`, `a_secret_preload_outlasts_any_number_of_hotfixes`,
 `a_secret_preload_takes_the_whole_release_once_its_base_is_gone`, `a_secret_preload_brings_a_part_of_the_installed_release`.
 
 **Cost.** The manifest's room, if the disk has it, and a download of what the hotfix took away. For a build of 11 MB, the second preload fell from 5.8 MB to 65 kB or less.
 A launcher of 0.4.0 that comes back with a rollback cannot use the kept manifest.
+A hotfix with no preload after it leaves the patches that it voids for the launch, 12.6 MB for one byte of a 12 MiB pack (`a_secret_preload_outlasts_a_hotfix_just_before_the_launch`).
+That was always so for a first hotfix, but a preload after it used to take the whole build, which no later hotfix could spoil.
+A file that a hotfix moves into a part that is not installed is left for the launch too, 437 kB where it was 3 kB, since the chunks of the whole installed manifest count as present
+(`a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part`).
+After a second secret build, a preload does not fall back on the whole build: if the base is retired, has another secret or has lost over a sixteenth, the voided patches are left for the launch
+(`a_secret_preload_of_a_second_build_outlasts_its_base`).
 
 **What is left.** The whole build is still preloaded if the earlier release has another secret, since a call keeps only one (`a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix`),
 or if it was retired before the preload could fetch from it.

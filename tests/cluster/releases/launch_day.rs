@@ -259,6 +259,69 @@ fn a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix() {
     assert!(preloaded < MIB / 2, "known issue: a preload is fetched again");
 }
 
+/// Preloads two builds of a secret release, and again after a hotfix that changes these bytes of the pack.
+/// Says how much that preload and the launch download.
+fn downloaded_for_a_second_build(changed: std::ops::Range<usize>) -> (usize, usize) {
+    let (overlay, mut pack) = preload_a_secret_patch();
+    make(&overlay.path("2"), &[("more", file("2.1"))]);
+    overlay.line("publish 2 /studio/2.1 --channel /studio/next --secret secret").succeeds();
+    overlay.line(PRELOAD).succeeds();
+    pack[changed].iter_mut().for_each(|byte| *byte ^= 2);
+    install(&overlay, "1.1", &pack, "");
+    let preloaded = downloaded(&overlay.line(PRELOAD).succeeds());
+    overlay.line("channel set /studio/stable /studio/2.1 --allow-kind-change").succeeds();
+    let left = downloaded(&overlay.line("update /studio/stable game --secret secret").succeeds());
+    overlay.assert_installed("2");
+    (preloaded, left)
+}
+
+#[test]
+fn a_secret_preload_of_a_second_build_fetches_what_a_hotfix_takes() {
+    let (preloaded, left) = downloaded_for_a_second_build(MIB..MIB + 1);
+    assert!(preloaded < MIB / 2);
+    assert!(left < 50_000, "the launch downloads {left} bytes");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a second build is left for the launch")]
+fn a_secret_preload_of_a_second_build_outlasts_its_base() {
+    let (_, left) = downloaded_for_a_second_build(0..MIB);
+    assert!(left < 50_000, "known issue: a second build is left for the launch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a hotfix voids a preloaded patch")]
+fn a_secret_preload_outlasts_a_hotfix_just_before_the_launch() {
+    let (overlay, mut pack) = preload_a_secret_patch();
+    pack[MIB] ^= 2;
+    install(&overlay, "1.1", &pack, "");
+    let left = launch(&overlay, " --secret secret");
+    overlay.assert_installed("2");
+    assert!(left < MIB / 2, "known issue: a hotfix voids a preloaded patch");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a moved file is left for the launch")]
+fn a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part() {
+    let overlay = small();
+    overlay.line("secret new secret").succeeds();
+    let voice = noise(1, MIB / 4);
+    let mut patched = voice.clone();
+    patched.iter_mut().step_by(4000).for_each(|byte| *byte ^= 1);
+    make(&overlay.path("1"), &[("voice", Thing::File(voice.clone()))]);
+    make(&overlay.path("2"), &[("voice", Thing::File(patched))]);
+    make(&overlay.path("3"), &[("hd/voice", Thing::File(voice))]);
+    publish(&overlay, 1, HD, "--channel /studio/stable");
+    overlay.update();
+    publish(&overlay, 2, HD, "--channel /studio/next --delta-from /studio/1 --secret secret");
+    overlay.line(PRELOAD).succeeds();
+    publish(&overlay, 3, HD, "--channel /studio/stable");
+    overlay.update();
+    overlay.line(PRELOAD).succeeds();
+    let left = launch(&overlay, " --secret secret");
+    assert!(left < 50_000, "known issue: a moved file is left for the launch");
+}
+
 #[test]
 fn a_secret_preload_outlasts_any_number_of_hotfixes() {
     let (overlay, pack) = preload_a_secret_patch();

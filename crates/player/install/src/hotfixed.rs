@@ -8,7 +8,7 @@ use ridgeline_release::{Chunk, Manifest, Packing, Slot, route};
 
 use crate::kept::Kept;
 use crate::limits::PRELOAD_BASE_LOST_ONE_IN;
-use crate::preload::{Blob, Preload};
+use crate::preload::{Blob, Log, Preload};
 
 /// A release that was installed when a preload ran before, and of which nearly all is still there.
 pub(crate) struct Hotfixed {
@@ -19,15 +19,20 @@ pub(crate) struct Hotfixed {
 }
 
 impl Hotfixed {
-    /// Blocks.
-    pub fn find(preload: &Preload, kept: &Kept) -> Vec<Self> {
+    /// Those among the bases of `logs`. Blocks.
+    pub fn find<'a>(
+        preload: &Preload,
+        logs: impl IntoIterator<Item = &'a Log>,
+        kept: &Kept,
+    ) -> Vec<Self> {
         let Some(installed) = &kept.installed else { return Vec::new() };
         let compare = |(name, Blob { digest, length })| {
             let base = Manifest::decode(&preload.read_start(digest, length)?).ok()?;
             Self::between(name, &base, installed.manifest()?)
         };
-        let bases = preload.own.bases().into_iter().filter(|(name, _)| *name != installed.name);
-        bases.filter_map(compare).collect()
+        let mut seen = HashSet::from([installed.name.clone()]);
+        let bases = logs.into_iter().flat_map(Log::bases);
+        bases.filter(|(name, _)| seen.insert(name.clone())).filter_map(compare).collect()
     }
 
     fn between(name: Name, base: &Manifest, installed: &Manifest) -> Option<Self> {

@@ -96,7 +96,7 @@ impl Reader<'_> {
         let encoded = self.preload.manifest_in(log).or(made)?;
         let manifest = Manifest::decode(&encoded).ok()?;
         if !manifest.layout().secret || log.subject()?.secret == self.secret.map(Secret::id) {
-            self.read_runs(log, &name, &manifest);
+            self.read_runs(&[log], &name, &manifest);
             self.last = Some(Base::new(name, encoded));
         }
         Some(())
@@ -132,9 +132,10 @@ impl Reader<'_> {
         let base_name = noted.into_iter().find(|(_, blob)| is_base(blob));
 
         if let (Ok(base), Ok(release)) = (Manifest::decode(&base), Manifest::decode(&made)) {
-            // What a hotfix has taken from the patches' sources.
+            // What a hotfix has taken from the patches' sources. A later build's preload may have fetched it.
             if let Some((name, _)) = base_name {
-                self.read_runs(log, &name, &base);
+                let logs = Vec::from_iter([log].into_iter().chain(self.preload.logs()));
+                self.read_runs(&logs, &name, &base);
             }
             let mut patches = index.patches([&base, &release], head_length..length)?;
             patches.retain(|patch| self.preload.holds(digest, patch.range.clone()));
@@ -143,9 +144,13 @@ impl Reader<'_> {
         Some(made)
     }
 
-    fn read_runs(&mut self, log: &Log, name: &Name, manifest: &Manifest) {
+    /// The first of `logs` that knows one of the release's names says what it is bound to.
+    fn read_runs(&mut self, logs: &[&Log], name: &Name, manifest: &Manifest) {
         let blocks = (0..manifest.layout().blocks.len() as u32).map(Part::Block);
-        let noted = |part| log.part(&manifest.name_of(name, part).ok()?).map(|it| it.digest);
+        let noted = |part| {
+            let name = manifest.name_of(name, part).ok()?;
+            logs.iter().find_map(|log| log.part(&name)).map(|it| it.digest)
+        };
         let (blocks, pack) = (Vec::from_iter(blocks.map(noted)), noted(Part::Pack));
         let digest_of = |part| match part {
             Part::Block(number) => blocks[number as usize],

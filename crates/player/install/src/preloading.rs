@@ -90,8 +90,13 @@ impl Preloading<'_> {
         let last = last.filter(|_| preload.others.iter().all(|log| opens(&log)));
         if let Some(last) = last.and_then(Log::subject)
             && last.name != release.binding().name
-            && let Some(parts) = self.parts_from(Some(&last.name)).await?
+            && let Some(mut parts) = self.parts_from(Some(&last.name)).await?
         {
+            // The launch applies the earlier preloads' patches too.
+            let held = kept.clone();
+            for base in blocking(preload, move |it| Hotfixed::find(it, it.logs(), &held)).await {
+                parts.extend(self.lost_parts(base, secret).await?.into_iter().flatten());
+            }
             if installed == Some(&last.name) {
                 self.keep_base(kept, &parts).await?;
             }
@@ -140,24 +145,32 @@ impl Preloading<'_> {
         secret: Option<Hash>,
     ) -> Result<Option<Parts>, Error> {
         let kept = kept.clone();
-        for base in blocking(self.preload, move |it| Hotfixed::find(it, &kept)).await {
-            // The launch will have only the new release's secret.
-            if base.is_secret && !base.lost.is_empty() {
-                let direct = self.fetcher.direct();
-                let its_secret =
-                    async { secret_of(&direct, &direct.open(&base.name).await?).await };
-                if optional(its_secret.await)? != Some(secret) {
-                    continue;
-                }
-            }
+        for base in blocking(self.preload, move |it| Hotfixed::find(it, [&it.own], &kept)).await {
             if let Some(mut parts) = self.parts_from(Some(&base.name)).await?
-                && let Some(lost) = self.open_all(base.lost).await?
+                && let Some(lost) = self.lost_parts(base, secret).await?
             {
                 parts.extend(lost);
                 return Ok(Some(parts));
             }
         }
         Ok(None)
+    }
+
+    /// What the install has lost of `base`. `None` if that is not served, or the launch could not read it.
+    async fn lost_parts(
+        &self,
+        base: Hotfixed,
+        secret: Option<Hash>,
+    ) -> Result<Option<Parts>, Error> {
+        // The launch will have only the new release's secret.
+        if base.is_secret && !base.lost.is_empty() {
+            let direct = self.fetcher.direct();
+            let its_secret = async { secret_of(&direct, &direct.open(&base.name).await?).await };
+            if optional(its_secret.await)? != Some(secret) {
+                return Ok(None);
+            }
+        }
+        self.open_all(base.lost).await
     }
 
     /// Keeps the installed release's manifest, if there is room for that beside `parts`.

@@ -172,7 +172,8 @@ impl Preload {
         self.own.note(note).map_err(at(&self.own.path))
     }
 
-    fn logs(&self) -> impl Iterator<Item = &Log> {
+    /// All the files, that release's first and then the newest.
+    pub fn logs(&self) -> impl Iterator<Item = &Log> {
         self.of_release().into_iter().chain(self.others.iter().rev())
     }
 }
