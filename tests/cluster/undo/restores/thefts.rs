@@ -62,3 +62,17 @@ fn what_a_redo_makes_for_a_thief_after_a_forced_one_stays_the_thiefs() {
     overlay.line("registry redo").succeeds();
     assert_eq!(stable(&overlay), "/studio/g/2");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the redo makes the thief's move after the undo")]
+fn a_redo_after_key_undo_gives_players_no_choice_of_the_thiefs() {
+    let (overlay, stolen) = robbed(&MOVE_AND_RETIRE);
+    overlay.line("registry redo --force").succeeds();
+    overlay.on("studio", "publish 3 /studio/beta").succeeds();
+    overlay.on("studio", &format!("key undo {stolen} --since 0")).succeeds();
+    overlay.line("registry redo");
+    assert!(
+        stable(&overlay) == "/studio/g/2",
+        "known issue: the redo makes the thief's move after the undo"
+    );
+}
