@@ -16,3 +16,6 @@ An expulsion that is delivered late keeps the weaker check. It was judged when i
 **Test.** `no_origin_is_expelled_from_a_group_whose_new_use_a_restore_has_forgotten`.
 
 **Cost.** Expelling an origin of an unused group takes a look of about 2 s. It needs `--force` while any group in use has no whole origin.
+
+A tester of this fix found that origins which have given up on a held name's tree count as whole, so the last copies of held names still went. Those origins no longer count here
+(`nor_is_one_that_has_the_last_copy_of_a_name_that_is_only_held`).

@@ -142,6 +142,8 @@ pub struct Seen {
     /// Those that had such a lease at an earlier look, so that their gauges have followed it, and how
     /// long the catalogue was then.
     informed: HashMap<Label, Option<u64>>,
+    /// The origins that have given up on a held name's tree, and count as whole without it.
+    lack_held: Vec<Label>,
 }
 
 impl Seen {
@@ -181,7 +183,15 @@ impl Seen {
         self.conditions.get(&node.id).copied().unwrap_or_default()
     }
 
+    /// Whether `origin` is whole, and has given up on no tree.
+    pub fn has_every_tree(&self, origin: &Member) -> bool {
+        self.of(origin) == Condition::Whole && !self.lack_held.contains(&origin.id)
+    }
+
     fn note(&mut self, reading: &Reading, is_in_touch: bool, voters: &[Label], waited: Duration) {
+        if reading.has_lost_held_content() {
+            self.lack_held.push(reading.id.clone());
+        }
         let lease_age = reading.figures.as_ref().and_then(|it| it.lease_age_seconds);
         let is_fresh =
             lease_age.is_none_or(|age| age + LAST_ROUND_TIME.as_secs_f64() <= waited.as_secs_f64());

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use ridgeline_overlay::Condition;
-use ridgeline_proof::{Label, Tables};
+use ridgeline_proof::{Label, Member, Tables};
 use ridgeline_registry_client::{Footing, RegistryClient};
 
 use super::guard::Seen;
@@ -42,7 +42,8 @@ impl Storage {
             Err(error) => return doubt(&format!("the registry did not answer ({error})")),
         };
         let used = tables.publishers.rows().flat_map(|account| account.groups());
-        match first_not_whole(used.chain(heirs(group, &tables)).collect(), &tables, context) {
+        let groups = used.chain(heirs(group, &tables)).collect();
+        match first_not_whole(groups, Seen::has_every_tree, &tables, context) {
             Some(lacking) => doubt(&format!(
                 "no origin of the group {lacking} shows in its metrics that it has every tree"
             )),
@@ -54,8 +55,9 @@ impl Storage {
 /// Whether no account uses a group, and an origin of each of its heirs is whole: a removed group keeps its copies
 /// until then. That is enough for an expulsion that was judged when it was signed, and that a redo may wait for.
 pub fn is_given_up(group: &Label, tables: &Tables, context: &Context) -> bool {
+    let is_whole = |seen: &Seen, origin: &Member| seen.of(origin) == Condition::Whole;
     !tables.uses_group(group)
-        && first_not_whole(heirs(group, tables).collect(), tables, context).is_none()
+        && first_not_whole(heirs(group, tables).collect(), is_whole, tables, context).is_none()
 }
 
 fn heirs<'a>(group: &'a Label, tables: &'a Tables) -> impl Iterator<Item = &'a Label> {
@@ -66,12 +68,13 @@ fn heirs<'a>(group: &'a Label, tables: &'a Tables) -> impl Iterator<Item = &'a L
 /// The first of the `groups` in which no origin shows that it is whole.
 fn first_not_whole<'a>(
     groups: BTreeSet<&'a Label>,
+    is_whole: impl Fn(&Seen, &Member) -> bool,
     tables: &Tables,
     context: &Context,
 ) -> Option<&'a Label> {
     let origins = Vec::from_iter(groups.iter().flat_map(|group| tables.origins(group)));
     let lacking = |seen: &Seen| {
-        let has_whole = |group| tables.origins(group).any(|it| seen.of(it) == Condition::Whole);
+        let has_whole = |group| tables.origins(group).any(|it| is_whole(seen, it));
         groups.iter().copied().find(|group| !has_whole(group))
     };
     lacking(&Seen::until(&origins, |seen| lacking(seen).is_none(), context).unwrap_or_default())

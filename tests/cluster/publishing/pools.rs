@@ -389,8 +389,20 @@ fn a_restore_that_forgets_a_handover_loses_nothing() {
 
 #[test]
 fn no_origin_is_expelled_from_a_group_whose_new_use_a_restore_has_forgotten() {
+    check_forgotten_use(&[]);
+}
+
+#[test]
+fn nor_is_one_that_has_the_last_copy_of_a_name_that_is_only_held() {
+    check_forgotten_use(&["retire /studio/game"]);
+}
+
+fn check_forgotten_use(before_backup: &[&str]) {
     let mut overlay = three_groups();
     overlay.publish("/studio/game", b"game");
+    for step in before_backup {
+        overlay.line(step).succeeds();
+    }
     overlay.line("publisher add indie --group b").succeeds();
     overlay.line("publisher set indie --drain-group b=c").succeeds();
     eventually("it is removed", || overlay.line("publisher set indie --remove-group b").code == 0);
@@ -417,6 +429,11 @@ fn no_origin_is_expelled_from_a_group_whose_new_use_a_restore_has_forgotten() {
     // The origin that would stay is whole only because nothing is asked of it.
     assert_kept(&B[..1], "`registry redo`");
     overlay.line("registry redo --discard").succeeds();
+    // Until they have given up on a held tree, they are not whole anyway.
+    let has_given_up = |id| overlay.metric(id, "origin_held_trees_lost") > 0;
+    eventually("they give up", || {
+        before_backup.is_empty() || ORIGINS.into_iter().all(has_given_up)
+    });
     assert_kept(&B, "no origin of the group main");
 }
 
