@@ -397,6 +397,38 @@ fn nor_is_one_that_has_the_last_copy_of_a_name_that_is_only_held() {
     check_forgotten_use(&["retire /studio/game"]);
 }
 
+#[test]
+fn a_dead_origin_of_an_unused_group_can_be_expelled_so_that_the_redo_goes_on() {
+    let mut overlay = three_groups();
+    add_origin(&mut overlay, "origin-6", "b");
+    overlay.line("registry backup backup").succeeds();
+    overlay.kill("origin-6").unwrap();
+    overlay.restore_registry();
+    eventually("the redo waits for it alone", || {
+        let said = overlay.line("registry redo --dry-run").stderr;
+        said.contains("origin-6") && said.matches("origin-").count() == 1
+    });
+    overlay.line("overlay expel origin-6").succeeds();
+    overlay.line("registry redo").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue: the heir of a lost drain is replaced")]
+fn no_origin_that_runs_is_expelled_before_the_redo_has_brought_back_a_drain() {
+    let mut overlay = three_groups();
+    overlay.publish("/studio/game", b"game");
+    overlay.line("publisher add indie --group c").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    overlay.line("publisher set studio --drain-group main=c").succeeds();
+    overlay.remove_group("main");
+    assert_eq!(overlay.settle_groups(1), [0, 0, 1]);
+    overlay.restore_registry();
+    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
+    add_origin(&mut overlay, "origin-6", "c");
+    let expelled = overlay.line("overlay expel origin-5");
+    assert!(expelled.code != 0, "known issue: the heir of a lost drain is replaced");
+}
+
 fn check_forgotten_use(before_backup: &[&str]) {
     let mut overlay = three_groups();
     overlay.publish("/studio/game", b"game");

@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::limits::{
-    CENSUS_PAUSE, EAGER_BYTES_MAX, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES,
+    CENSUS_PAUSE, EAGER_BYTES_MAX, PATIENCE, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES,
 };
 use crate::line::{Line, unless_stalled};
 use crate::plan::{Plan, PlannedTree};
@@ -104,7 +104,9 @@ impl Replica {
             let is_overdue = failing_for >= self.publisher.patience;
             // Sending lost trees yet again would end the fault, perhaps each time before another origin's
             // begins. The upload would then never fail, and so never start anew.
-            if fault.is_lasting() || is_overdue && self.plan.is_lost_tree(&fault) {
+            let is_futile = failing_for >= self.publisher.patience.min(PATIENCE)
+                && self.plan.is_lost_tree(&fault);
+            if fault.is_lasting() || is_futile {
                 return (self.report)(Event::Down(fault));
             }
             if matches!(fault, Fault::Stalled(_)) || is_overdue {
