@@ -23,5 +23,6 @@ same id. On loopback it sent everything within those 2 s, which is why no test s
 `only_the_loss_of_a_tree_that_was_sent_calls_for_a_new_upload`. The slow line was tried only with the tester's script.
 
 **Cost.** The publish sends everything about three times. That of 84 MB took 21 s beside a purge that shared zeros, and 59 s with noise. Purges that abort eight of its uploads fail it.
+A publisher of 0.4.0 still fails. A longer `--timeout` at first made the others resend for that long, so they now give up on lost trees after 20 s at most.
 
 Found by: a tester of the last fixes.
