@@ -304,12 +304,18 @@ impl Group {
 
     /// Runs one round at one replica, and checks all that comes back.
     pub async fn round(&self, at: usize) -> Option<(Bulletin, Tables)> {
+        self.whole_round(at).await.map(|(bulletin, tables, _)| (bulletin, tables))
+    }
+
+    /// Also says whether its certificate has revocations that those tables lack.
+    async fn whole_round(&self, at: usize) -> Option<(Bulletin, Tables, bool)> {
         let (nonce, request) = round_request();
         let round = self.ask_for_round(at, &request).await?.ok()?;
         let confirmed = round.attestation.check(&operator().public(), &nonce).unwrap();
         assert!(confirmed.seating().is_some());
         let bulletin = *confirmed.bulletin();
-        Some((bulletin, Tables::default().apply(round.changes, &bulletin.tables).unwrap()))
+        let tables = Tables::default().apply(round.changes, &bulletin.tables).unwrap();
+        Some((bulletin, tables, confirmed.certificate().is_some_and(|it| it.adds_revocations())))
     }
 
     /// `None` if the link fails, as it does while a replica starts over.
@@ -319,11 +325,11 @@ impl Group {
         link.ok()?.call(request).await.ok()
     }
 
-    /// The first replica to sign a bulletin, and that round.
+    /// The first replica to sign a bulletin whose tables have all that its witnesses know of, and that round.
     pub async fn next_round(&self) -> (usize, Bulletin, Tables) {
         eventually(async || {
             for at in self.up() {
-                if let Some((bulletin, tables)) = self.round(at).await {
+                if let Some((bulletin, tables, false)) = self.whole_round(at).await {
                     return Some((at, bulletin, tables));
                 }
             }
