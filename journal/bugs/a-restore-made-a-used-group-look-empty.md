@@ -20,5 +20,5 @@ An expulsion that is delivered late keeps the weaker check. It was judged when i
 A tester of this fix found that origins which have given up on a held name's tree count as whole, so the last copies of held names still went. Those origins no longer count here
 (`nor_is_one_that_has_the_last_copy_of_a_name_that_is_only_held`).
 
-Another found that `expel` of a dead origin of such a group waited for the redo, which waited for that origin. One that is down now goes by the ordinary rule
-(`a_dead_origin_of_an_unused_group_can_be_expelled_so_that_the_redo_goes_on`). The heir of a lost drain is still unguarded if another publisher uses it.
+Another found that `expel` of a dead origin of such a group waited for the redo, which waited for that origin. Letting one that is down go by the ordinary rule was tried and taken back:
+new, empty origins then stood in for stopped ones with the last copies. It takes `--force`, as the error says (`a_dead_origin_of_an_unused_group_can_be_expelled_so_that_the_redo_goes_on`). The heir of a lost drain is still unguarded if another publisher uses it.

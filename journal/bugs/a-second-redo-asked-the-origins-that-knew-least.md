@@ -21,3 +21,5 @@ and `a_disk_that_is_newer_than_a_restore_vouches_for_no_backup_from_before_it`.
 **Cost.** One more field in each of an origin's two summaries of an era, in formats that no release has stored. A backup from before an earlier restore needs `--force` once all but one of the origins of that time are gone.
 
 **Left.** A purge is no act, so one that only such an origin knows of raises no doubt.
+Origins that missed a forced `--discard` know more, and so now always come first, where their ids used to decide.
+An old disk among new ones can raise a needless doubt, since it keeps lost moves that the first redo had no need to replay.

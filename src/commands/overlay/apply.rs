@@ -58,10 +58,10 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (mut text, mut due, mut later) = (String::new(), Vec::new(), Vec::new());
     let mut after = members.clone();
     for (step, mut obstacle) in plan {
-        if let Step::Expel(origin @ Member { group: Some(group), .. }) = &step
-            && let Some(why) = storage[group].keeps(origin)
+        if let Step::Expel(Member { group: Some(group), .. }) = &step
+            && let Storage::InDoubt(why) = &storage[group]
         {
-            obstacle = Some(why.to_owned());
+            obstacle = Some(why.clone());
         } else if let (Step::Expel(node), None) = (&step, &obstacle) {
             obstacle = witnesses::hazard(Departure::Expel, node, &after, context)?;
         } else if let (Step::Add(node), None) = (&step, &obstacle) {

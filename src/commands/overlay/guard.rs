@@ -77,15 +77,13 @@ impl Leaving {
         if self.force || at_worst.is_none() {
             return Ok(());
         }
-        let storage = roster.storage(&node, context)?;
-        if storage == Storage::Nothing {
-            return Ok(());
-        }
-        if let Some(why) = storage.keeps(&node).filter(|_| departure == Departure::Expel) {
-            bail!(
-                "nothing was changed: {why}. See to that first. If {id} is stolen, or you accept \
-                 the loss, add --force"
-            );
+        match roster.storage(&node, context)? {
+            Storage::Nothing => return Ok(()),
+            Storage::InDoubt(why) if departure == Departure::Expel => bail!(
+                "nothing was changed: {why}. See to that first. If {id} is stolen or gone for \
+                 good, or you accept the loss, add --force"
+            ),
+            Storage::InDoubt(_) | Storage::InUse => {}
         }
         if context.config()?.outbox.is_some() {
             refuse(id, departure.hazard(&node, &members, |_| Condition::Whole))?;

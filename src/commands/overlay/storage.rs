@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use ridgeline_overlay::Condition;
 use ridgeline_proof::{Label, Member, Tables};
 use ridgeline_registry_client::{Footing, RegistryClient};
-use ridgeline_watch::Reading;
 
 use super::guard::Seen;
 use crate::context::Context;
@@ -49,15 +48,6 @@ impl Storage {
                 "no origin of the group {lacking} shows in its metrics that it has every tree"
             )),
             None => Self::Nothing,
-        }
-    }
-
-    /// Why an `origin` of that group must stay. One that is down serves no copy, and the redo waits for it.
-    /// So it goes by the ordinary rule, if others of its group can stand in.
-    pub fn keeps(&self, origin: &Member) -> Option<&str> {
-        match self {
-            Self::InDoubt(why) if Reading::of(origin).figures.is_some() => Some(why),
-            _ => None,
         }
     }
 }
