@@ -22,3 +22,16 @@ before a trial, which favours it. Pairs are peace and flood.
 Peace costs the same, and `target/800` is within the spread of its runs. In the flood `half/5000` is about 3% slower than 0.4.0's two
 good runs, and one download failed in every run. [The cause](bugs/a-slow-players-repairs-were-lost-again-and-again.md) was found later. Single runs of `31ab92f0` and `d10d5a7f` on another
 machine [had no failure](bugs/a-hellos-wait-counted-as-distance.md).
+
+## With that cause mended
+
+The same for `c038b9fa` and `95d3706b`, on such a machine. Each cell has a warm-up and then three runs. No download failed in any.
+
+| Row | Build | Peace, Gbit/s | Flood, Gbit/s | Outcome |
+|---|---|---|---|---|
+| `half/5000` | 0.4.0 | 11.7, 11.7, 11.9, 11.9 | 11.1, 11.1, 10.4, 10.9 | The third missed 90% of the lines |
+| | Later | 11.7, 11.9, 11.9, 11.9 | 9.8, 10.6, 11.1, 11.5 | The first two missed that. The host held the first back |
+| `target/800` | 0.4.0 | 22.2, 23.5, 23.5, 24.2 | 14.7, 14.6, 21.0, 21.4 | The first two are invalid, and the others missed 90% kept |
+| | Later | 22.1, 23.1, 24.2, 24.2 | 20.8, 21.1, 21.4, 21.3 | The same |
+
+The builds do not differ by more than their runs do.
