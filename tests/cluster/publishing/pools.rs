@@ -55,10 +55,18 @@ impl Overlay {
         let total = || self.trees_by_group().iter().sum::<u64>();
         eventually("each tree is in one group", || total() == trees);
         let counts = self.trees_by_group();
+        self.settle_groups_at(counts);
+        counts
+    }
+
+    /// Waits until all origins of each group have exactly so many. After a move, gauges that lag can
+    /// still add up to the same total.
+    #[track_caller]
+    fn settle_groups_at(&self, counts: [u64; 3]) {
         for (group, count) in [&ORIGINS[..], &B, &C].into_iter().zip(counts) {
             self.settle(group, count);
         }
-        counts
+        assert_eq!(self.trees_by_group(), counts);
     }
 
     fn set_full(&mut self, origins: &[&str], is_full: bool) {
@@ -91,7 +99,7 @@ fn three_groups_hold_three_times_as_much_and_each_name_is_looked_after_in_its_ow
     overlay.line("publisher set studio --add-group b --add-group c").succeeds();
     overlay.publish_replays(4..12);
     assert!(overlay.line("publish more /studio/more").fails_with(1).contains("quota"));
-    assert_eq!(overlay.settle_groups(13), [5, 4, 4]);
+    overlay.settle_groups_at([5, 4, 4]);
 
     overlay.line("publisher set studio --quota-bytes 1GB").succeeds();
     overlay.publish_replays(0..12);
@@ -107,11 +115,11 @@ fn three_groups_hold_three_times_as_much_and_each_name_is_looked_after_in_its_ow
     fs::remove_file(overlay.store(C[0]).join("index.redb")).unwrap();
     overlay.revive(C[0]);
     std::thread::sleep(TIME_TO_COLLECT);
-    assert_eq!(overlay.settle_groups(13), [5, 4, 4]);
+    overlay.settle_groups_at([5, 4, 4]);
     overlay.assert_replays(0..12);
 
     overlay.line("retire /studio/replays --recursive --now").succeeds();
-    assert_eq!(overlay.settle_groups(1), [1, 0, 0]);
+    overlay.settle_groups_at([1, 0, 0]);
 }
 
 #[test]
@@ -196,11 +204,11 @@ fn a_group_is_emptied_while_it_serves_and_keeps_all_until_its_heir_has_it() {
     overlay.set_full(&B, false);
     overlay.publish_replays(12..16);
     overlay.remove_group("main");
-    assert_eq!(overlay.settle_groups(18), [1, 17, 0]);
+    overlay.settle_groups_at([1, 17, 0]);
     overlay.replace_disk(B[0], None);
     overlay.line("publisher set studio --drain-group b=c").succeeds();
     overlay.remove_group("b");
-    assert_eq!(overlay.settle_groups(18), [1, 0, 17]);
+    overlay.settle_groups_at([1, 0, 17]);
     for id in B {
         overlay.line(&format!("overlay expel {id}")).succeeds();
         overlay.kill(id).unwrap();
@@ -275,7 +283,7 @@ fn origins_stay_in_service_while_names_are_handed_over() {
         let handover = scope.spawn(|| {
             overlay.line("publisher set studio --drain-group main=b").succeeds();
             overlay.remove_group("main");
-            assert_eq!(overlay.settle_groups(3), [0, 3, 0]);
+            overlay.settle_groups_at([0, 3, 0]);
         });
         while !handover.is_finished() {
             for health in admins.map(probe::health) {
@@ -378,12 +386,12 @@ fn a_restore_that_forgets_a_handover_loses_nothing() {
     overlay.line("registry backup backup").succeeds();
     overlay.line("publisher set studio --drain-group main=b").succeeds();
     overlay.remove_group("main");
-    assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
+    overlay.settle_groups_at([0, in_main, in_c]);
     overlay.restore_registry();
     B.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
     std::thread::sleep(3 * TIME_TO_COLLECT);
     overlay.line("registry redo").succeeds();
-    assert_eq!(overlay.settle_groups(9), [0, in_main, in_c]);
+    overlay.settle_groups_at([0, in_main, in_c]);
     overlay.assert_replays(0..8);
 }
 
@@ -427,7 +435,7 @@ fn no_origin_that_runs_is_expelled_before_the_redo_has_brought_back_a_drain() {
     overlay.line("registry backup backup").succeeds();
     overlay.line("publisher set studio --drain-group main=c").succeeds();
     overlay.remove_group("main");
-    assert_eq!(overlay.settle_groups(1), [0, 0, 1]);
+    overlay.settle_groups_at([0, 0, 1]);
     overlay.restore_registry();
     eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
     add_origin(&mut overlay, "origin-6", "c");
@@ -447,7 +455,7 @@ fn check_forgotten_use(before_backup: &[&str]) {
     overlay.line("registry backup backup").succeeds();
     overlay.line("publisher set studio --drain-group main=b").succeeds();
     overlay.remove_group("main");
-    assert_eq!(overlay.settle_groups(1), [0, 1, 0]);
+    overlay.settle_groups_at([0, 1, 0]);
     overlay.restore_registry();
     eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
 
@@ -483,7 +491,7 @@ fn a_purge_reaches_a_group_that_a_restore_has_forgotten() {
     overlay.line("publisher set studio --add-group c").succeeds();
     overlay.set_full(&ORIGINS, true);
     overlay.publish_replays([0]);
-    assert_eq!(overlay.settle_groups(2), [1, 0, 1]);
+    overlay.settle_groups_at([1, 0, 1]);
     overlay.set_full(&ORIGINS, false);
 
     overlay.restore_registry();
@@ -502,10 +510,10 @@ fn a_name_that_was_revived_into_another_group_outlasts_a_restore() {
     overlay.line("publisher set studio --add-group c").succeeds();
     overlay.line("registry backup backup").succeeds();
     overlay.line(&format!("retire {} --now", replay(0))).succeeds();
-    assert_eq!(overlay.settle_groups(1), [1, 0, 0]);
+    overlay.settle_groups_at([1, 0, 0]);
     overlay.set_full(&ORIGINS, true);
     overlay.publish_purged(&replay(0), &noise(0, REPLAY_BYTES));
-    assert_eq!(overlay.settle_groups(2), [1, 0, 1]);
+    overlay.settle_groups_at([1, 0, 1]);
     overlay.set_full(&ORIGINS, false);
 
     overlay.restore_registry();
@@ -542,7 +550,7 @@ fn a_redo_removes_no_group_whose_heir_lacks_what_came_after_the_restore() {
     overlay.line("registry backup backup").succeeds();
     overlay.line("publisher set studio --drain-group main=b").succeeds();
     overlay.remove_group("main");
-    assert_eq!(overlay.settle_groups(1), [0, 1, 0]);
+    overlay.settle_groups_at([0, 1, 0]);
     overlay.set_full(&B, true);
     overlay.restore_registry();
     eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
