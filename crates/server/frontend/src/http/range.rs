@@ -21,6 +21,13 @@ pub fn select(header: &str, length: u64) -> Option<Vec<Range<u64>>> {
     (parts.iter().map(|part| part.end - part.start).sum::<u64>() <= length).then_some(parts)
 }
 
+/// Whether any range of `header` is counted from a byte after the first.
+pub(super) fn begins_past_the_start(header: &str) -> bool {
+    let Some((unit, list)) = header.split_once('=') else { return false };
+    let mut firsts = list.split(',').filter_map(|spec| number(spec.trim().split_once('-')?.0));
+    unit.eq_ignore_ascii_case("bytes") && firsts.any(|first| first > 0)
+}
+
 fn part(spec: &str, length: u64) -> Option<Range<u64>> {
     match spec.split_once('-')? {
         ("", suffix) => Some(length.saturating_sub(number(suffix)?)..length),

@@ -1,16 +1,17 @@
 //! Keeps a client from joining two releases in one file.
 //!
-//! A resume through a channel that names no version may go on from another release, so it is refused.
-//! wget resumes by itself after a failure, so it is first sent to the release's own name.
-//! The same resume of a name that was freed may go on from the content that it had before.
+//! A request with no validator names no version. So where a name can stand for other bytes than it did, a
+//! range that begins past the start is refused, unless it may be a seek. Such a name leads through a
+//! channel, or was freed. wget resumes by itself after a failure, so it is first sent to the release's own name.
 
-use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::header::{self, HeaderMap, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
 use ridgeline_proof::Name;
 
 use super::content_type::OCTETS;
 use super::file::text;
+use super::range;
 use super::routes::{Response, failure};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_');
@@ -60,22 +61,13 @@ pub(super) fn divert<B>(
     }))
 }
 
-/// Whether the request goes on from bytes whose version it does not name.
+/// Whether the request may go on from bytes whose version it does not name.
 pub(super) fn is_blind_resume<B>(request: &Request<B>, content_type: &str) -> bool {
     let headers = request.headers();
-    let Some(range) = text(headers, header::RANGE).map(str::to_ascii_lowercase) else {
-        return false;
-    };
-    let agent = text(headers, header::USER_AGENT).unwrap_or_default();
-    let is_played = PLAYERS_HEADERS.iter().any(|header| headers.contains_key(*header))
-        || matches!(
-            text(headers, HeaderName::from_static("sec-fetch-dest")),
-            Some("video" | "audio")
-        );
-    is_unconditional_get(request)
-        && !is_played
-        && !range.starts_with("bytes=0-")
-        && is_resume(&range, agent, content_type)
+    let Some(range) = text(headers, header::RANGE) else { return false };
+    range::begins_past_the_start(range)
+        && is_unconditional_get(request)
+        && !may_be_a_seek(headers, range, content_type)
 }
 
 fn is_wget<B>(request: &Request<B>) -> bool {
@@ -91,18 +83,21 @@ fn is_unconditional_get<B>(request: &Request<B>) -> bool {
     request.method() == Method::GET && !names_version
 }
 
-/// Whether a range past the start is to be appended to a file, and is not a seek or a read of its own.
-fn is_resume(range: &str, agent: &str, content_type: &str) -> bool {
-    let is_to_the_end = range.ends_with('-');
-    let is_media = content_type.starts_with("video/") || content_type.starts_with("audio/");
-    // A replay may have no extension, and these players then look at its bytes.
-    let is_opaque = content_type == OCTETS;
-    let agent = agent.to_ascii_lowercase();
-    match agent.split(['/', ' ']).next() {
-        Some("aria2") => true,
-        Some(product) if PLAYERS.contains(&product) && (is_media || is_opaque) => false,
-        // Without HTTPS a browser does not say that it plays. Its downloads name their version.
-        Some("mozilla") if is_media && agent.contains("gecko") => false,
-        _ => is_to_the_end,
+/// Browsers and players seek with no validator, and nothing tells that from a resume but who sends it.
+fn may_be_a_seek(headers: &HeaderMap, range: &str, content_type: &str) -> bool {
+    let destination = text(headers, HeaderName::from_static("sec-fetch-dest"));
+    if matches!(destination, Some("video" | "audio"))
+        || PLAYERS_HEADERS.iter().any(|header| headers.contains_key(*header))
+    {
+        return true;
     }
+    let agent = text(headers, header::USER_AGENT).unwrap_or_default().to_ascii_lowercase();
+    let product = agent.split(['/', ' ']).next().unwrap_or_default();
+    // Without HTTPS a browser does not say that it plays. Its downloads name their version.
+    let is_browser = product == "mozilla" && agent.contains("gecko");
+    // A replay may have no extension, and players then look at its bytes.
+    let is_playable =
+        ["video/", "audio/", OCTETS].iter().any(|kind| content_type.starts_with(kind));
+    // They read other files in parts too, such as the pages of a document.
+    (is_browser || PLAYERS.contains(&product)) && (is_playable || !range.ends_with('-'))
 }

@@ -155,7 +155,8 @@ pub(crate) fn failure(status: StatusCode) -> Response {
         StatusCode::GONE => "the key that signed this name is revoked\n",
         StatusCode::RANGE_NOT_SATISFIABLE => "the range is malformed or past the end\n",
         StatusCode::PRECONDITION_REQUIRED => {
-            "the channel may have moved; resume by the release's own name, or start again\n"
+            "this name's content may have changed; send its ETag in If-Match, use the release's own name, \
+             or start again\n"
         }
         StatusCode::SERVICE_UNAVAILABLE => "this edge cannot serve that now; try again\n",
         StatusCode::GATEWAY_TIMEOUT => "the registry did not answer in time; try again\n",

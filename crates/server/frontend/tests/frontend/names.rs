@@ -92,7 +92,10 @@ fn no_download_resumes_through_a_channel_unless_it_names_its_version() {
         ("/studio/stable/a", &[rest, &same.replace("Match", "Range")], 206),
         ("/studio/stable/a", &[rest, "If-Range: \"other\""], 200),
         ("/studio/stable/a", &["Range: bytes=0-"], 206),
-        ("/studio/stable/a", &["Range: bytes=40-49"], 206),
+        ("/studio/stable/a", &["Range: bytes=0-49"], 206),
+        ("/studio/stable/a", &["Range: bytes=-10"], 206),
+        ("/studio/stable/a", &["Range: bytes=40-49", &same], 206),
+        ("/studio/v1/a", &["Range: bytes=40-49"], 206),
         ("/studio/stable/a", &["User-Agent: aria2/1.36.0", "Range: bytes=40-99"], 428),
         ("/studio/stable/film.mp4", &["User-Agent: Lavf/61.7.100", rest], 206),
         ("/studio/stable/film.mp4", &["User-Agent: curl/7.88.1", rest], 428),
@@ -132,13 +135,38 @@ fn a_downloader_under_another_name_resumes_no_video_through_a_channel() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a resume passes for a read of its own")]
 fn a_downloader_resumes_by_no_range_with_an_end_through_a_channel() {
     let edge = Edge::start();
     edge.publish("/studio/v2/a", 100);
     edge.shelf.state().point("/studio/stable", "/studio/v2");
-    let reply = edge.get("/studio/stable/a", &["User-Agent: fern/1", "Range: bytes=40-99"]);
-    assert_ne!(reply.status, 206, "known issue: a resume passes for a read of its own");
+    // The earlier release's file may have been shorter, as long or longer.
+    for range in ["40-49", "40-99", "40-500", "040-99", "0-9, 40-99"] {
+        let range = format!("Range: bytes={range}");
+        let reply = edge.get("/studio/stable/a", &["User-Agent: fern/1", &range]);
+        assert_eq!(reply.status, 428, "{range}");
+    }
+}
+
+#[test]
+fn a_browser_seeks_through_a_channel_in_whatever_it_may_play_and_reads_parts_of_the_rest() {
+    let edge = Edge::start();
+    for file in ["final", "final.mp4", "rules.pdf"] {
+        edge.publish(&format!("/studio/v2/{file}"), 100);
+    }
+    edge.shelf.state().point("/studio/stable", "/studio/v2");
+    let firefox =
+        "User-Agent: Mozilla/5.0 (X11; Linux x86_64; rv:128.0) Gecko/20100101 Firefox/128.0";
+    for (file, range, status) in [
+        ("final", "40-", 206),
+        ("final.mp4", "40-", 206),
+        ("final.mp4", "40-49", 206),
+        ("rules.pdf", "40-49", 206),
+        ("rules.pdf", "40-", 428),
+    ] {
+        let range = format!("Range: bytes={range}");
+        let reply = edge.get(&format!("/studio/stable/{file}"), &[firefox, &range]);
+        assert_eq!(reply.status, status, "{file} {range}");
+    }
 }
 
 #[test]
