@@ -27,6 +27,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Passing pieces: what really stopped the crowd](passing.md) | Stands |
 | [Ten thousand players on one worker](crowds.md) | Stands in part |
 | [A launch on real machines](launch.md) | Stands in part |
+| [A launch at full size: where the time goes](launch-at-full-size.md) | Stands |
 | [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
 | [A region is one cache](a-region-is-one-cache.md) | Stands |
 | [A cache is an edge whose parent is a launcher](caches.md) | Stands |
@@ -98,6 +99,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Retiring, purging and undoing by record](retiring-by-record.md) | Stands |
 | [The formats of 0.4, and the record of a publish](formats-0.4.md) | Stands |
 | [What a rerun of a publish may undo](reruns.md) | Stands |
+| [A name is bound only on a sign](signs-of-the-end.md) | Stands |
 | [Counting what edges serve](usage.md) | Stands in part |
 
 ## Releases and installs
