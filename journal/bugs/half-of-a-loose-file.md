@@ -1,5 +1,7 @@
 # `publish --each` can publish half of a file
 
+Overtaken by [A name is bound only on a sign](../signs-of-the-end.md).
+
 **How it shows.** A writer closes a replay between two writes, for over 2 s. The first part is published, and the name keeps it.
 
 **Why it is open.** On the disk, a closed file that will grow is the same as a finished one. Only its writer knows, and it can already say so by

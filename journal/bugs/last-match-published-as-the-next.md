@@ -1,5 +1,7 @@
 # The last match was published as the next
 
+Overtaken by [A name is bound only on a sign](../signs-of-the-end.md).
+
 **How it showed.** The guide's commands, run for a second match, bound the first one's pieces under the new name and exited 0.
 
 **Cause.** ffmpeg leaves the old playlist until its first piece is whole, and the command took whatever was there.

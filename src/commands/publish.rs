@@ -43,12 +43,17 @@ pub struct Args {
     /// Publish each file of the folder by itself, under NAME, and make no release
     #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     each: bool,
-    /// With --each, how long a file must have been unchanged if it cannot be told whether it is open for writing
+    /// With --each, how long a file must have been unchanged. Give 0 if files get their names only when they are complete
     #[arg(long, value_name = "SECONDS", default_value_t = 600, requires = "each")]
     unchanged_for: u32,
     /// PATH is an HLS playlist that is being written. Publish its stream under NAME until it ends. With --each, go on publishing files as they appear
     #[arg(long, conflicts_with_all = LOOSE_CONFLICTS)]
     follow: bool,
+    /// With --follow, take the playlist that is there for this stream's, even if it does not change
+    // It saves the wait for the next piece. Off, because the playlist may be an earlier stream's.
+    // Turn it on for a recording. See journal/signs-of-the-end.md.
+    #[arg(long, requires = "follow", conflicts_with = "each")]
+    as_found: bool,
     /// The file is a version of a live playlist, so an expiry deletes the channel with the last one
     #[arg(long, requires = "channel")]
     live: bool,
@@ -136,7 +141,8 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
         return if args.follow { loose.follow().await } else { loose.publish().await };
     }
     if args.follow {
-        return publish_loose::follow(publisher, &args.path, &args.name, &args.release).await;
+        let Args { path, name, release, as_found, .. } = args;
+        return publish_loose::follow(publisher, path, name, release, *as_found).await;
     }
     let mut publisher = publisher;
     let mut announcement = None;

@@ -35,7 +35,7 @@ pub struct Loose<'a> {
     pub folder: &'a Name,
     pub checks: &'a CheckArgs,
     pub release: &'a ReleaseArgs,
-    /// How long a file whose writers cannot be seen must have been unchanged.
+    /// How long a file must have been unchanged.
     pub unchanged_for: Duration,
     /// Whether it is enough to find a file published. It is not for a revival that a redo would reverse.
     pub footing: Footing,
@@ -49,18 +49,9 @@ impl Loose<'_> {
         let mut sender = Sender::new(self)?;
         let mut tally = Tally { faults, ..Tally::default() };
         let mut files = Vec::from_iter(paths.into_keys());
-        let mut has_explained = false;
         loop {
             let waiting = sender.send(&files, &mut tally).await?;
             let Some(longest) = waiting.iter().map(|(_, left)| *left).max() else { break };
-            if longest > STILL_TIME && !has_explained {
-                tracing::warn!(
-                    "watching {} files for {longest:.0?}, since this file system does not tell \
-                     whether they are finished; see --unchanged-for",
-                    waiting.len()
-                );
-                has_explained = true;
-            }
             tokio::time::sleep(longest.min(STILL_TIME)).await;
             files = waiting.into_iter().map(|(file, _)| file).collect();
         }
@@ -155,16 +146,23 @@ pub async fn follow(
     path: &Path,
     folder: &Name,
     release: &ReleaseArgs,
+    is_as_found: bool,
 ) -> Result<Report> {
     if path.is_dir() {
         return Err(Exit::Usage.because(anyhow!("--follow needs the path of a playlist")));
     }
     let publisher = publisher.with_statement(release.statement(folder, Form::File));
-    let Followed { channel, pieces } =
-        publisher.follow(path, folder).await.map_err(|error| match error {
-            LiveError::Publish(error) => failed(error),
-            error => error.into(),
-        })?;
+    let followed = match is_as_found {
+        true => publisher.follow_as_found(path, folder).await,
+        false => publisher.follow(path, folder).await,
+    };
+    let Followed { channel, pieces } = followed.map_err(|error| match error {
+        LiveError::Publish(error) => failed(error),
+        error @ LiveError::Leftover(_) => {
+            anyhow!("{error} If it is the stream that you mean, give --as-found")
+        }
+        error => error.into(),
+    })?;
     let text = format!("the stream at {channel} has ended, after {pieces} pieces");
     Ok(Report::new(text, json!({ "name": folder, "channel": channel, "pieces": pieces })))
 }

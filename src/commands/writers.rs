@@ -1,11 +1,14 @@
 //! Tells files that are still being written from finished ones, since a name keeps its first content.
+//!
+//! A closed file that will grow looks like a finished one. So every file must rest for as long as the
+//! user says that a writer may pause, and one that is open for writing is never finished.
 
 #[cfg(unix)]
 mod processes;
 mod system;
 
 use std::collections::HashMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use ridgeline_publisher::Opened;
@@ -13,7 +16,7 @@ use ridgeline_release::Stamp;
 
 use self::system::{Writer, writer_of};
 
-/// A file that nobody has open for writing is finished once it has not changed for this long.
+/// The shortest rest after which a file is finished, whatever the user allows.
 pub const STILL_TIME: Duration = Duration::from_secs(2);
 
 /// What is to be done with a file.
@@ -21,7 +24,7 @@ pub const STILL_TIME: Duration = Duration::from_secs(2);
 pub enum Verdict {
     /// Publish it.
     Finished,
-    /// Look again after this long. That is short, or else a later run would know no more than this one.
+    /// It is finished unless it changes within this time.
     Wait(Duration),
     /// Leave it to a later run.
     Unfinished,
@@ -40,18 +43,24 @@ struct Look {
 }
 
 impl Look {
-    /// A file that may have an unseen writer must have been `unchanged_for` so long.
+    /// For how much longer it must stay as it is.
+    fn rest_left(self, unchanged_for: Duration) -> Duration {
+        let rested = self.watched.max(self.age.unwrap_or_default());
+        unchanged_for.max(STILL_TIME).saturating_sub(rested)
+    }
+
     fn verdict(self, unchanged_for: Duration) -> Verdict {
-        let needed = match self.writer {
-            Writer::Present => return Verdict::Unfinished,
-            Writer::Absent | Writer::MayHaveMapped => STILL_TIME,
-            Writer::Unknown => STILL_TIME.max(unchanged_for),
-        };
-        match needed.saturating_sub(self.watched.max(self.age.unwrap_or_default())) {
-            Duration::ZERO => Verdict::Finished,
-            _ if self.has_changed => Verdict::Unfinished,
-            left if left <= STILL_TIME || self.age.is_none() => Verdict::Wait(left),
-            _ => Verdict::Unfinished,
+        let left = self.rest_left(unchanged_for);
+        // Another user's young file is likely to be open, and a later run can read its age.
+        let may_be_open = self.writer == Writer::Unknown && self.age.is_some() && left > STILL_TIME;
+        if self.writer == Writer::Present {
+            Verdict::Unfinished
+        } else if left.is_zero() {
+            Verdict::Finished
+        } else if self.has_changed || may_be_open {
+            Verdict::Unfinished
+        } else {
+            Verdict::Wait(left)
         }
     }
 }
@@ -60,6 +69,8 @@ struct Sighting {
     stamp: Stamp,
     since: Instant,
     has_changed: bool,
+    /// When its rest ends.
+    due: Instant,
 }
 
 /// Watches the files that are not yet finished.
@@ -72,7 +83,7 @@ impl Watch {
         let has_seen_writer = seen_writers(files);
         let mut verdicts = Vec::new();
         for &file in files {
-            let look = self.look(file);
+            let look = self.look(file, unchanged_for);
             let mut verdict = look.verdict(unchanged_for);
             if verdict == Verdict::Finished {
                 let is_open = look.writer != Writer::Absent && has_seen_writer(file);
@@ -85,24 +96,36 @@ impl Watch {
         verdicts
     }
 
-    /// Forgets all but these files.
-    pub fn keep_only(&mut self, files: impl Iterator<Item = PathBuf>) {
-        self.0 = files.filter_map(|file| self.0.remove_entry(&file)).collect();
+    /// Whether the file is as it was, and too young to be worth another look.
+    pub fn is_resting(&self, path: &Path, now: &Stamp) -> bool {
+        self.0.get(path).is_some_and(|seen| seen.stamp.is_like(now) && Instant::now() < seen.due)
     }
 
-    fn look(&mut self, file: &Opened) -> Look {
-        let now =
-            |has_changed| Sighting { stamp: file.stamp(), since: Instant::now(), has_changed };
-        let seen = self.0.entry(file.path().to_owned()).or_insert_with(|| now(false));
+    /// Stops watching a file that has been dealt with. Says whether it was watched.
+    pub fn forget(&mut self, path: &Path) -> bool {
+        self.0.remove(path).is_some()
+    }
+
+    /// Stops watching the files that are gone, and gives them.
+    pub fn take_gone(&mut self, is_gone: impl Fn(&Path) -> bool) -> Vec<PathBuf> {
+        self.0.extract_if(|path, _| is_gone(path)).map(|(path, _)| path).collect()
+    }
+
+    fn look(&mut self, file: &Opened, unchanged_for: Duration) -> Look {
+        let now = Instant::now();
+        let new = |has_changed| Sighting { stamp: file.stamp(), since: now, has_changed, due: now };
+        let seen = self.0.entry(file.path().to_owned()).or_insert_with(|| new(false));
         if !seen.stamp.is_like(&file.stamp()) {
-            *seen = now(true);
+            *seen = new(true);
         }
-        Look {
+        let look = Look {
             writer: writer_of(file.file(), file.path()),
             age: age(file),
-            watched: seen.since.elapsed(),
+            watched: now - seen.since,
             has_changed: seen.has_changed,
-        }
+        };
+        seen.due = now + look.rest_left(unchanged_for);
+        look
     }
 }
 
@@ -144,21 +167,27 @@ mod tests {
     fn a_file_is_finished_once_this_hosts_clock_has_seen_it_rest() {
         use Verdict::{Finished, Unfinished, Wait};
         let seconds = Duration::from_secs;
-        for (writer, age, watched, has_changed, expected) in [
-            (Writer::Present, Some(900), 900, false, Unfinished),
-            (Writer::Absent, Some(2), 0, false, Finished),
-            (Writer::Absent, Some(1), 0, false, Wait(seconds(1))),
-            (Writer::Absent, Some(1), 0, true, Unfinished),
-            (Writer::Absent, None, 2, true, Finished),
-            (Writer::Unknown, Some(60), 0, false, Unfinished),
-            (Writer::Unknown, Some(600), 0, false, Finished),
-            (Writer::Unknown, None, 60, false, Wait(seconds(540))),
-            (Writer::Unknown, None, 60, true, Unfinished),
-            (Writer::Unknown, None, 600, true, Finished),
+        for (unchanged_for, writer, age, watched, has_changed, expected) in [
+            (0, Writer::Present, Some(900), 900, false, Unfinished),
+            (0, Writer::Absent, Some(2), 0, false, Finished),
+            (0, Writer::Absent, Some(1), 0, false, Wait(seconds(1))),
+            (0, Writer::Absent, Some(1), 0, true, Unfinished),
+            (0, Writer::Absent, None, 2, true, Finished),
+            (0, Writer::Unknown, Some(1), 0, false, Wait(seconds(1))),
+            (600, Writer::Present, Some(900), 900, false, Unfinished),
+            (600, Writer::Absent, Some(60), 0, false, Wait(seconds(540))),
+            (600, Writer::Absent, Some(60), 60, true, Unfinished),
+            (600, Writer::Absent, Some(600), 0, false, Finished),
+            (600, Writer::MayHaveMapped, Some(60), 0, false, Wait(seconds(540))),
+            (600, Writer::Unknown, Some(60), 0, false, Unfinished),
+            (600, Writer::Unknown, Some(600), 0, false, Finished),
+            (600, Writer::Unknown, None, 60, false, Wait(seconds(540))),
+            (600, Writer::Unknown, None, 60, true, Unfinished),
+            (600, Writer::Unknown, None, 600, true, Finished),
         ] {
             let look =
                 Look { writer, age: age.map(seconds), watched: seconds(watched), has_changed };
-            assert_eq!(look.verdict(seconds(600)), expected, "{look:?}");
+            assert_eq!(look.verdict(seconds(unchanged_for)), expected, "{look:?}");
         }
     }
 

@@ -70,7 +70,7 @@ fn a_cancelled_retire_does_not_land_after_a_follower_has_started() {
     let overlay = Overlay::start_with(|plan| plan.registries = 1);
     std::fs::create_dir(overlay.path("replays")).unwrap();
     std::fs::write(overlay.path("replays/1.dem"), "one").unwrap();
-    let each = ["publish", "--each", "replays", "/studio/replays"];
+    let each = ["publish", "--each", "replays", "/studio/replays", "--unchanged-for", "0"];
     overlay.line(&each.join(" ")).succeeds();
     let arrive = sign(&overlay, Change::Retire(vec!["/studio/replays/1.dem".parse().unwrap()]));
 

@@ -1,6 +1,7 @@
 //! One pass over loose files. Each is opened once, and that handle is judged, searched and published.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -48,6 +49,7 @@ pub struct Sender<'a> {
     settled: HashMap<String, Stamp>,
     open_files_max: usize,
     is_first_pass: bool,
+    has_explained: bool,
 }
 
 impl<'a> Sender<'a> {
@@ -64,15 +66,44 @@ impl<'a> Sender<'a> {
             settled: HashMap::new(),
             open_files_max: allowed.clamp(1, OPEN_FILES_MAX) as usize,
             is_first_pass: true,
+            has_explained: false,
         })
     }
 
-    /// Those of the `listed` files that are new, or have changed since they were settled.
+    /// Those of the `listed` files that are new, have changed, or have come to the end of their rest.
     pub fn unsettled(&mut self, listed: &BTreeMap<String, Stamp>) -> Vec<String> {
         self.settled.retain(|file, then| listed.get(file).is_some_and(|now| then.is_like(now)));
-        let rest = listed.keys().filter(|file| !self.settled.contains_key(*file));
-        self.watch.keep_only(rest.clone().map(|file| self.loose.path.join(file)));
-        rest.cloned().collect()
+        let mut watched = HashSet::new();
+        let mut due = Vec::new();
+        for (file, stamp) in listed.iter().filter(|(file, _)| !self.settled.contains_key(*file)) {
+            let path = self.loose.path.join(file);
+            if !self.watch.is_resting(&path, stamp) {
+                due.push(file.clone());
+            }
+            watched.insert(path);
+        }
+        for path in self.watch.take_gone(|path| !watched.contains(path)) {
+            warn_of_removal(&path);
+        }
+        due
+    }
+
+    fn settle(&mut self, file: String, opened: &Opened) {
+        self.watch.forget(opened.path());
+        self.settled.insert(file, opened.stamp());
+    }
+
+    /// Says once why files are late.
+    fn explain(&mut self, waiting: &[(String, Duration)]) {
+        if self.has_explained || waiting.iter().all(|(_, left)| *left <= STILL_TIME) {
+            return;
+        }
+        self.has_explained = true;
+        tracing::warn!(
+            "each file is published once it has been unchanged for {:?}, since its writer may go \
+             on. If files get their names only when they are complete, give --unchanged-for 0",
+            self.loose.unchanged_for
+        );
     }
 
     /// Publishes those that are finished. Gives those that are worth waiting for, and for how long.
@@ -107,6 +138,7 @@ impl<'a> Sender<'a> {
             self.publish(ready, tally).await?;
         }
         self.is_first_pass = false;
+        self.explain(&waiting);
         Ok(waiting)
     }
 
@@ -126,7 +158,11 @@ impl<'a> Sender<'a> {
             for file in files {
                 match folder.join(&file).map(|name| (name, Opened::beneath(&path, &file))) {
                     Ok((name, Ok(opened))) => candidates.push(Candidate { file, name, opened }),
-                    Ok((_, Err(error))) if error.is_for_absent_file() => {}
+                    Ok((_, Err(error))) if error.is_for_absent_file() => {
+                        if watch.forget(&path.join(&file)) {
+                            warn_of_removal(&path.join(&file));
+                        }
+                    }
                     Ok((_, Err(error))) => faults.push(error.to_string()),
                     Err(why) => faults.push(format!("{file:?} cannot be part of a name: {why}")),
                 }
@@ -165,7 +201,7 @@ impl<'a> Sender<'a> {
                 None => public.extend(files),
                 Some(refusal) => {
                     faults.push(format!("the new files in {folder}: {refusal}"));
-                    self.settled.extend(files.into_iter().map(|it| (it.file, it.opened.stamp())));
+                    files.into_iter().for_each(|it| self.settle(it.file, &it.opened));
                 }
             }
         }
@@ -238,9 +274,13 @@ impl<'a> Sender<'a> {
                 error => matches!(error, Error::Read { path, .. } if path == opened.path()),
             };
             if !failures.iter().any(is_its_own) {
-                self.settled.insert(file, opened.stamp());
+                self.settle(file, &opened);
             }
         }
         Ok(())
     }
+}
+
+fn warn_of_removal(path: &Path) {
+    tracing::warn!("{path:?} was moved or deleted before it was published; see --unchanged-for");
 }

@@ -12,6 +12,8 @@ use ridgeline_proof::testing::{label, name};
 use super::{ORIGINS, block_on, start, studio};
 use crate::common::{Outcome, Overlay, eventually, noise, text};
 
+const EACH: &str = "publish --each replays /studio/replays --unchanged-for 0";
+
 impl Overlay {
     pub(super) fn write(&self, path: &str, bytes: impl AsRef<[u8]>) {
         fs::create_dir_all(self.path(path).parent().unwrap()).unwrap();
@@ -28,9 +30,10 @@ impl Overlay {
         playlist
     }
 
+    /// It may begin before or after the first playlist is written.
     fn follow(&self, path: &str) -> thread::JoinHandle<Outcome> {
         let mut command = self.command();
-        command.args(["publish", "--follow", text(&self.path(path)), "/studio/live"]);
+        command.args(["publish", "--follow", "--as-found", text(&self.path(path)), "/studio/live"]);
         thread::spawn(move || Outcome::of(&mut command))
     }
 
@@ -126,7 +129,7 @@ fn each_file_of_a_folder_is_published_by_itself_and_a_rerun_adds_only_what_is_ne
     }
     overlay.write("replays/large.dem", noise(600, 5 << 20));
     overlay.write("replays/running.part", "half a match");
-    let each = || overlay.line("publish --each replays /studio/replays --exclude *.part");
+    let each = || overlay.line(&format!("{EACH} --exclude *.part"));
     assert_eq!(each().succeeds()["new_names"], 601);
     assert_eq!(overlay.get("/studio/replays", &[]), Err(3), "there is no release");
     overlay.line("retire /studio/replays/0/0.dem").succeeds();
@@ -190,10 +193,10 @@ fn a_file_that_is_being_written_is_published_only_once_it_is_closed() {
     overlay.write("replays/over.dem", "a whole match");
     let mut running = fs::File::create(overlay.path("replays/running.dem")).unwrap();
     running.write_all(b"the first half").unwrap();
-    let each = overlay.line("publish --each replays /studio/replays").succeeds();
+    let each = overlay.line(EACH).succeeds();
     assert_eq!([&each["new_names"], &each["being_written"]], [1, 1]);
 
-    let follow = ["publish", "--each", "--follow", "replays", "/studio/replays"];
+    let follow = EACH.split(' ').chain(["--follow"]);
     let mut follower =
         overlay.command().current_dir(overlay.path("")).args(follow).spawn().unwrap();
     overlay.write("replays/next.dem", "another match");
@@ -213,25 +216,8 @@ fn a_file_is_left_to_a_writer_that_no_list_of_processes_shows() {
     // The writer knows it by another path, as one in another container does.
     let _running = fs::File::create(overlay.path("elsewhere")).unwrap();
     fs::hard_link(overlay.path("elsewhere"), overlay.path("replays/running.dem")).unwrap();
-    let each = overlay.line("publish --each replays /studio/replays").succeeds();
+    let each = overlay.line(EACH).succeeds();
     assert_eq!([&each["new_names"], &each["being_written"]], [1, 1]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: half of a file is published for good")]
-fn a_file_that_is_closed_between_two_writes_is_published_whole() {
-    use std::io::Write;
-
-    let overlay = start(&[]);
-    let each = || overlay.line("publish --each replays /studio/replays");
-    overlay.write("replays/running.dem", "the first half");
-    each().succeeds();
-    let reopened = fs::File::options().append(true).open(overlay.path("replays/running.dem"));
-    reopened.unwrap().write_all(b", and the second").unwrap();
-    each();
-    let published = overlay.get("/studio/replays/running.dem", &[]).unwrap();
-    assert_ne!(published, b"the first half", "known issue: half of a file is published for good");
-    assert_eq!(published, b"the first half, and the second");
 }
 
 #[test]
@@ -246,13 +232,13 @@ fn no_odd_entry_of_a_folder_keeps_its_other_files_from_being_published() {
     fs::write(folder.join(std::ffi::OsStr::from_bytes(b"caf\xe9.dem")), "four").unwrap();
     std::os::unix::fs::symlink(overlay.path("outside"), folder.join("link")).unwrap();
     std::os::unix::net::UnixListener::bind(folder.join("socket")).unwrap();
-    let refused = overlay.line("publish --each replays /studio/replays").fails_with(1);
+    let refused = overlay.line(EACH).fails_with(1);
     for part in ["published 1 files", r"line\nbreak.dem", "deep.dem", r"caf\xE9.dem"] {
         assert!(refused.contains(part), "{refused}");
     }
     assert_eq!(overlay.get("/studio/replays/first.dem", &[]).unwrap(), b"one");
 
-    let follow = ["publish", "--each", "--follow", "replays", "/studio/replays"];
+    let follow = EACH.split(' ').chain(["--follow"]);
     let mut follower =
         overlay.command().current_dir(overlay.path("")).args(follow).spawn().unwrap();
     overlay.write("replays/next.dem", "another match");

@@ -70,7 +70,7 @@ fn a_folders_next_key_takes_over_its_expiry() {
 fn a_key_that_only_adds_publishes_new_files_beside_those_of_a_revoked_key() {
     let overlay = start();
     let options = format!("{REPLAYS} --add-only");
-    let publish = "publish --each out /studio/replays";
+    let publish = "publish --each out /studio/replays --unchanged-for 0";
     fs::create_dir(overlay.path("out")).unwrap();
     for number in 0..20 {
         fs::write(overlay.path(&format!("out/a{number}")), "old").unwrap();

@@ -27,9 +27,14 @@ impl Stamp {
         Self { length, ..Self::default() }
     }
 
+    /// Whether a `later` one shows a write for certain. A new owner or mode does not.
+    pub fn is_written_by(&self, later: &Self) -> bool {
+        (self.length, self.written) != (later.length, later.written)
+    }
+
     /// Whether nothing shows a write between this and a `later` one.
     pub fn is_like(&self, later: &Self) -> bool {
-        (self.length, self.written) == (later.length, later.written)
+        !self.is_written_by(later)
             && self.changed.zip(later.changed).is_none_or(|(then, now)| then == now)
     }
 }

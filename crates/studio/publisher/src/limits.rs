@@ -88,12 +88,6 @@ pub const EAGER_BYTES_MAX: u64 = 64 << 20;
 /// How often a live playlist is read. It is published once two readings agree.
 pub const PLAYLIST_PAUSE: Duration = Duration::from_millis(15);
 
-/// What an encoder may need, besides the time of two pieces, to replace the playlist that it finds.
-pub const ENCODER_START_TIME: Duration = Duration::from_secs(1);
-
-/// A playlist that has rested this much longer than two pieces take begins no stream.
-pub const LEFTOVER_AGE: Duration = Duration::from_secs(60);
-
 /// The pieces of one playlist that are open at once. Eight qualities then fit the usual 1,024 descriptors.
 pub const OPEN_PIECES_MAX: usize = 64;
 

@@ -61,7 +61,10 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
 
     let playlist = scratch.join("now.m3u8");
     let mut command = cluster.command();
-    command.arg("publish").arg("--follow").arg(&playlist).arg(format!("/{PUBLISHER}/replays"));
+    command
+        .args(["publish", "--follow", "--as-found"])
+        .arg(&playlist)
+        .arg(format!("/{PUBLISHER}/replays"));
     let mut follower = command.stdout(Stdio::null()).spawn()?;
     let times = (0..=args.pieces).map(|piece| {
         fs::write(scratch.join(format!("{piece}.ts")), content(piece, PIECE_BYTES))?;

@@ -1,21 +1,28 @@
 //! `publish --each` serves every file with the bytes that it has, or says why not.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::process::Child;
+use std::thread::sleep;
+use std::time::Duration;
 
 use ridgeline_proof::testing::name;
 use ridgeline_registry_client::NameState;
 
-use super::{block_on, start, studio};
+use super::{EACH, block_on, start, studio};
 use crate::common::{Overlay, eventually};
 
-/// `publish --each --follow` of the folder `replays`, which logs to the file `said`.
+/// A running `publish --each`, which logs to the file `said`.
 struct Follower(Child);
 
 impl Follower {
     fn start(overlay: &Overlay) -> Self {
+        Self::of(overlay, &format!("{EACH} --follow"))
+    }
+
+    fn of(overlay: &Overlay, line: &str) -> Self {
         let mut command = overlay.command();
-        command.args(["publish", "--each", "--follow", "replays", "/studio/replays"]);
+        command.args(line.split(' '));
         command.current_dir(overlay.path("")).stderr(File::create(overlay.path("said")).unwrap());
         Self(command.spawn().unwrap())
     }
@@ -27,8 +34,6 @@ impl Drop for Follower {
         let _ = self.0.wait();
     }
 }
-
-const EACH: &str = "publish --each replays /studio/replays";
 
 fn has_said(overlay: &Overlay, words: &str) -> bool {
     fs::read_to_string(overlay.path("said")).unwrap().contains(words)
@@ -121,4 +126,48 @@ fn a_file_that_may_be_a_key_stops_no_other() {
     assert_eq!(overlay.listed("names"), 2);
     let allowed = overlay.line(&format!("{EACH} --allow-hex-files --exclude *.secret"));
     assert_eq!(allowed.succeeds()["new_names"], 1);
+}
+
+#[test]
+fn by_default_a_closed_file_waits_for_its_writer_to_go_on() {
+    let overlay = start(&[]);
+    overlay.write("replays/1.dem", "the first half");
+    for options in ["", " --follow"] {
+        let mut run =
+            Follower::of(&overlay, &format!("publish --each replays /studio/replays{options}"));
+        eventually("it says why it waits", || has_said(&overlay, "unchanged for 600s"));
+        sleep(Duration::from_secs(4));
+        assert_eq!(run.0.try_wait().unwrap(), None);
+        assert_eq!(overlay.listed("names"), 0);
+    }
+}
+
+#[test]
+fn a_file_that_is_closed_between_two_writes_is_published_whole() {
+    let overlay = start(&[]);
+    overlay.write("replays/1.dem", "the first half");
+    let each = "publish --each replays /studio/replays --unchanged-for 20";
+    let _follower = Follower::of(&overlay, &format!("{each} --follow"));
+    sleep(Duration::from_secs(4));
+    let reopened = File::options().append(true).open(overlay.path("replays/1.dem"));
+    reopened.unwrap().write_all(b", and the second").unwrap();
+    // A single run does not leave a file behind that has stopped changing.
+    assert_eq!(overlay.line(each).succeeds()["being_written"], 0);
+    assert_eq!(
+        overlay.get("/studio/replays/1.dem", &[]).unwrap(),
+        b"the first half, and the second"
+    );
+}
+
+#[test]
+fn a_file_that_is_deleted_while_it_rests_is_reported() {
+    let overlay = start(&[]);
+    for options in ["", " --follow"] {
+        overlay.write("replays/1.dem", "short-lived");
+        let _run =
+            Follower::of(&overlay, &format!("publish --each replays /studio/replays{options}"));
+        eventually("it waits", || has_said(&overlay, "--unchanged-for 0"));
+        fs::remove_file(overlay.path("replays/1.dem")).unwrap();
+        eventually("it says so", || has_said(&overlay, "1.dem\" was moved or deleted"));
+    }
 }

@@ -1,9 +1,8 @@
 //! `publish --follow` publishes all of this stream, and nothing else.
 
-use std::fs::{self, File};
-use std::os::unix::fs::symlink;
+use std::fs;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Stdio;
-use std::time::{Duration, SystemTime};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -21,12 +20,23 @@ fn list(overlay: &Overlay, pieces: &[&str], end: &str) -> String {
 }
 
 fn follow_as(overlay: &Overlay, folder: &str) -> Outcome {
+    overlay.line(&format!("publish --follow out/index.m3u8 {folder} --timeout 5 --as-found"))
+}
+
+fn follow_by_default(overlay: &Overlay, folder: &str) -> Outcome {
     overlay.line(&format!("publish --follow out/index.m3u8 {folder} --timeout 5"))
 }
 
-fn date_back(overlay: &Overlay) {
-    let playlist = File::open(overlay.path("out/index.m3u8")).unwrap();
-    playlist.set_modified(SystemTime::now() - Duration::from_hours(1)).unwrap();
+/// Follows as `/studio/live`, while the encoder writes an ended playlist of `0.ts` again and again.
+fn follow_beside_encoder(overlay: &Overlay) -> Outcome {
+    let mut command = overlay.command();
+    command.args(["publish", "--follow", text(&overlay.path("out/index.m3u8")), "/studio/live"]);
+    let follower = std::thread::spawn(move || Outcome::of(&mut command));
+    eventually("it has met a new playlist", || {
+        list(overlay, &["0.ts"], END);
+        follower.is_finished()
+    });
+    follower.join().unwrap()
 }
 
 #[test]
@@ -50,13 +60,11 @@ fn the_last_matchs_playlist_is_not_published_as_the_next_match() {
     overlay.write("out/0.ts", "the first match");
     list(&overlay, &["0.ts"], END);
     follow_as(&overlay, "/studio/first").succeeds();
-    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("/studio/first"));
+    assert!(follow_by_default(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
     assert_eq!(overlay.get("/studio/live/0.ts", &[]), Err(3));
 
-    let follower = overlay.follow("out/index.m3u8");
     overlay.write("out/0.ts", "the other match");
-    list(&overlay, &["0.ts"], END);
-    follower.join().unwrap().succeeds();
+    follow_beside_encoder(&overlay).succeeds();
     assert_eq!(overlay.get("/studio/live/0.ts", &[]).unwrap(), b"the other match");
 }
 
@@ -66,12 +74,11 @@ fn an_old_playlist_is_taken_only_by_the_stream_that_it_continues() {
     overlay.write("out/0.ts", "a rehearsal");
     overlay.write("out/1.ts", "its end");
     list(&overlay, &["0.ts", "1.ts"], END);
-    date_back(&overlay);
-    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
+    assert!(follow_by_default(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
     assert_eq!(overlay.listed("names"), 0);
 
     overlay.publish("/studio/rehearsal/0.ts", b"a rehearsal");
-    assert_eq!(follow_as(&overlay, "/studio/rehearsal").succeeds()["pieces"], 1);
+    assert_eq!(follow_by_default(&overlay, "/studio/rehearsal").succeeds()["pieces"], 1);
 }
 
 #[test]
@@ -105,7 +112,7 @@ fn pieces_with_whole_addresses_are_published_or_refused() {
 fn a_leftover_that_has_the_last_matchs_addresses_begins_no_stream() {
     let overlay = start(&[]);
     list(&overlay, &["https://edge.example/studio/first/0.ts"], END);
-    assert!(follow_as(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
+    assert!(follow_by_default(&overlay, "/studio/live").fails_with(1).contains("earlier stream"));
 }
 
 #[test]
@@ -131,7 +138,7 @@ fn a_follower_that_was_frozen_takes_no_playlist_back() {
     let overlay = start(&[]);
     let playlist = overlay.path("out/index.m3u8");
     let mut command = overlay.command();
-    command.args(["publish", "--follow", text(&playlist), "/studio/live"]);
+    command.args(["publish", "--follow", "--as-found", text(&playlist), "/studio/live"]);
     let mut frozen = command.stdout(Stdio::null()).spawn().unwrap();
     overlay.wait_for("/studio/live/index.m3u8", &overlay.encode("out", 0, ""));
 
@@ -155,17 +162,31 @@ fn a_follower_that_was_frozen_takes_no_playlist_back() {
     assert_eq!(moves(), before);
 }
 
-/// Until the encoder writes, that folder is the same as one with a short clip that has just ended.
 #[test]
-#[should_panic(expected = "known issue: a fresh leftover is taken for the match")]
 fn a_rehearsal_that_has_just_ended_is_not_published_as_the_match() {
     let overlay = start(&[]);
     overlay.write("out/0.ts", "a rehearsal");
     list(&overlay, &["0.ts"], END);
-    follow_as(&overlay, "/studio/live");
+    assert!(follow_by_default(&overlay, "/studio/live").fails_with(1).contains("--as-found"));
+    assert_eq!(overlay.listed("names"), 0);
     overlay.write("out/0.ts", "the match");
+    follow_beside_encoder(&overlay).succeeds();
+    assert_eq!(overlay.get("/studio/live/0.ts", &[]).unwrap(), b"the match");
+}
+
+#[test]
+fn a_new_mode_does_not_make_a_leftover_new() {
+    let overlay = start(&[]);
+    overlay.write("out/0.ts", "a rehearsal");
     list(&overlay, &["0.ts"], END);
-    follow_as(&overlay, "/studio/live");
-    let served = overlay.get("/studio/live/0.ts", &[]).unwrap();
-    assert_eq!(served, b"the match", "known issue: a fresh leftover is taken for the match");
+    let playlist = overlay.path("out/index.m3u8");
+    std::thread::scope(|scope| {
+        let follower = scope.spawn(|| follow_by_default(&overlay, "/studio/live"));
+        eventually("it has given up", || {
+            fs::set_permissions(&playlist, fs::Permissions::from_mode(0o640)).unwrap();
+            follower.is_finished()
+        });
+        follower.join().unwrap().fails_with(1);
+    });
+    assert_eq!(overlay.listed("names"), 0);
 }

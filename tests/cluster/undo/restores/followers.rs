@@ -53,7 +53,7 @@ fn check_follower(words: &str) {
 
 #[test]
 fn a_stream_publishes_again_the_pieces_that_a_restore_has_lost() {
-    check_follower("publish --follow out/index.m3u8 /studio/live");
+    check_follower("publish --follow out/index.m3u8 /studio/live --as-found");
 }
 
 #[test]

@@ -44,10 +44,9 @@ pub enum LiveError {
     #[error("{0} is not there, or its last line is not whole; is the encoder running?")]
     Absent(PathBuf),
     #[error(
-        "{path} seems to be left from an earlier stream, since {why}; is the encoder running? If it \
-         is the stream that you mean, `touch` it while this command waits"
+        "{0} has not changed, so it may be left from an earlier stream; is the encoder running?"
     )]
-    Leftover { path: PathBuf, why: String },
+    Leftover(PathBuf),
     #[error("{path:?} cannot be a name: {why}")]
     Name { path: String, why: String },
     #[error(transparent)]
@@ -77,15 +76,31 @@ pub struct Followed {
 impl Publisher {
     /// Publishes the stream of the playlist at `path` under `folder`, until the playlist says that it
     /// has ended. It may list the playlists of several qualities. Outages are waited out.
+    ///
+    /// A playlist that is there already begins a new stream only once it has changed.
     pub async fn follow(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
-        let mut pass = Pass { era: self.era(), is_first: true, pieces: Arc::default() };
+        self.follow_from(Beginning::NextChange, path, folder).await
+    }
+
+    /// Like [`follow`](Self::follow), for a playlist that is known to be this stream's, such as a recording.
+    pub async fn follow_as_found(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
+        self.follow_from(Beginning::AsFound, path, folder).await
+    }
+
+    async fn follow_from(
+        &self,
+        beginning: Beginning,
+        path: &Path,
+        folder: &Name,
+    ) -> Result<Followed, LiveError> {
+        let mut pass = Pass { era: self.era(), beginning, pieces: Arc::default() };
         loop {
             match self.follow_in(&pass, path, folder).await {
                 Err(LiveError::Restored) => {
                     tracing::warn!(
                         "the registry has been restored, so {folder} is published again"
                     );
-                    pass = Pass { era: self.era(), is_first: false, ..pass };
+                    pass = Pass { era: self.era(), beginning: Beginning::AsFound, ..pass };
                 }
                 followed => return followed,
             }
@@ -130,11 +145,18 @@ impl Publisher {
     }
 }
 
+/// Which version of a playlist may be the first of a new stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Beginning {
+    NextChange,
+    AsFound,
+}
+
 /// Following a stream within one era of the registry. What an earlier pass has published may be lost.
 #[derive(Clone)]
 struct Pass {
     era: Option<u64>,
-    is_first: bool,
+    beginning: Beginning,
     /// How many all passes have published.
     pieces: Arc<AtomicUsize>,
 }
@@ -183,7 +205,7 @@ impl Stream {
             stamps: Stamps::new(),
             pass: pass.clone(),
         };
-        if pass.is_first {
+        if pass.beginning == Beginning::NextChange {
             stream.found = Some(stream.read().await?.1);
         }
         Ok(stream)
