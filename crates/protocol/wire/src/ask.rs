@@ -24,6 +24,9 @@ pub const WITHDRAWN_PER_PAGE: usize = 2000;
 /// How long an edge lists a name there.
 pub const WITHDRAWN_LISTED_FOR: Duration = Duration::from_secs(30);
 
+/// How long an [`Ask::Demand`] counts at most.
+pub const DEMAND_COUNTED_FOR: Duration = Duration::from_secs(12);
+
 /// The runs in a stripe: 16 MiB. Players of level 1 ask the same edges for all of one stripe of a
 /// file, and other edges for the next, so an edge fetches nothing past a stripe's end unasked.
 pub const STRIPE_RUNS: u32 = 16;
@@ -234,6 +237,12 @@ pub enum Ask {
         /// See [`WITHDRAWN_PER_PAGE`].
         page: u8,
     },
+    /// One byte: how many other sessions have asked this edge the same within [`DEMAND_COUNTED_FOR`], or at
+    /// least within half of it. It proves nothing, and only tells a player that content is hot. From level 3.
+    Demand {
+        /// Any name, published or not.
+        name: NameId,
+    },
 }
 
 /// A ticket holder's answer to a challenge.
@@ -266,9 +275,10 @@ impl Ask {
     const ACCOUNT: u8 = 13;
     const VOUCHED_RUN: u8 = 14;
     const WITHDRAWN: u8 = 15;
+    const DEMAND: u8 = 16;
 
     /// The first kind that this build does not know.
-    pub(crate) const KINDS: u8 = 16;
+    pub(crate) const KINDS: u8 = 17;
 
     /// The longest encoding.
     pub const ENCODED_BYTES_MAX: usize = 80;
@@ -356,6 +366,7 @@ impl Ask {
                 put(Self::ACCOUNT, &[&[48], &key.0, &table.0])
             }
             Self::Withdrawn { page } => put(Self::WITHDRAWN, &[&[1, *page]]),
+            Self::Demand { name } => put(Self::DEMAND, &[&[32], &name.0]),
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
             Self::Certified { nonce, may_be_local } => {
                 put(Self::CERTIFIED, &[&[33], &nonce.0, &[u8::from(*may_be_local)]]);
@@ -410,6 +421,7 @@ impl Ask {
             [Self::WITHDRAWN] if take(from)? == [1] => {
                 Self::Withdrawn { page: u8::from_be_bytes(take(from)?) }
             }
+            [Self::DEMAND] if take(from)? == [32] => Self::Demand { name: NameId(take(from)?) },
             [Self::DOWNLOADED] if take(from)? == [32] => {
                 Self::Downloaded { release: NameId(take(from)?) }
             }

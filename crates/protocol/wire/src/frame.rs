@@ -15,7 +15,7 @@ use ridgeline_proof::Invalid;
 use ridgeline_proof::limits::{PROOF_BYTES_MAX, RUN_BYTES};
 
 use crate::ask::take;
-use crate::{Ask, RECORD_BYTES_MAX, Refusal};
+use crate::{Advice, Ask, RECORD_BYTES_MAX, Refusal};
 
 /// The HTTP path that upgrades a connection to this framing. No publisher's name starts with a dot,
 /// so it hides no file.
@@ -50,7 +50,8 @@ pub const HEADER_BYTES: usize = 8;
 ///
 /// From level 1 on, a relay refuses an ask of an unknown kind as [`Refusal::Unavailable`]. An asker
 /// reads an unknown refusal as that too, and a frame of an unknown kind as a sign of life.
-pub const LEVEL: u8 = 2;
+/// Level 3 has [`Ask::Demand`] and [`Kind::Advice`].
+pub const LEVEL: u8 = 3;
 
 /// From this level on, a parent takes [`Ask::RunOf`], and sends an idle child a sign of life every
 /// [`HEARTBEAT_EVERY`]. A player sends [`Ask::Downloaded`], so its reads of a manifest are no downloads.
@@ -185,6 +186,8 @@ pub enum Kind {
     Alive,
     /// No body. The same, to a player who has a long wait for its turn: see [`IN_LINE_FOR`].
     InLine,
+    /// No body. A sign of life too, which has this in place of the length.
+    Advice(Advice),
     /// No body. It may come after part of the answer, which stays good.
     Refused(Refusal),
 }
@@ -215,6 +218,11 @@ impl Header {
         Self { id: LEVEL.into(), ..Self::ALIVE }
     }
 
+    /// What an edge says when it fills or has room again, and before it refuses an ask for overload.
+    pub fn advice(advice: Advice) -> Self {
+        Self { kind: Kind::Advice(advice), ..Self::ALIVE }
+    }
+
     /// Closes ask `id` with no more data.
     pub fn refused(id: u32, why: Refusal) -> Self {
         Self { id, kind: Kind::Refused(why), length: 0, last: true }
@@ -229,6 +237,10 @@ impl Header {
             Kind::Alive => (3, 0),
             Kind::Refused(why) => (4, why as usize),
             Kind::InLine => (5, 0),
+            Kind::Advice(advice) => {
+                let [flags, high, low] = advice.encode();
+                (6, u32::from_be_bytes([0, flags, high, low]) as usize)
+            }
         };
         let kind = kind | if self.last { LAST } else { 0 };
         (u64::from(self.id) << 32 | u64::from(kind) << 24 | length as u64).to_be_bytes()
@@ -246,8 +258,9 @@ impl Header {
             (3, _) if length == 0 => (Kind::Alive, 0),
             (4, why) => (Kind::Refused(why.unwrap_or(Refusal::Unavailable)), 0),
             (5, _) if length == 0 => (Kind::InLine, 0),
+            (6, _) => return Ok(Self::advice(Advice::decode([bytes[5], bytes[6], bytes[7]]))),
             // Later kinds have no body, and are signs of life to those who do not know them.
-            (6..=15, _) => return Ok(Self::ALIVE),
+            (7..=15, _) => return Ok(Self::ALIVE),
             _ => return Err(Invalid::Malformed),
         };
         Ok(Self { id, kind, length, last: bytes[4] & LAST != 0 })
@@ -272,6 +285,7 @@ mod tests {
     use crate::{BindingTag, Span};
 
     const DOWNLOADED: Ask = Ask::Downloaded { release: NameId([7; 32]) };
+    const DEMAND: Ask = Ask::Demand { name: NameId([7; 32]) };
 
     fn run_of() -> Ask {
         let binding = BindingTag([9; 16]);
@@ -280,7 +294,7 @@ mod tests {
 
     #[test]
     fn the_asks_of_level_2_state_their_length_so_that_level_1_can_skip_them() {
-        for ask in [run_of(), DOWNLOADED] {
+        for ask in [run_of(), DOWNLOADED, DEMAND] {
             let mut bytes = Vec::new();
             ask.encode(&mut bytes);
             assert_eq!(usize::from(bytes[1]), bytes.len() - 2, "{ask:?}");
@@ -300,6 +314,7 @@ mod tests {
             Request::Ask(3, entry),
             Request::Ask(4, run_of()),
             Request::Ask(5, DOWNLOADED),
+            Request::Ask(6, DEMAND),
         ];
         let mut bytes = Vec::new();
         encode_hello(b"ticket", &mut bytes);
@@ -327,9 +342,17 @@ mod tests {
 
     #[test]
     fn later_frames_and_refusals_have_a_meaning() {
-        assert_eq!(Header::decode([0, 0, 0, 0, 6, 0, 1, 2]), Ok(Header::ALIVE));
+        assert_eq!(Header::decode([0, 0, 0, 0, 7, 0, 1, 2]), Ok(Header::ALIVE));
         let refused = Header::decode([0, 0, 0, 3, LAST | 4, 0, 0, 99]);
         assert_eq!(refused, Ok(Header::refused(3, Refusal::Unavailable)));
+    }
+
+    #[test]
+    fn advice_is_of_a_kind_that_level_2_takes_for_a_sign_of_life() {
+        let advice = Header::advice(Advice::new(Duration::from_millis(515), true));
+        assert_eq!(advice.encode(), [0, 0, 0, 0, 6, 1, 2, 3]);
+        assert_eq!(Header::decode(advice.encode()), Ok(advice));
+        assert_eq!(Advice::new(Duration::MAX, false).wait(), Duration::from_millis(65_535));
     }
 
     #[test]

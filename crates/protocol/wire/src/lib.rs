@@ -3,6 +3,7 @@
 //! Every exchange on the data path is one [`Ask`] and its answer, in the [`frame`]s of a TCP
 //! connection or in [`datagram`]s. The asker trusts no answer until `ridgeline_proof` has verified it.
 
+mod advice;
 mod ask;
 mod asker;
 pub mod datagram;
@@ -13,9 +14,11 @@ mod path;
 pub mod served;
 mod voucher;
 
+pub use advice::Advice;
 pub use ask::{
-    Ask, BINDING_PAGE_BYTES, BindingTag, Loan, MEMBERS_PER_PAGE, RECORD_BYTES_MAX, Refusal, Reply,
-    STRIPE_RUNS, Span, TicketProof, WITHDRAWN_LISTED_FOR, WITHDRAWN_PER_PAGE,
+    Ask, BINDING_PAGE_BYTES, BindingTag, DEMAND_COUNTED_FOR, Loan, MEMBERS_PER_PAGE,
+    RECORD_BYTES_MAX, Refusal, Reply, STRIPE_RUNS, Span, TicketProof, WITHDRAWN_LISTED_FOR,
+    WITHDRAWN_PER_PAGE,
 };
 pub use asker::{Answer, Priority, Waiter};
 pub use path::{

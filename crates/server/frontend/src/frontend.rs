@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use crate::access_log::AccessLog;
+use crate::demand::Demand;
 use crate::door::Door;
 use crate::http::Waiters;
 use crate::limits::{CONNECTIONS_MAX, SMALL_PART};
@@ -112,6 +113,7 @@ pub(crate) struct Shared {
     pub ticket_keys: ArcSwap<Keys>,
     pub seals: Mutex<Seals>,
     pub ledger: Mutex<Ledger>,
+    pub demand: Mutex<Demand>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
     pub placement: Placement,
@@ -202,6 +204,7 @@ impl Frontend {
             ticket_keys: ArcSwap::from_pointee(serve.read_ticket_keys()?),
             seals: Mutex::default(),
             ledger: Mutex::default(),
+            demand: Mutex::default(),
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,
             placement: Placement::new(workers),

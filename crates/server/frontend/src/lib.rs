@@ -17,6 +17,7 @@ mod asks;
 mod congestion;
 mod connection;
 mod datagrams;
+mod demand;
 mod door;
 mod entitlement;
 mod eviction;

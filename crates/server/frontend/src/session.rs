@@ -14,18 +14,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{BoundFile, Role, Time, lab};
+use ridgeline_proof::{BoundFile, NameId, Role, Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
 use ridgeline_wire::frame::IN_LINE_FOR;
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Advice, Ask, Refusal, Span};
 
 use crate::access_log::Access;
 use crate::asker::Asker;
 use crate::entitlement::Entitlement;
 use crate::experience::{Download, Sample, Transport};
 use crate::frontend::Shared;
-use crate::limits::{PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
+use crate::limits::{BUSY_WAIT, PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
 use crate::scheduler::Cost;
 use crate::ticket_ration::Admission;
 use crate::worker::Local;
@@ -47,6 +47,8 @@ pub(crate) struct Session {
     pub ticket_admission: Cell<Admission>,
     pub reader: Rc<Reader>,
     download: Download,
+    /// The name whose demand it last added to. An ask that is repeated counts once.
+    demanded: Cell<Option<NameId>>,
 }
 
 impl Session {
@@ -58,6 +60,7 @@ impl Session {
             ticket_admission: Cell::default(),
             reader: Reader::new(local.reader.clone()),
             download: Download::default(),
+            demanded: Cell::default(),
             local,
         }
     }
@@ -90,6 +93,7 @@ impl Session {
             Ask::Challenge => self.challenge(now).into(),
             Ask::StrictChallenge => self.strict_challenge(now).into(),
             Ask::Prove(proof) => self.prove(now, &proof).into(),
+            Ask::Demand { name } => Ok(vec![self.others_demand(now, name)].into()).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),
         };
         if let (Ask::Entry { .. } | Ask::Channel { .. }, Lookup::Ready(Some(Ok(_)))) =
@@ -98,6 +102,35 @@ impl Session {
             self.asker.note_look_up();
         }
         record
+    }
+
+    /// A debtor adds nothing to it, or bots could scatter a region's players over its caches.
+    fn others_demand(&self, now: Time, name: NameId) -> u8 {
+        let mut demand = self.shared().demand.lock();
+        let count = demand.of(now, name);
+        if self.demanded.get() == Some(name) {
+            return count.saturating_sub(1);
+        }
+        if !self.asker.is_debtor() {
+            self.demanded.set(Some(name));
+            demand.add(now, name);
+        }
+        count
+    }
+
+    /// How long a player that is refused for this reason should stay away, if overload is the cause.
+    pub fn advice_before(&self, why: Refusal) -> Option<Advice> {
+        if why != Refusal::Busy || self.asker.is_member() {
+            return None;
+        }
+        let wait = self.asker.expected_wait().max(self.local.reader.backlog());
+        let is_overloaded = wait > IN_LINE_FOR || self.local.reader.is_overloaded();
+        is_overloaded.then(|| Advice::new(wait.clamp(BUSY_WAIT.start, BUSY_WAIT.end), true))
+    }
+
+    /// What a player is told of the edge's load.
+    pub fn advice(&self) -> Advice {
+        Advice::new(Duration::ZERO, self.local.turns.is_full() && !self.asker.is_member())
     }
 
     /// Whether a download that starts with `span` can begin. One that would wait for longer than its

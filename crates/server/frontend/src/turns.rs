@@ -16,8 +16,8 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{
-    BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, TURN_BYTES_MAX, TURN_BYTES_MIN,
-    UPLINK_PAYLOAD_PERCENT,
+    BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, FULL_UPLINK_PERCENT, LAP_TIME, TURN_BYTES_MAX,
+    TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
 };
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
@@ -27,6 +27,8 @@ pub(crate) struct Uplink {
     bytes_per_second: Option<f64>,
     /// When all that has been sent will have left, in nanoseconds.
     clear_at: AtomicU64,
+    /// How long sending has taken so far, in nanoseconds.
+    busy: AtomicU64,
 }
 
 impl Uplink {
@@ -34,14 +36,20 @@ impl Uplink {
         let rate = |megabits: NonZeroU32| {
             f64::from(megabits.get()) * 1250.0 * f64::from(UPLINK_PAYLOAD_PERCENT)
         };
-        Self { bytes_per_second: megabits.map(rate), clear_at: 0.into() }
+        Self { bytes_per_second: megabits.map(rate), clear_at: 0.into(), busy: 0.into() }
+    }
+
+    pub fn bytes_per_second(&self) -> Option<f64> {
+        self.bytes_per_second
     }
 
     pub fn note_sent(&self, now: Time, bytes: usize) {
         if let Some(rate) = self.bytes_per_second {
             let idle_since = now.as_nanos().saturating_sub(BURST.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
-            self.clear_at.fetch_add((bytes as f64 * 1e9 / rate) as u64, Relaxed);
+            let nanos = (bytes as f64 * 1e9 / rate) as u64;
+            self.clear_at.fetch_add(nanos, Relaxed);
+            self.busy.fetch_add(nanos, Relaxed);
         }
     }
 
@@ -125,6 +133,10 @@ pub(crate) struct Turns {
     load: Cell<Load>,
     /// Until when the uplink counts as having been full lately.
     uplink_full_until: Cell<Time>,
+    /// When it last took stock, and how long the uplink had been busy by then.
+    ticked: Cell<(Time, Duration)>,
+    /// Until when players are told that the edge is full.
+    full_until: Cell<Time>,
     /// Tells the dealer that someone waits.
     stirred: Notify,
     pub uplink: Arc<Uplink>,
@@ -138,6 +150,8 @@ impl Turns {
             room: Cell::new(0),
             load: Load::Idle.into(),
             uplink_full_until: Cell::default(),
+            ticked: Cell::new((Time::now(), Duration::ZERO)),
+            full_until: Cell::default(),
             stirred: Notify::new(),
             uplink,
         }
@@ -177,6 +191,22 @@ impl Turns {
             return Poll::Pending;
         }
         Poll::Ready((credit.bytes.get() as usize).next_multiple_of(credit.step.get()))
+    }
+
+    /// Takes stock. `has_backlog` says that misses queue for a parent, the disk or memory.
+    pub fn tick(&self, now: Time, has_backlog: bool) {
+        let mut scheduler = self.scheduler_mut();
+        scheduler.tick(now, has_backlog);
+        let busy = Duration::from_nanos(self.uplink.busy.load(Relaxed));
+        let (since, before) = self.ticked.replace((now, busy));
+        if scheduler.has_stood() || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100 {
+            self.full_until.set(now + LAP_TIME);
+        }
+    }
+
+    /// Whether the worker or the uplink has been the limit within about a lap.
+    pub fn is_full(&self) -> bool {
+        self.ticked.get().0 < self.full_until.get()
     }
 
     /// Whether turns have lately had to wait for the uplink.

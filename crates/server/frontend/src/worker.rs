@@ -291,7 +291,7 @@ impl Worker {
         loop {
             sleep(SWEEP_EVERY).await;
             let (now, Local { turns, reader, .. }) = (Time::now(), &*self.local);
-            turns.scheduler_mut().tick(now, !reader.backlog().is_zero());
+            turns.tick(now, !reader.backlog().is_zero());
             let expects_loss = self.local.may_lose_players_packets();
             self.retain(|connection| {
                 // A reader who has stopped is probed as often, which a bot's is not worth.

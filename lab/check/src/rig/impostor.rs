@@ -201,6 +201,7 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::StrictChallenge
         | Ask::Prove(_)
         | Ask::Withdrawn { .. }
+        | Ask::Demand { .. }
         | Ask::Account { .. }
         | Ask::PublicAccount { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },

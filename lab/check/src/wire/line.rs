@@ -113,7 +113,7 @@ async fn converse(
             match header.kind {
                 Kind::Data => answer.lock().payloads.extend_from_slice(&body),
                 Kind::Proof | Kind::Record => answer.lock().head = body,
-                Kind::Alive | Kind::InLine | Kind::Refused(_) => {}
+                Kind::Alive | Kind::InLine | Kind::Advice(_) | Kind::Refused(_) => {}
             }
             if let Some((_, done)) = header.last.then(|| waiting.remove(&header.id)).flatten() {
                 _ = done.send(if let Kind::Refused(why) = header.kind { Err(why) } else { Ok(()) });

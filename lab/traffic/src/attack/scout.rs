@@ -64,7 +64,7 @@ fn sample(config: Config, name: &Name) -> Result<(u32, Vec<u8>)> {
         stream.read_exact(&mut encoded)?;
         let header = Header::decode(encoded)?;
         match header.kind {
-            Kind::Alive | Kind::InLine => continue,
+            Kind::Alive | Kind::InLine | Kind::Advice(_) => continue,
             Kind::Refused(why) => bail!(why),
             _ => answer.extend(encoded),
         }

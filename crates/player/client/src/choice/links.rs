@@ -41,6 +41,8 @@ pub struct Traffic {
     pub silent: Duration,
     /// How long nothing has come for the ask that is first in line.
     pub stalled: Duration,
+    /// What its edge last said of its load.
+    pub advice: ridgeline_wire::Advice,
 }
 
 /// How an edge is treating a link. Worse ones come later.

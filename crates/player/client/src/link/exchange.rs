@@ -323,6 +323,10 @@ impl Exchange {
         self.is_in_line = frame.kind == Kind::InLine;
         match (frame.id, frame.kind) {
             (CONNECTION, Kind::Refused(why)) => return Err(Fault::TurnedAway(why)),
+            (_, Kind::Advice(advice)) => {
+                self.traffic.advice = advice;
+                return Ok(());
+            }
             (_, Kind::Alive | Kind::InLine) => {
                 self.traffic.is_greeted = true;
                 self.level = self.level.max(frame.id);

@@ -158,6 +158,7 @@ impl Overlay {
             Ask::Members { table, page } if *table == members.head().root => {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
+            Ask::Demand { .. } => vec![0],
             Ask::Downloaded { .. }
             | Ask::Challenge
             | Ask::StrictChallenge

@@ -5,8 +5,8 @@ use bytes::BufMut;
 use ridgeline_proof::Invalid;
 
 use super::{ITEM_HEADER_BYTES, decode_items, put_item_header};
-use crate::Refusal;
 use crate::ask::take;
+use crate::{Advice, Refusal};
 
 /// One item of an edge's datagram: `kind (1) | length (2) | fields`. The numbers are those of asks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +31,9 @@ pub enum Notice {
     Closed,
     /// The edge opens no session for this player now.
     TurnedAway(Refusal),
+    /// The edge's load. Once a session has been told that the edge is full, its notices always
+    /// begin with this. It also comes just before a refusal for overload.
+    Advice(Advice),
 }
 
 impl Notice {
@@ -52,6 +55,7 @@ impl Notice {
             Self::Unconfirmed => put(3, &[]),
             Self::Closed => put(4, &[]),
             Self::TurnedAway(why) => put(5, &[&[why as u8]]),
+            Self::Advice(advice) => put(6, &[&advice.encode()]),
         }
     }
 
@@ -66,6 +70,7 @@ impl Notice {
                 3 => Self::Unconfirmed,
                 4 => Self::Closed,
                 5 => Self::TurnedAway(take_refusal(from)?),
+                6 => Self::Advice(Advice::decode(take(from)?)),
                 _ => return Ok(None),
             }))
         })

@@ -62,6 +62,7 @@ fn notices_come_back_as_they_were_sent() {
         Notice::InLine { first: 3, last: 9 },
         Notice::Unconfirmed,
         Notice::Closed,
+        Notice::Advice(crate::Advice::new(Duration::from_millis(1500), true)),
         Notice::TurnedAway(Refusal::Busy),
     ];
     let mut bytes = Vec::new();

@@ -82,6 +82,9 @@ fn every(period: Duration) -> Interval {
 
 fn refuse(to: &Connection, output: &mut Output, id: u32, why: Refusal) {
     to.note_refusal(why);
+    if let Some(advice) = to.advice_before(why) {
+        output.advise(advice);
+    }
     output.signal(Header::refused(id, why));
 }
 
@@ -351,10 +354,15 @@ impl<'a> Exchange<'a> {
         timer.poll(cx)
     }
 
-    /// Ends a write by saying if the next is far off. To tell each of a crowd five times a second
+    /// Ends a write by saying if the edge has filled, or the next is far off. To tell each of a crowd five times a second
     /// that it still waits would take the time that its turns need.
     fn announce_wait(&mut self) {
         self.quiet_max = ALIVE_EVERY;
+        if let advice = self.connection.advice()
+            && advice.is_full != self.output.has_said_full()
+        {
+            self.output.advise(advice);
+        }
         if self.connection.has_long_wait() {
             self.output.signal(Header::IN_LINE);
             self.quiet_max = IN_LINE_FOR;

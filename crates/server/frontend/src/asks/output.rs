@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use ridgeline_relay::Payload;
+use ridgeline_wire::Advice;
 use ridgeline_wire::frame::{Header, Kind};
 use tokio::io::AsyncWrite;
 
@@ -22,6 +23,7 @@ pub(super) struct Output {
     payload_sent: usize,
     bytes: usize,
     has_copy: bool,
+    has_said_full: bool,
 }
 
 impl Output {
@@ -39,6 +41,16 @@ impl Output {
     /// Adds a frame with no body.
     pub fn signal(&mut self, header: Header) {
         self.frame(header.id, header.kind, &[], header.last);
+    }
+
+    pub fn advise(&mut self, advice: Advice) {
+        self.has_said_full = advice.is_full;
+        self.signal(Header::advice(advice));
+    }
+
+    /// Whether its latest advice was that the edge is full.
+    pub fn has_said_full(&self) -> bool {
+        self.has_said_full
     }
 
     pub fn frame(&mut self, id: u32, kind: Kind, body: &[u8], last: bool) {

@@ -415,6 +415,7 @@ impl OpenAsks {
 
     fn refuse(&mut self, session: &Session, number: u32, why: Refusal) {
         session.note_refusal(why);
+        self.notices.extend(session.advice_before(why).map(Notice::Advice));
         self.notices.push(Notice::Refused(number, why));
     }
 }

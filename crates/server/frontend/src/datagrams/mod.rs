@@ -5,7 +5,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | this one | Rounds, tokens, and answers to those who have no session |
+//! | this one, `replies` | Rounds, tokens, and answers to those who have no session |
 //! | `socket`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
 //! | `table`, `prefetch` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
@@ -20,6 +20,7 @@ mod numbers;
 mod outbox;
 mod player;
 mod prefetch;
+mod replies;
 mod socket;
 mod table;
 mod timetable;
@@ -32,19 +33,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use ridgeline_filter::{DropCount, TokenKey, Tokens};
-use ridgeline_proof::{Budget, Time};
+use ridgeline_proof::Time;
 use ridgeline_wire::datagram::{Datagram, Header, Kind, NO_CHALLENGE, Notice};
+use ridgeline_wire::{Advice, Refusal};
 use tokio::io::Interest;
 use tokio::task::yield_now;
 use tokio::time::{Instant, timeout_at};
 
 use self::outbox::Outbox;
+use self::replies::Replies;
 pub(crate) use self::socket::bind;
 use self::socket::{Inbox, Route};
 use self::table::Table;
 use crate::limits::{
-    BATCH, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, ROUND_DATAGRAMS_MAX, SPARE_BYTES, SWEEP_EVERY,
-    WELCOMES_PER_SECOND,
+    BATCH, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, ROUND_DATAGRAMS_MAX,
+    SPARE_BYTES, SWEEP_EVERY, WELCOMES,
 };
 use crate::worker::Local;
 
@@ -56,7 +59,8 @@ struct Output {
     clock: Time,
     /// The key from which challenges are drawn.
     secret: RandomState,
-    welcomes: Budget,
+    welcomes: Replies,
+    dismissals: Replies,
     /// What this round may still give out without the line.
     spare_bytes: usize,
 }
@@ -75,12 +79,17 @@ impl Output {
     fn tell(&mut self, to: Route, session: u64, notice: Notice) {
         let token = self.tokens.make(to.peer);
         let header = Header { kind: Kind::Notices, challenge: NO_CHALLENGE, session, token };
-        self.send_notices(to, header, &[notice]);
+        if notice == Notice::TurnedAway(Refusal::Busy) {
+            let advice = Notice::Advice(Advice::new(BUSY_WAIT.start, true));
+            self.send_notices(to, header, &[advice, notice]);
+        } else {
+            self.send_notices(to, header, &[notice]);
+        }
     }
 
-    /// Sends a welcome of `length` bytes, if the worker has time for that.
+    /// Sends a welcome of `length` bytes, if the worker and the uplink have time for that.
     fn welcome(&mut self, to: Route, session: u64, length: usize) -> bool {
-        let has_time = self.welcomes.take(self.clock);
+        let has_time = self.welcomes.take(self.clock, length);
         if has_time {
             let token = self.tokens.make(to.peer);
             self.outbox.add(to, |buffer| {
@@ -126,6 +135,8 @@ impl Port {
     pub fn new(local: Rc<Local>, socket: UdpSocket, token_key: TokenKey) -> Self {
         let socket = Rc::new(socket);
         let now = Time::now();
+        let workers = local.shared.inboxes.len() as f64;
+        let uplink = local.turns.uplink.bytes_per_second().map(|rate| rate / workers);
         Self {
             inbox: Inbox::new(&socket),
             output: Output {
@@ -134,7 +145,8 @@ impl Port {
                 clock: now,
                 spare_bytes: 0,
                 secret: RandomState::new(),
-                welcomes: Budget::new(WELCOMES_PER_SECOND, WELCOMES_PER_SECOND),
+                welcomes: Replies::new(WELCOMES, uplink),
+                dismissals: Replies::new(DISMISSALS, uplink),
             },
             table: Table::new(local.clone()),
             swept_at: now,

@@ -21,14 +21,11 @@ use ridgeline_wire::datagram::FRAME_BYTES;
 use super::burst::{Burst, Source};
 use super::socket::{Route, batch_headers, set_option};
 use super::timetable::Timetable;
-use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT};
+use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT, WIRE_OVERHEAD_BYTES};
 use crate::worker::Local;
 
 /// Copied bytes are sent once there are this many, while the processor's cache still has them.
 const COPIED_BYTES_MAX: usize = 128 << 10;
-
-/// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
-const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
 
 /// A send costs the kernel as much as this many of its frames do.
 const SEND_COST_FRAMES: usize = 16;

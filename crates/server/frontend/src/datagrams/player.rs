@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use ridgeline_filter::Tokens;
 use ridgeline_proof::Time;
-use ridgeline_wire::Refusal;
 use ridgeline_wire::datagram::{
     HEADER_BYTES, Header, Kind, MESSAGE_BYTES_MAX, Notice, Request, SESSION_IDLE_MAX,
 };
+use ridgeline_wire::{Advice, Refusal};
 
 use super::Output;
 use super::asks::{Answering, Numbered, OpenAsks, Pause};
@@ -59,6 +59,8 @@ pub(super) struct Player {
     lacks_token: bool,
     /// Whether it has been told of a refusal or a fetch since the last sweep, or was in debt then.
     has_had_news: bool,
+    /// What it was last told of the edge's load. Any datagram may be lost, so all notices repeat it.
+    advice: Option<Advice>,
     /// When it was last sent content, or began.
     sent_content_at: Time,
     /// The bytes that had been sent before its oldest content that is not known to have arrived.
@@ -97,6 +99,7 @@ impl Player {
             is_owed_notices: true,
             lacks_token: true,
             has_had_news: false,
+            advice: None,
             sent_content_at: now,
             unconfirmed_from: None,
             content_end: 0,
@@ -201,7 +204,9 @@ impl Player {
             _ => {}
         }
         let is_active = self.is_owed_notices || self.challenges.sent() > sent;
-        let needs_header = self.lacks_token || (is_active && self.challenges.is_due(now));
+        let has_advice = self.session.advice() != self.advice.unwrap_or_default();
+        let needs_header =
+            self.lacks_token || (is_active && (has_advice || self.challenges.is_due(now)));
         if needs_header || !self.asks.notices.is_empty() {
             self.send_notices(now, output);
         }
@@ -258,6 +263,11 @@ impl Player {
         // Closer accounts would give a full worker more to do.
         let is_news = |notice: &Notice| !matches!(notice, Notice::InLine { .. });
         self.has_had_news |= self.asks.notices.iter().any(is_news);
+        let advice = self.session.advice();
+        if advice.is_full || self.advice.is_some() {
+            self.advice = Some(advice);
+            self.asks.notices.insert(0, Notice::Advice(advice));
+        }
         let draw = || output.secret.hash_one((self.id, self.route.peer, now)) as u32;
         let challenge = self.challenges.current(now, draw);
         let token = output.tokens.make_for_session(self.route.peer);

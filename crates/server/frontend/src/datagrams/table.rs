@@ -9,9 +9,9 @@ use std::task::{Context, Wake, Waker};
 
 use foldhash::fast::RandomState;
 use parking_lot::Mutex;
-use ridgeline_proof::{Budget, Time};
+use ridgeline_proof::Time;
 use ridgeline_wire::Refusal;
-use ridgeline_wire::datagram::{Header, NO_CHALLENGE, Notice};
+use ridgeline_wire::datagram::{HEADER_BYTES, Header, NO_CHALLENGE, Notice};
 use ridgeline_wire::frame::ASKS_OPEN_MAX;
 use slab::Slab;
 use tokio::sync::Notify;
@@ -23,8 +23,7 @@ use super::socket::Route;
 use crate::door;
 use crate::eviction::{self, Holder, Room};
 use crate::limits::{
-    DATAGRAM_COST, DISMISSALS, EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY,
-    WORKER_ASKS_MAX,
+    DATAGRAM_COST, EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY, WORKER_ASKS_MAX,
 };
 use crate::metrics::Cut;
 use crate::scheduler::Payer;
@@ -64,7 +63,6 @@ pub(super) struct Table {
     timers: BinaryHeap<Reverse<(Time, usize)>>,
     /// The asks that a session may have open.
     asks_max: usize,
-    dismissals: Budget,
     pub woken: Arc<Woken>,
 }
 
@@ -76,7 +74,6 @@ impl Table {
             keys: HashMap::default(),
             timers: BinaryHeap::new(),
             asks_max: ASKS_OPEN_MAX,
-            dismissals: Budget::new(DISMISSALS.0, DISMISSALS.1),
             woken: Arc::default(),
         }
     }
@@ -132,7 +129,8 @@ impl Table {
 
     /// Answers requests that get no session, and so have no account that could be charged.
     fn dismiss(&mut self, route: Route, header: Header, notice: Notice, output: &mut Output) {
-        let has_time = self.dismissals.take(output.clock);
+        let has_time =
+            output.dismissals.take(output.clock, HEADER_BYTES + Notice::ENCODED_BYTES_MAX);
         if has_time {
             output.tell(route, header.session, notice);
         }

@@ -20,8 +20,12 @@ pub const CROWD_SESSIONS: usize = 32;
 /// Reading this many datagrams a second takes about half of a worker. Past it, XDP limits each source.
 pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 
-/// The welcomes that a worker sends each second. Further hellos get none.
-pub const WELCOMES_PER_SECOND: u32 = 20_000;
+/// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
+pub const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
+
+/// The welcomes that a worker sends each second, and at once. Further hellos get none. These and
+/// [`DISMISSALS`] are fewer where they would take over a [small part](super::SMALL_PART) of the uplink.
+pub const WELCOMES: (u32, u32) = (20_000, 20_000);
 
 /// How often a second a worker says that a session is not open, and how often at once, as after a
 /// hand-over. Past that, the tokens are muted instead.

@@ -86,6 +86,9 @@ pub const SWEEP_EVERY: Duration = Duration::from_millis(200);
 /// costs a hash, and a false name could have 500. A deeper channel can still be read.
 pub const CHANNEL_PARTS_MAX: usize = 8;
 
+/// The names whose demand is counted at once, in 768 KiB. Past it, the less wanted of two is forgotten.
+pub const DEMAND_PLACES: usize = 1 << 16;
+
 const _: () = assert!(
     LEASE.as_millis() * 101 / 100 + NEW_KEY_WAIT.as_millis() + 2 * SWEEP_EVERY.as_millis()
         <= REVOCATION_WINDOW.as_millis()

@@ -1,5 +1,6 @@
 //! The scheduler's prices and times.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use ridgeline_wire::frame::IN_LINE_FOR;
@@ -7,6 +8,10 @@ use ridgeline_wire::frame::IN_LINE_FOR;
 /// A lap of the line, in which everyone has a turn, takes about this long at most: half of what our own
 /// client waits for one.
 pub const LAP_TIME: Duration = IN_LINE_FOR.checked_div(2).unwrap();
+
+/// The bounds on how long an overloaded edge asks to be left alone. Sooner, the filter may drop the
+/// player's datagrams. Later, our client would have few tries before it gives up.
+pub const BUSY_WAIT: Range<Duration> = super::MUTED_FOR..LAP_TIME.saturating_mul(4);
 
 /// The longest turn, and the credit that is given out before the worker looks at its sockets again.
 /// A socket that has waited is out of the processor's caches, so shorter turns cost more for each byte.
@@ -19,6 +24,10 @@ pub const BURST: Duration = Duration::from_millis(3);
 /// The part of the uplink's rate that is filled with payload. It is what TCP, IPv4 and Ethernet leave
 /// of a 1,500-byte packet's time on the wire.
 pub const UPLINK_PAYLOAD_PERCENT: u8 = 94;
+
+/// Players are told that the edge is full once this much of that is used between two sweeps. Those who
+/// share a full uplink leave a little of it idle.
+pub const FULL_UPLINK_PERCENT: u32 = 90;
 
 /// What a worker sends at best. A turn is charged at this rate when it begins, and the rest as it
 /// is measured.

@@ -284,6 +284,11 @@ impl<T> Scheduler<T> {
         self.debtors.tidy();
     }
 
+    /// Whether a queue stood for all the time between the last two ticks.
+    pub fn has_stood(&self) -> bool {
+        self.rate.is_some()
+    }
+
     /// Whether something has lately been scarce.
     pub fn is_short(&self, now: Time) -> bool {
         now < self.short_until

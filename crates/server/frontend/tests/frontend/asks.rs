@@ -204,3 +204,18 @@ fn junk_closes_the_connection_and_is_counted() {
     Client::over(dial(edge.frontend.ports().data)).write(b"GET / HTTP/1.1\r\n\r\n");
     eventually(|| edge.metric("data_cuts_total{reason=\"malformed\"}") == 2);
 }
+
+#[test]
+fn a_player_is_told_that_the_uplink_is_full() {
+    let uplink_mbit = 8.try_into().ok();
+    let serve = ridgeline_frontend::ServeSettings { uplink_mbit, ..Default::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish("/studio/patch", RUN_BYTES);
+    let mut asker = Asker::of(&edge, &[run("/studio/patch", 0..64); 30]);
+    let advice = loop {
+        if let Kind::Advice(advice) = asker.frame().0.kind {
+            break advice;
+        }
+    };
+    assert!(advice.is_full && advice.wait().is_zero());
+}

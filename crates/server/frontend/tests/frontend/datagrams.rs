@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
+use std::time::Duration;
 
 use ridgeline_filter::Tokens;
 use ridgeline_frontend::ServeSettings;
@@ -15,7 +16,7 @@ use ridgeline_wire::datagram::{
     Notice, PROOF_FRAMES, Pacing, RUN_FRAMES_MAX, RecordAsk, Request, RunLayout,
     UNCONFIRMED_BYTES_MIN, decode_counted,
 };
-use ridgeline_wire::{Ask, Refusal, Span, Voucher};
+use ridgeline_wire::{Advice, Ask, Refusal, Span, Voucher};
 
 use crate::harness::{Edge, PATIENCE, eventually};
 use crate::tickets::{FILE as PAID_FILE, sell, ticket};
@@ -477,6 +478,61 @@ fn players_on_a_full_uplink_are_told_that_they_are_in_line() {
         let in_line = Notice::InLine { first: ask.number, last: ask.number };
         player.get(ask).unwrap().notices.contains(&in_line)
     });
+}
+
+#[test]
+fn a_player_learns_how_many_others_want_a_name_and_counts_once() {
+    let edge = Edge::start();
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
+    let demand =
+        |player: &mut Player, path| player.record(&ticket, Ask::Demand { name: name(path).id() });
+    let mut players = [(); 3].map(|()| Player::of(&edge));
+    assert_eq!(players.each_mut().map(|player| demand(player, PATCH)), [[0], [1], [2]]);
+    assert_eq!(demand(&mut players[0], PATCH), [2]);
+    assert_eq!(demand(&mut players[0], "/studio/other"), [0]);
+}
+
+#[test]
+fn a_player_that_is_turned_away_from_a_full_uplink_is_told_how_long_to_wait() {
+    let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish(PATCH, RUN_BYTES);
+    let mut crowd = Vec::new();
+    eventually(|| {
+        // So small an uplink has room for few welcomes.
+        std::thread::sleep(ridgeline_frontend::limits::SWEEP_EVERY);
+        let mut player = Player::of(&edge);
+        let ask = player.ask(PATCH, 0, 0..RUN_FRAMES_MAX);
+        player.send(&[Request::Frames(ask)]);
+        let is_answer =
+            |notice: &Notice| matches!(notice, Notice::InLine { .. } | Notice::Refused(..));
+        let answer = player.until(|it| !it.frames.is_empty() || it.notices.iter().any(is_answer));
+        crowd.push(player);
+        if answer.refusal() != Some(Refusal::Busy) {
+            return false;
+        }
+        let [.., Notice::Advice(advice), Notice::Refused(..)] = answer.notices[..] else {
+            panic!("{:?}", answer.notices)
+        };
+        assert!(advice.is_full && advice.wait() >= ridgeline_wire::frame::IN_LINE_FOR);
+        true
+    });
+}
+
+#[test]
+fn a_player_is_told_when_the_uplink_fills_and_when_it_has_room_again() {
+    let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish(PATCH, RUN_BYTES);
+    let mut player = Player::of(&edge);
+    let says = |answer: Answer, is_full| {
+        answer.notices.contains(&Notice::Advice(Advice::new(Duration::ZERO, is_full)))
+    };
+    eventually(|| {
+        let ask = player.ask(PATCH, 0, 0..STEP as u16);
+        says(player.get(ask).unwrap(), true)
+    });
+    eventually(|| says(player.rest(), false));
 }
 
 #[test]

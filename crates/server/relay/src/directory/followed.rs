@@ -390,6 +390,7 @@ impl Directory for Followed {
                 }
                 Ok(Bytes::new())
             }),
+            Ask::Demand { .. } => Err(Refusal::Unavailable).into(),
             Ask::Challenge | Ask::StrictChallenge | Ask::Prove(_) => {
                 Err(Refusal::NotEntitled).into()
             }

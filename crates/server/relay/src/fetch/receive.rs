@@ -203,7 +203,9 @@ impl Fetcher {
                 parent.incoming.data = Some(fits.then_some(data).ok_or(Invalid::Malformed)?);
                 self.advance(now, id, 0)?;
             }
-            (Kind::Record | Kind::InLine, _) => return Err(Invalid::Malformed.into()),
+            (Kind::Record | Kind::InLine | Kind::Advice(_), _) => {
+                return Err(Invalid::Malformed.into());
+            }
             (_, None) => {}
         }
         Ok(())

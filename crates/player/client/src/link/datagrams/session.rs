@@ -264,6 +264,7 @@ impl Session {
                 }
             }
             Notice::Unconfirmed => self.outbox.confirm(),
+            Notice::Advice(advice) => at.exchange.traffic.advice = advice,
             Notice::Closed => return Err(Ending::Forgotten),
             Notice::TurnedAway(why) => return Err(Fault::TurnedAway(why).into()),
         }
