@@ -14,10 +14,10 @@ use ridgeline_wire::Priority;
 use crate::limits::{
     CONNECTION_COST, ESTABLISHED_AFTER_BYTES, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED,
 };
+use crate::local::Local;
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::suspicion::Suspicion;
 use crate::turns::Credit;
-use crate::worker::Local;
 
 pub(crate) struct Asker {
     local: Rc<Local>,

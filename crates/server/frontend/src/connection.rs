@@ -15,12 +15,13 @@ use tokio::net::TcpStream;
 
 use crate::activity::{Activity, Handed};
 use crate::eviction::Loss;
-use crate::frontend::Protocol;
 use crate::limits::{
     DEBTORS_PAUSE_MAX, ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX,
     REQUEST_BYTES,
 };
+use crate::local::Local;
 use crate::metrics::{Cut, PortMetrics};
+use crate::protocol::Protocol;
 use crate::readings::Intake;
 use crate::scheduler::Progress;
 use crate::sender::Sender;
@@ -28,7 +29,6 @@ use crate::served::Meter;
 use crate::session::{Recourse, Session};
 use crate::suspicion::Suspicion;
 use crate::trickle::Trickle;
-use crate::worker::Local;
 
 pub(crate) struct Connection {
     session: Session,

@@ -14,11 +14,11 @@ use tokio::io::unix::AsyncFd;
 use tokio::task::yield_now;
 use tokio::time::sleep;
 
-use crate::frontend::Protocol;
 use crate::limits::{BURST, CONNECTION_COST, SWEEP_EVERY};
+use crate::local::Local;
 use crate::metrics::Cut;
+use crate::protocol::Protocol;
 use crate::scheduler::{Payer, Ration};
-use crate::worker::Local;
 
 pub(crate) struct Door {
     listener: AsyncFd<TcpListener>,

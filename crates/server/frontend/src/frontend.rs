@@ -3,68 +3,35 @@
 use std::net::{IpAddr, SocketAddr, TcpListener};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
 
 use arc_swap::ArcSwap;
 use foldhash::quality::RandomState;
+use parking_lot::Mutex;
 use ridgeline_filter::Filter;
 use ridgeline_metrics::Registry;
 use ridgeline_proof::Time;
 use ridgeline_relay::Relay;
-use ridgeline_ticket::{KeyError, Keys};
 use rustix::process::{Resource, getrlimit};
-use rustls::pki_types::pem;
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 
 use crate::access_log::AccessLog;
-use crate::demand::Demand;
 use crate::door::Door;
-use crate::http::Waiters;
 use crate::limits::{CONNECTIONS_MAX, SMALL_PART};
 use crate::metrics::Metrics;
 use crate::placement::Placement;
-use crate::scheduler::Ledger;
-use crate::seals::Seals;
+use crate::protocol::Protocol;
+use crate::settings::{HttpSettings, ServeSettings};
+use crate::shared::{Inbox, Shared};
+use crate::start_error::StartError;
 use crate::tls::Certificate;
 use crate::turns::Uplink;
-use crate::worker::{Inbox, Worker};
-use crate::{HttpSettings, ServeSettings, datagrams, socket};
-use parking_lot::Mutex;
-
-/// Why the ports could not be opened.
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    /// An address is taken, or is not this host's.
-    #[error("cannot listen on {0}: {1}")]
-    Listen(SocketAddr, io::Error),
-    /// There is an HTTPS address and nothing to present on it.
-    #[error("HTTPS needs both `certificate` and `private_key`, in the [http] section")]
-    NoCertificate,
-    /// The certificate or key file is missing or is not PEM.
-    #[error("cannot read {0}: {1}")]
-    Pem(PathBuf, pem::Error),
-    /// The certificate or key file has no block of the kind that it should.
-    #[error(
-        "{0} has no PEM block of the right kind. It must not be DER or UTF-16, nor a key encrypted"
-    )]
-    NotPem(PathBuf),
-    /// The certificate and key do not make a usable pair.
-    #[error("cannot use the HTTPS certificate: {0}")]
-    Tls(#[from] rustls::Error),
-    /// A file of ticket keys cannot be used.
-    #[error(transparent)]
-    TicketKeys(#[from] KeyError),
-    /// The access log cannot be opened.
-    #[error("cannot write the access log {0}: {1}")]
-    AccessLog(PathBuf, io::Error),
-    /// The system refused a thread or a descriptor.
-    #[error("cannot start a worker: {0}")]
-    Worker(#[from] io::Error),
-}
+use crate::waiters::Waiters;
+use crate::worker::Worker;
+use crate::{datagrams, socket};
 
 /// Where a node listens for askers.
 #[derive(Clone, Copy, Debug)]
@@ -95,41 +62,6 @@ pub struct Parts<'a> {
     pub serve: &'a ServeSettings,
     /// Those for HTTP.
     pub http: &'a HttpSettings,
-}
-
-/// What a port speaks.
-#[derive(Clone)]
-pub(crate) enum Protocol {
-    Asks,
-    Http,
-    Https(TlsAcceptor),
-}
-
-/// What all workers use.
-pub(crate) struct Shared {
-    pub relay: Arc<Relay>,
-    pub admits: Box<dyn Fn(IpAddr) -> bool + Send + Sync>,
-    pub filter: Filter,
-    pub ticket_keys: ArcSwap<Keys>,
-    pub seals: Mutex<Seals>,
-    pub ledger: Mutex<Ledger>,
-    pub demand: Mutex<Demand>,
-    pub uplink: Arc<Uplink>,
-    pub inboxes: Vec<Inbox>,
-    pub placement: Placement,
-    /// The connections that one worker may have.
-    pub capacity: usize,
-    /// It may have this many more, where a newcomer would otherwise close a download.
-    pub spare_places: usize,
-    /// The sessions that one worker's UDP socket may have. They take no descriptors.
-    pub sessions_max: usize,
-    pub shared_bytes: Option<u64>,
-    pub round_waiters: Waiters,
-    pub hasher: RandomState,
-    /// Whether another process accepts on the same listeners.
-    pub has_successor: AtomicBool,
-    pub metrics: Metrics,
-    pub access_log: Option<AccessLog>,
 }
 
 /// Running listeners and workers. Dropping it resets whatever is still open.

@@ -6,7 +6,7 @@ use ridgeline_relay::HotCounter;
 use ridgeline_wire::Refusal;
 
 use crate::experience::Histograms;
-use crate::frontend::Protocol;
+use crate::protocol::Protocol;
 
 /// Why the node ended a connection that its peer had not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]

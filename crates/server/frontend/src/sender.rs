@@ -18,18 +18,17 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::connection::Connection;
-use crate::entitlement::Showing;
-use crate::frontend::Protocol;
 use crate::limits::{
     LAP_TIME, LONG_PATH, PUSHED_WHILE_STILL, QUIET_MAX, SPLICE_BYTES_MIN, TURN_BYTES_MIN,
     UNSENT_BYTES, VERY_LONG_PATH,
 };
+use crate::local::Local;
 use crate::metrics::Cut;
 use crate::pace::Pace;
+use crate::protocol::Protocol;
+use crate::session::Showing;
 use crate::socket::{fit_to_path, widen_window};
 use crate::undelivered::{Leave, Undelivered};
-use crate::worker::Local;
 
 const AT_ONCE: Timespec = Timespec { tv_sec: 0, tv_nsec: 0 };
 
@@ -284,16 +283,54 @@ impl Sender {
         self.undelivered.borrow_mut().judge(now, directory, || self.acknowledged())
     }
 
-    /// Counts a write. A peer that has yet to show that it reads is left with the least unsent.
-    fn note_written(&self, now: Time, bytes: usize, to: &Connection) {
-        self.written.update(|written| written + bytes as u64);
+    pub fn poll_read(&self, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.borrow_mut()).poll_read(cx, to)
+    }
+
+    /// Ready once the lease and the undelivered content allow a write, or never will.
+    pub fn poll_leave(&self, cx: &Context, now: Time) -> Poll<Result<(), Cut>> {
+        if self.may_send(now)? == Leave::Write {
+            return Poll::Ready(Ok(()));
+        }
+        let since = self.held.take().map_or(now, |(_, since)| since);
+        self.held.replace(Some((cx.waker().clone(), since)));
+        Poll::Pending
+    }
+
+    /// Writes the front of `slices`, and counts it. The caller has just had [leave](Self::poll_leave).
+    pub fn poll_write(
+        &self,
+        cx: &mut Context,
+        now: Time,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let Poll::Ready(count) = self.poll_front(cx, slices)? else {
+            self.pace.borrow_mut().note_full(now);
+            return Poll::Pending;
+        };
+        self.written.update(|written| written + count as u64);
         self.last_write.set(now);
-        self.pace.borrow_mut().note_written(now, bytes);
-        let unsent = match to.is_http.get() && self.should_spare_receiver() {
+        self.pace.borrow_mut().note_written(now, count);
+        Poll::Ready(Ok(count))
+    }
+
+    /// Notes that the layers above have written all that they hold.
+    pub fn note_flushed(&self) {
+        self.offered.borrow_mut().clear();
+        self.undelivered.borrow_mut().note_flushed(self.written());
+    }
+
+    pub fn poll_shutdown(&self, cx: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.borrow_mut()).poll_shutdown(cx)
+    }
+
+    /// Fits what the kernel holds unsent to a peer that has shown that it reads. Others have the least.
+    pub fn fit_unsent(&self, is_http: bool) {
+        let unsent = match is_http && self.should_spare_receiver() {
             true => UNSENT_BYTES.start,
             false => self.pace.borrow().unsent_bytes(),
         };
-        if to.is_established() && self.unsent_max.replace(unsent) != unsent {
+        if self.unsent_max.replace(unsent) != unsent {
             self.follow_pace(0);
         }
     }
@@ -323,7 +360,7 @@ impl Sender {
     }
 
     /// Writes the front of `slices`. A large payload goes by itself, without a copy.
-    fn poll_write(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
+    fn poll_front(&self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
         // hyper may go on for a whole body without a flush, so what is behind is let go here.
         let is_ahead = |payload: &Payload| {
             slices.iter().any(|slice| payload.as_ptr_range().contains(&slice.as_ptr()))
@@ -386,69 +423,5 @@ fn poll_send(
             }
             (None, _) => {}
         }
-    }
-}
-
-/// The connection as a byte stream, which checks the lease and the undelivered content before each write.
-pub(crate) struct Wire(pub Rc<Connection>);
-
-impl AsyncRead for Wire {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        to: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.sender.stream.borrow_mut()).poll_read(cx, to)
-    }
-}
-
-impl AsyncWrite for Wire {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
-    }
-
-    fn poll_write_vectored(
-        self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let (connection, now) = (&*self.0, Time::now());
-        match connection.sender.may_send(now) {
-            Ok(Leave::Write) => {}
-            Ok(Leave::Wait) => {
-                let since = connection.sender.held.take().map_or(now, |(_, since)| since);
-                connection.sender.held.replace(Some((cx.waker().clone(), since)));
-                return Poll::Pending;
-            }
-            Err(reason) => {
-                connection.cut(reason);
-                return Poll::Ready(Err(io::ErrorKind::ConnectionAborted.into()));
-            }
-        }
-        let Poll::Ready(count) = connection.sender.poll_write(cx, slices)? else {
-            connection.sender.pace.borrow_mut().note_full(now);
-            return Poll::Pending;
-        };
-        connection.sender.note_written(now, count, connection);
-        Poll::Ready(connection.wrote(now, count).map(|()| count))
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        true
-    }
-
-    /// Callers, hyper and rustls among them, flush only once they have written all that they hold.
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.0.sender.offered.borrow_mut().clear();
-        self.0.sender.undelivered.borrow_mut().note_flushed(self.0.written());
-        Poll::Ready(Ok(()))
-    }
-
-    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.0.sender.stream.borrow_mut()).poll_shutdown(cx)
     }
 }

@@ -9,7 +9,7 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
 use crate::limits::{CONNECTIONS_MAX, WORKERS_MAX};
-use crate::{StartError, tls};
+use crate::start_error::StartError;
 
 /// The `[serve]` section of a node's file: what concerns every port that askers come to.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -71,13 +71,6 @@ pub struct HttpSettings {
     pub certificate: Option<PathBuf>,
     /// A PEM file with that certificate's private key.
     pub private_key: Option<PathBuf>,
-}
-
-impl HttpSettings {
-    /// Checks that the certificate and its key can be read, and belong together.
-    pub fn check_certificate(&self) -> Result<(), StartError> {
-        tls::read(self).map(drop)
-    }
 }
 
 /// Refuses a value while it is parsed, so that the error can name its line.

@@ -16,7 +16,6 @@ use crate::limits::{
     NETWORK_TICKET_PARTS, TICKET_BURST, TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
 };
 use crate::scheduler::Payer;
-use crate::session::Session;
 
 pub(crate) struct TicketRation {
     /// When all checks so far will have taken no more than their part.
@@ -47,7 +46,7 @@ impl Share {
 
 /// The time of some work on a ticket.
 #[derive(Clone, Copy)]
-struct Took {
+pub(crate) struct Took {
     /// The worker served nobody else meanwhile.
     wall: Duration,
     /// What its asker pays, who is not to blame for the other threads of a busy host.
@@ -55,7 +54,7 @@ struct Took {
 }
 
 impl Took {
-    fn by<T>(work: impl FnOnce() -> T) -> (T, Self) {
+    pub fn by<T>(work: impl FnOnce() -> T) -> (T, Self) {
         let (began, used) = (Time::now(), clock_gettime(ClockId::ThreadCPUTime));
         let outcome = work();
         let used = clock_gettime(ClockId::ThreadCPUTime) - used;
@@ -76,6 +75,37 @@ impl Default for TicketRation {
 }
 
 impl TicketRation {
+    /// Lets a session do one step of work on a ticket, if `address` has any of its ration left or the worker
+    /// has time to spare. The next steps for that ticket go with it, or the first ones would be wasted.
+    pub fn admit(
+        &self,
+        now: Time,
+        address: Payer,
+        is_worker_short: bool,
+        mut admission: Admission,
+    ) -> Result<Admission, Refusal> {
+        if admission.checks == 0 || now >= admission.until {
+            if self.is_in_force(now, is_worker_short) && !self.allows(now, address) {
+                return Err(Refusal::Busy);
+            }
+            admission = Admission { checks: CHECKS_PER_TICKET, until: now + LAP_TIME };
+        }
+        Ok(Admission { checks: admission.checks - 1, ..admission })
+    }
+
+    /// Counts what that step took.
+    pub fn note(&mut self, now: Time, address: Payer, is_worker_short: bool, took: Took) {
+        if self.is_in_force(now, is_worker_short) {
+            self.charge(now, address, took.processor);
+        } else {
+            self.note_unrationed(now, took);
+        }
+    }
+
+    fn is_in_force(&self, now: Time, is_worker_short: bool) -> bool {
+        is_worker_short || now < self.short_until
+    }
+
     fn note_unrationed(&mut self, now: Time, took: Took) {
         self.half_paid_at = (self.half_paid_at.max(now) + 2 * took.wall).min(now + LAP_TIME);
         if self.half_paid_at - now > LAP_TIME / 2 {
@@ -113,32 +143,6 @@ impl TicketRation {
 pub(crate) struct Admission {
     checks: u32,
     until: Time,
-}
-
-impl Session {
-    /// Does `work` on a ticket, if the asker's address has any of its ration left or the worker has
-    /// time to spare. The next steps for that ticket go with it, or the first ones would be wasted.
-    pub fn rationed<T>(&self, now: Time, work: impl FnOnce() -> T) -> Result<T, Refusal> {
-        let address = Payer::at(self.peer);
-        let ration = &self.local.ticket_ration;
-        let is_short =
-            now < ration.borrow().short_until || self.local.turns.scheduler().is_short(now);
-        let mut admission = self.ticket_admission.get();
-        if admission.checks == 0 || now >= admission.until {
-            if is_short && !ration.borrow().allows(now, address) {
-                return Err(Refusal::Busy);
-            }
-            admission = Admission { checks: CHECKS_PER_TICKET, until: now + LAP_TIME };
-        }
-        self.ticket_admission.set(Admission { checks: admission.checks - 1, ..admission });
-        let (outcome, took) = Took::by(work);
-        if is_short {
-            ration.borrow_mut().charge(now, address, took.processor);
-        } else {
-            ration.borrow_mut().note_unrationed(now, took);
-        }
-        Ok(outcome)
-    }
 }
 
 #[cfg(test)]

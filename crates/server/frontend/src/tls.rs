@@ -14,7 +14,15 @@ use rustls::version::{TLS12, TLS13};
 use rustls::{CertificateError, Error};
 use tokio_rustls::TlsAcceptor;
 
-use crate::{HttpSettings, StartError};
+use crate::settings::HttpSettings;
+use crate::start_error::StartError;
+
+impl HttpSettings {
+    /// Checks that the certificate and its key can be read, and belong together.
+    pub fn check_certificate(&self) -> Result<(), StartError> {
+        read(self).map(drop)
+    }
+}
 
 /// What new connections are shown.
 #[derive(Debug)]

@@ -10,9 +10,9 @@ use ridgeline_proof::{BoundFile, Time};
 use ridgeline_relay::{Directory, Fate};
 use ridgeline_wire::Refusal;
 
-use crate::entitlement::Showing;
 use crate::limits::{NEW_KEY_WAIT, STRETCHES_PER_RELEASE};
 use crate::metrics::Cut;
+use crate::session::Showing;
 
 /// Bytes of one file that may not have reached the peer.
 struct Stretch {

@@ -1,9 +1,9 @@
 //! One thread's table of connections, from their arrival to the node's shutdown.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::net::{IpAddr, TcpStream, UdpSocket};
+use std::net::UdpSocket;
 use std::pin::pin;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -20,81 +20,13 @@ use crate::connection::Connection;
 use crate::datagrams::Port;
 use crate::door::Door;
 use crate::eviction::{self, Claim, Holder, Loss, Room};
-use crate::frontend::{Protocol, Shared};
-use crate::limits::{
-    CONNECTION_BYTES, CONNECTIONS_MAX, EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY,
-};
+use crate::limits::{EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY};
+use crate::local::Local;
 use crate::metrics::Cut;
-use crate::scheduler::{Payer, Standing, Terms};
-use crate::served::Counts;
-use crate::splice::Pipe;
-use crate::ticket_ration::TicketRation;
-use crate::turns::Turns;
-use crate::{placement, protocols};
-
-/// A connection that one worker has accepted for another.
-pub(crate) type Handed = (TcpStream, IpAddr, Protocol);
-
-/// How other workers reach this one.
-pub(crate) struct Inbox {
-    handed: mpsc::Sender<Handed>,
-    /// Its connections, with those that are on their way to it.
-    connections: AtomicUsize,
-}
-
-impl Inbox {
-    pub fn new() -> (Self, mpsc::Receiver<Handed>) {
-        let (handed, receiver) = mpsc::channel(CONNECTIONS_MAX);
-        (Self { handed, connections: 0.into() }, receiver)
-    }
-}
-
-/// What the connections of one thread share.
-pub(crate) struct Local {
-    pub shared: Arc<Shared>,
-    pub reader: Rc<ridgeline_relay::Worker>,
-    pub turns: Turns,
-    pub served: Counts,
-    pub ticket_ration: RefCell<TicketRation>,
-    /// `None` where every send has to copy.
-    pub pipe: Option<Pipe>,
-    /// The worker is about to stop, so askers are to go elsewhere.
-    pub is_closing: Cell<bool>,
-    number: usize,
-}
-
-impl Local {
-    /// Only an edge's askers are players.
-    pub fn report_served(&self) {
-        let (served, relay) = (self.served.take(), &self.shared.relay);
-        if !served.is_empty() && relay.member().role == ridgeline_proof::Role::Edge {
-            relay.directory().count_served(served);
-        }
-    }
-
-    /// Leaves the cache what the connections of all workers could not come to need.
-    fn fit_cache(&self, now: Time) {
-        let Shared { shared_bytes, inboxes, relay, .. } = &*self.shared;
-        if self.number != 0 {
-            return;
-        }
-        relay.review_framed(now);
-        if let Some(shared) = shared_bytes {
-            let open: usize = inboxes.iter().map(|inbox| inbox.connections.load(Relaxed)).sum();
-            relay.fit_cache(now, shared.saturating_sub(open as u64 * CONNECTION_BYTES));
-        }
-    }
-
-    fn may_lose_players_packets(&self) -> bool {
-        let Shared { filter, relay, .. } = &*self.shared;
-        let is_edge = relay.member().role == ridgeline_proof::Role::Edge;
-        is_edge && (filter.is_flooded() || filter.is_receiving_short())
-    }
-
-    pub fn terms(&self, now: Time, payer: Payer, own: Standing) -> Terms {
-        self.shared.ledger.lock().terms(now, payer, own, self.number)
-    }
-}
+use crate::protocol::Protocol;
+use crate::scheduler::Payer;
+use crate::shared::{Handed, Shared};
+use crate::{conversation, placement};
 
 struct Entry {
     connection: Rc<Connection>,
@@ -110,19 +42,7 @@ pub(crate) struct Worker {
 
 impl Worker {
     pub fn new(shared: Arc<Shared>, number: usize) -> Rc<Self> {
-        shared.filter.note_worker_thread();
-        let pipe = Pipe::new()
-            .inspect_err(|error| tracing::warn!(%error, "cannot splice, so every send copies"));
-        let local = Rc::new(Local {
-            reader: ridgeline_relay::Worker::start(shared.relay.clone()),
-            turns: Turns::new(shared.uplink.clone()),
-            served: Counts::default(),
-            ticket_ration: RefCell::default(),
-            pipe: pipe.ok(),
-            is_closing: false.into(),
-            number,
-            shared,
-        });
+        let local = Local::new(shared, number);
         Rc::new(Self { local, table: RefCell::default(), latecomers: RefCell::default() })
     }
 
@@ -227,7 +147,7 @@ impl Worker {
         let slot = table.vacant_entry();
         let (key, this, own) = (slot.key(), self.clone(), connection.clone());
         let task = spawn_local(async move {
-            let mut serving = pin!(protocols::serve(own.clone(), protocol));
+            let mut serving = pin!(conversation::serve(own.clone(), protocol));
             poll_fn(|cx| own.poll_charged(cx, |cx| serving.as_mut().poll(cx))).await;
             this.table.borrow_mut().remove(key);
             this.count().fetch_sub(1, Relaxed);

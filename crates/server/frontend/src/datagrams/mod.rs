@@ -49,7 +49,7 @@ use crate::limits::{
     BATCH, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, ROUND_DATAGRAMS_MAX,
     SPARE_BYTES, SWEEP_EVERY, WELCOMES,
 };
-use crate::worker::Local;
+use crate::local::Local;
 
 /// What every answer needs.
 struct Output {

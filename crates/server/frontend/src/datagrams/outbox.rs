@@ -22,7 +22,7 @@ use super::burst::{Burst, Source};
 use super::socket::{Route, batch_headers, set_option};
 use super::timetable::Timetable;
 use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT, WIRE_OVERHEAD_BYTES};
-use crate::worker::Local;
+use crate::local::Local;
 
 /// Copied bytes are sent once there are this many, while the processor's cache still has them.
 const COPIED_BYTES_MAX: usize = 128 << 10;

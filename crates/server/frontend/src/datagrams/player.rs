@@ -23,10 +23,10 @@ use crate::limits::{
     DATAGRAM_BYTES, DATAGRAM_COST, FIRST_TURN_BYTES, IN_LINE_AFTER, LAP_TIME, LOOKUPS_OPEN_MAX,
     OVERDRAFT_BYTES_MAX, QUIET_MAX, SPARE_TURN_BYTES, UNCHARGED_TIME_MAX,
 };
+use crate::local::Local;
 use crate::metrics::Cut;
 use crate::scheduler::Progress;
 use crate::session::Session;
-use crate::worker::Local;
 
 const NOTICES_PER_DATAGRAM: usize = (MESSAGE_BYTES_MAX - HEADER_BYTES) / Notice::ENCODED_BYTES_MAX;
 

@@ -25,9 +25,9 @@ use crate::eviction::{self, Holder, Room};
 use crate::limits::{
     DATAGRAM_COST, EVICTION_SAMPLE, LOOKUPS_OPEN_MAX, MUTED_FOR, SWEEP_EVERY, WORKER_ASKS_MAX,
 };
+use crate::local::Local;
 use crate::metrics::Cut;
 use crate::scheduler::Payer;
-use crate::worker::Local;
 
 /// The sessions whose turn, fetch or look-up has come. Other threads add to it.
 #[derive(Default)]

@@ -11,7 +11,6 @@ mod resolve;
 mod resuming;
 mod routes;
 mod ticket;
-mod waiters;
 
 use std::cell::Cell;
 use std::convert::Infallible;
@@ -29,7 +28,6 @@ use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use self::range::select as select_ranges;
-pub(crate) use self::waiters::Waiters;
 use crate::connection::Connection;
 use crate::limits::{HEAD_BYTES_MAX, TURN_BYTES_MIN};
 use crate::metrics::Cut;

@@ -7,10 +7,10 @@ use bytes::BytesMut;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::Connection;
-use crate::frontend::Protocol;
 use crate::limits::SWEEP_EVERY;
 use crate::metrics::Cut;
-use crate::sender::Wire;
+use crate::protocol::Protocol;
+use crate::stream::Wire;
 use crate::{asks, http};
 
 pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {

@@ -12,7 +12,9 @@ use ridgeline_proof::{
 use ridgeline_ticket::{Challenge, Held, Keys, Shown, TicketError, unix_time};
 use ridgeline_wire::{Refusal, TicketProof, Voucher};
 
-use crate::session::Session;
+use super::Session;
+use crate::scheduler::Payer;
+use crate::ticket_ration::Took;
 
 /// How long leave to have a name holds, so that the rules are not read for each piece of content.
 const LEAVE_HOLDS_FOR: Duration = Duration::from_millis(500);
@@ -63,6 +65,19 @@ impl Session {
         self.entitlement.replace(Entitlement { unread, ..Entitlement::default() });
         // Past its ration the asker is a stranger, until it wants a paid name.
         let _ = self.read_ticket(now);
+    }
+
+    /// Does `work` on a ticket, if the ration allows.
+    pub fn rationed<T>(&self, now: Time, work: impl FnOnce() -> T) -> Result<T, Refusal> {
+        let address = Payer::at(self.peer);
+        let ration = &self.local.ticket_ration;
+        let is_short = self.local.turns.scheduler().is_short(now);
+        let admission =
+            ration.borrow().admit(now, address, is_short, self.ticket_admission.get())?;
+        self.ticket_admission.set(admission);
+        let (outcome, took) = Took::by(work);
+        ration.borrow_mut().note(now, address, is_short, took);
+        Ok(outcome)
     }
 
     fn read_ticket(&self, now: Time) -> Result<(), Refusal> {

@@ -21,14 +21,14 @@ struct Taken {
 }
 
 /// It is given back when it is dropped.
-pub(super) struct Place<'a>(&'a Waiters, Payer);
+pub(crate) struct Place<'a>(&'a Waiters, Payer);
 
 impl Waiters {
     pub fn new(places: usize) -> Self {
         Self { places, taken: Mutex::default() }
     }
 
-    pub(super) fn take(&self, payer: Payer) -> Option<Place<'_>> {
+    pub(crate) fn take(&self, payer: Payer) -> Option<Place<'_>> {
         let mut taken = self.taken.lock();
         let is_full = taken.in_all >= self.places;
         let own = taken.by_payer.entry(payer).or_default();

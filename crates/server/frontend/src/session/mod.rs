@@ -5,6 +5,8 @@
 //! [`Session::poll_credit`] waits for the payer's turn, [`Session::may_have`] is checked before each
 //! piece of content, and [`Session::note_content`] and [`Session::charge`] account for it.
 
+mod entitlement;
+
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
 use std::ops::Range;
@@ -20,15 +22,16 @@ use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
 use ridgeline_wire::frame::IN_LINE_FOR;
 use ridgeline_wire::{Advice, Ask, Refusal, Span};
 
+use self::entitlement::Entitlement;
+pub(crate) use self::entitlement::Showing;
 use crate::access_log::Access;
 use crate::asker::Asker;
-use crate::entitlement::Entitlement;
 use crate::experience::{Download, Sample, Transport};
-use crate::frontend::Shared;
 use crate::limits::{BUSY_WAIT, PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
+use crate::local::Local;
 use crate::scheduler::Cost;
+use crate::shared::Shared;
 use crate::ticket_ration::Admission;
-use crate::worker::Local;
 
 /// What an asker can do if it is refused.
 #[derive(Clone, Copy)]
@@ -43,7 +46,7 @@ pub(crate) struct Session {
     pub local: Rc<Local>,
     pub peer: IpAddr,
     pub asker: Asker,
-    pub entitlement: RefCell<Entitlement>,
+    entitlement: RefCell<Entitlement>,
     pub ticket_admission: Cell<Admission>,
     pub reader: Rc<Reader>,
     download: Download,
