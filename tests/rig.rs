@@ -19,6 +19,7 @@ use ridgeline_traffic::cores::{Layout, Needs};
 use ridgeline_traffic::library::Library;
 use ridgeline_traffic::rig::{self, Kind, LastMile, Lines, Options, Rig};
 use ridgeline_traffic::stage::{Stage, Venue};
+use ridgeline_traffic::trial::Trial;
 use ridgeline_traffic::{framing, http, native};
 
 fn lab(options: &str) -> Command {
@@ -126,6 +127,17 @@ fn enter(options: &Options) -> (Rig, Layout) {
     (Rig::enter(&layout, options).unwrap(), layout)
 }
 
+fn line_of_10_megabits() -> Lines {
+    Lines {
+        line_rate: "10".parse().unwrap(),
+        other_lines: None,
+        line_round_trip: "20".parse().unwrap(),
+        line_queue: 50,
+        line_loss: 0.0,
+        line_players: 1,
+    }
+}
+
 fn udp(address: impl Into<std::net::IpAddr>, port: u16) -> UdpSocket {
     let socket = UdpSocket::bind((address.into(), port)).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
@@ -138,13 +150,7 @@ fn a_burst_of_datagrams_crosses_a_line_whole_with_and_without_segmentation_offlo
     let burst = common::noise(1, 10 * DATAGRAM + 77);
     for (no_udp_offload, sends) in [(false, 1), (true, 11)] {
         let (rig, layout) = enter(&Options { no_udp_offload, ..Options::nic() });
-        let lines = Lines {
-            line_rate: "10".parse().unwrap(),
-            line_round_trip: "20".parse().unwrap(),
-            line_queue: 50,
-            line_loss: 0.0,
-            line_players: 1,
-        };
+        let lines = line_of_10_megabits();
         let last_mile = LastMile::open(&rig, lines, 1, &layout.players[..1]).unwrap();
         let server = rig.inside(|| udp(rig::SERVER, 7000)).unwrap();
         setsockopt(&server, sockopt::UdpGsoSegment, &(DATAGRAM as i32)).unwrap();
@@ -219,6 +225,51 @@ fn players_start_anywhere_in_a_patch_and_a_tenth_of_them_read_what_is_cold() {
     let fetched = figures["fetched_percent"].as_f64().unwrap();
     assert!(fetched > 0.0 && fetched < 100.0, "{figures}");
     assert_eq!(figures["failed"], 0, "{figures}");
+}
+
+#[test]
+fn lean_players_finish_files_beside_whole_clients_and_are_held_to_their_lines() {
+    let options = "bench --rig nic --real-players --lean --no-flood --line-rate 1 \
+        --other-lines 1/2:4 --line-round-trip 40 --files 3 --file-size 100000,1100000 \
+        --random-offsets --players 94 --seconds 3";
+    let figures = &Outcome::of(&mut lab(options)).succeeds()["quiet"];
+    assert_eq!(figures["failed"], 0, "{figures}");
+    assert!(figures["downloads_per_second"].as_f64() > Some(1.0), "{figures}");
+    assert_eq!(figures["likeness"].as_array().unwrap().len(), 2, "{figures}");
+    for kind in figures["likeness"].as_array().unwrap() {
+        assert_eq!((&kind["whole"]["players"], &kind["lean"]["players"]), (&1.into(), &46.into()));
+        let share = kind["lean"]["line_percent"].as_f64().unwrap();
+        assert!(share > 0.0 && share < 125.0, "{figures}");
+        // A hello, a bulletin, a binding, a key and the first frames take a round trip each.
+        assert!(kind["lean"]["first_byte_p50_ms"].as_f64() > Some(200.0), "{figures}");
+    }
+}
+
+#[test]
+fn one_wrong_byte_for_a_lean_player_voids_the_trial() {
+    let venue = Venue::open(&Options::nic(), Needs { server: 1, attackers: 0, cached: true });
+    let stage =
+        Stage::start_shaped(venue.unwrap(), Role::Edge, &[], |plan| plan.binary = BINARY.into());
+    let stage = stage.unwrap();
+    let players = native::players(&stage, native::Habits::default()).unwrap();
+    let edge = rig::Edge { port: stage.target().udp.unwrap().port(), key: stage.key };
+    for (label, flipped_bits) in [("right", 0), ("wrong", 1)] {
+        let library = Library::new(label, 1, &[300_000], 1.0);
+        let mut content = library.content(0);
+        content[234_567] ^= flipped_bits;
+        let file = stage.scratch().join(label);
+        fs::write(&file, content).unwrap();
+        let mut publish = Command::new(BINARY);
+        publish.arg("--config").arg(stage.cluster.config_path()).arg("publish").arg(file);
+        Outcome::of(publish.arg(library.names()[0].as_str())).succeeds();
+        // So few players have no whole client among them.
+        let trial = stage.trial(library, 2, Duration::from_secs(1)).behind(line_of_10_megabits());
+        let outcome = Trial { lean: Some(edge), ..trial }.steady(&players, None);
+        match outcome {
+            Ok(figures) => assert!(flipped_bits == 0 && figures.failed == 0, "{figures:?}"),
+            Err(error) => assert!(flipped_bits == 1 && error.to_string().contains("wrong bytes")),
+        }
+    }
 }
 
 #[test]

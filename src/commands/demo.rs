@@ -77,7 +77,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             "\nthis run missed the {PERCENT_PROMISED}% that players are promised under a flood"
         );
     }
-    if comparison.quiet.server_cores < SATURATED {
+    if comparison.quiet.as_ref().is_some_and(|quiet| quiet.server_cores < SATURATED) {
         text += "\nthe players ran out of cores before the edge did, so the share kept is rough";
     }
     let json = json!({"comparison": comparison, "refused_after_seconds": refused_after});

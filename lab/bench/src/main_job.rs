@@ -7,16 +7,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Role;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_traffic::attack::{self, Kind, Sources, Stream};
 use ridgeline_traffic::cores::{self, Layout, Needs};
 use ridgeline_traffic::library::Library;
-use ridgeline_traffic::limits::COPIES_MAX;
+use ridgeline_traffic::limits::{COPIES_MAX, DISK_WARMING_PASSES_MAX};
 use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::options::{Steps, within};
+use ridgeline_traffic::scratch::is_on_disk;
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Comparison, Figures, Trial};
 use ridgeline_traffic::{framing, http, native, rig};
@@ -32,6 +33,9 @@ pub struct Args {
     /// Put each player behind a line of its own, with stock TCP settings
     #[arg(long, conflicts_with = "players_per_address")]
     real_players: bool,
+    /// Make all but one in 47 of them lean: they cost a quarter, and compare where clients verify
+    #[arg(long, requires = "real_players", conflicts_with_all = ["tickets", "nginx"])]
+    lean: bool,
     #[command(flatten)]
     lines: rig::Lines,
     /// Another build of ridgeline, for the relays to run
@@ -46,6 +50,12 @@ pub struct Args {
     /// What its cache holds at the start
     #[arg(long, value_enum, default_value_t = Cache::Warm)]
     cache: Cache,
+    /// Keep its data in this folder, on a real disk, and warm that disk instead of its memory
+    #[arg(long, value_name = "DIR", conflicts_with = "nginx")]
+    disk: Option<PathBuf>,
+    /// Origins, each of which keeps every file
+    #[arg(long, value_name = "N", value_parser = within(1, 3), default_value_t = 3)]
+    origins: usize,
     /// A line of TOML to lay over its settings, such as relay.memory_mib=64; may be repeated
     #[arg(long = "set", value_name = "TOML")]
     settings: Vec<String>,
@@ -63,6 +73,9 @@ pub struct Args {
     /// Measure only without a flood
     #[arg(long, conflicts_with_all = ["streams", "attack_cores"])]
     no_flood: bool,
+    /// Measure only with it
+    #[arg(long, conflicts_with = "no_flood")]
+    no_peace: bool,
     /// Players at once
     #[arg(long, value_name = "N", value_parser = within(1, 100_000), default_value_t = 64)]
     players: usize,
@@ -177,8 +190,14 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Report> {
     ensure!(!plain || !is_upper, "only an edge serves ordinary HTTP");
     ensure!(plain || !args.nginx, "--nginx needs --via plain-http or plain-https");
     ensure!(!args.real_players || args.network.has_rig(), "--real-players needs --rig nic");
+    if args.lean {
+        args.check_lean()?;
+    }
+    if let Some(folder) = &args.disk {
+        ensure!(is_on_disk(folder)?, "{} is not on a real disk: see --disk", folder.display());
+    }
     let cores = args.network.layout(args.needs())?;
-    let quiet = run_trial(args, Weather::Quiet, step)?;
+    let quiet = if args.no_peace { None } else { Some(run_trial(args, Weather::Quiet, step)?) };
     let flooded = if args.no_flood { None } else { Some(run_trial(args, Weather::Flood, step)?) };
     let comparison = Comparison::new(quiet, flooded);
     Ok(Report { processor: cores::processor()?, cores, comparison })
@@ -196,6 +215,17 @@ impl Args {
         let needed = if self.no_flood { 0 } else { attack::cores_for(&self.streams) };
         let attackers = self.attack_cores.unwrap_or(needed);
         Needs { server: self.workers, attackers, cached: self.cache == Cache::Warm }
+    }
+
+    fn check_lean(&self) -> Result<()> {
+        ensure!(self.via == Via::Direct, "--lean players have only datagrams, so leave out --via");
+        ensure!(self.target == Target::Edge, "--lean needs --target edge");
+        ensure!(self.lines.line_players == 1, "--lean players cannot share lines");
+        ensure!(
+            self.streams.iter().all(|stream| stream.kind != Kind::ForgedFrames),
+            "--lean players would take forged frames for the edge's wrong bytes"
+        );
+        Ok(())
     }
 
     fn library(&self) -> Library {
@@ -228,7 +258,11 @@ impl Args {
 
 fn start_stage(args: &Args) -> Result<Stage> {
     let relay_program = args.relay_program.clone();
-    let venue = Venue { relay_program, ..Venue::open(&args.network, args.needs())? };
+    let venue = Venue {
+        relay_program,
+        disk: args.disk.clone(),
+        ..Venue::open(&args.network, args.needs())?
+    };
     let role = match args.target {
         Target::Edge => Role::Edge,
         Target::Core => Role::Core,
@@ -238,6 +272,7 @@ fn start_stage(args: &Args) -> Result<Stage> {
     let ticket_keys = format!("serve.ticket_keys = [\"{}\"]", native::login_key().public());
     let settings = [&[ticket_keys], &args.settings[..]].concat();
     Stage::start_shaped(venue, role, &settings, |plan| {
+        plan.origins = plan.origins.min(args.origins);
         let parent = if role == Role::Edge { "core" } else { "origin" };
         let limit = |rate| Tweak::settings(parent, &format!("serve.uplink_mbit = {rate}"));
         plan.tweaks.extend(args.parent_uplink.map(limit));
@@ -292,7 +327,9 @@ struct Setting<'a> {
 impl Setting<'_> {
     fn measure<P: Player>(&self, mut trial: Trial, players: &Players<P>) -> Result<Figures> {
         let Self { args, stage, step, .. } = self;
-        if args.cache == Cache::Warm {
+        if args.cache == Cache::Warm && args.disk.is_some() {
+            self.warm_disk(&trial, players)?;
+        } else if args.cache == Cache::Warm {
             trial.warm(players)?;
             let measures_an_edge = matches!(args.target, Target::Edge | Target::Registry);
             if measures_an_edge && args.real_players && args.via == Via::Direct {
@@ -307,6 +344,10 @@ impl Setting<'_> {
         }
         if args.real_players {
             trial = trial.behind(args.lines);
+        }
+        if args.lean {
+            let port = stage.target().udp.context("the edge has no data port")?.port();
+            trial.lean = Some(rig::Edge { port, key: stage.key });
         }
         let mut attack = None;
         if self.weather == Weather::Flood {
@@ -328,6 +369,21 @@ impl Setting<'_> {
         let after = self.fetched_and_delivered()?;
         let fetched_percent = Some(100.0 * (after[0] - before[0]) / (after[1] - before[1]));
         Ok(Figures { fetched_percent, ..figures })
+    }
+
+    /// Reads the library until a pass makes the relay fetch under a hundredth of it.
+    fn warm_disk<P: Player>(&self, trial: &Trial, players: &Players<P>) -> Result<()> {
+        let mut fetched = 0.0;
+        for _ in 0..DISK_WARMING_PASSES_MAX {
+            let before = self.fetched_and_delivered()?[0];
+            trial.warm_once(players)?;
+            fetched = (self.fetched_and_delivered()?[0] - before) / trial.library.bytes() as f64;
+            (self.step)(&format!("warming the disk: {:.1}% was fetched", 100.0 * fetched))?;
+            if fetched < 0.01 {
+                return Ok(());
+            }
+        }
+        bail!("the relay still fetches {:.0}% of the files: see relay.disk_mib", 100.0 * fetched)
     }
 
     /// In bytes, by the measured relay's own count.

@@ -64,6 +64,19 @@ impl Layout {
         self.server.len() + self.receive.len()
     }
 
+    /// Trades cores with the players, who keep at least half of theirs.
+    pub(crate) fn set_wire_cores(&mut self, wanted: usize) {
+        if wanted < self.wire.len() {
+            self.players.extend(self.wire.split_off(wanted));
+            return;
+        }
+        let taken = (wanted - self.wire.len()).min(self.players.len() / 2);
+        self.wire.extend(self.players.drain(..taken));
+        for sharers in [&mut self.parent, &mut self.backend, &mut self.attackers] {
+            sharers.retain(|core| !self.wire.contains(core));
+        }
+    }
+
     fn divide(mut rest: Vec<usize>, needs: Needs, receive: Option<usize>) -> Self {
         let mut others = rest.len().saturating_sub(needs.server + receive.unwrap_or(0));
         let wire = receive.map_or(0, |_| (others / 5).min(2 * needs.server));

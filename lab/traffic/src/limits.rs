@@ -71,3 +71,16 @@ pub const PUBLISHES_AT_ONCE: usize = 8;
 
 /// The memory that a real player may come to take, with its sockets and its place at the server.
 pub const REAL_PLAYER_BYTES: u64 = 1 << 20;
+
+/// The same for a lean one.
+pub const LEAN_PLAYER_BYTES: u64 = 64 << 10;
+
+/// The most of a library that an edge is expected to frame as players arrive.
+pub const FRAMED_BYTES_MAX: u64 = 4 << 30;
+
+/// In a lean crowd, one player in so many is a whole client. It is prime, so that those have their share
+/// of each kind of line, and of the players who read what is cold.
+pub const WHOLE_CLIENT_EVERY: usize = 47;
+
+/// The most passes over a library that fill an edge's disk. An edge skips writes while its disk is behind.
+pub const DISK_WARMING_PASSES_MAX: usize = 6;

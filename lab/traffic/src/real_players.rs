@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::Serialize;
 
-use crate::rig::{Carried, Lines};
+use crate::load::{Visit, percentile};
+use crate::rig::{Carried, Doors, Lines};
 
 /// What a trial adds for them.
 #[derive(Clone, Debug, Serialize)]
@@ -51,5 +52,79 @@ impl fmt::Display for LineFigures {
         write!(f, "queue p50 {} and p99 {} ms, ", self.queue_p50_ms, self.queue_p99_ms)?;
         write!(f, "{:.2}% overflowed, ", self.queue_overflow_percent)?;
         write!(f, "{:.1} packets a send", self.packets_per_send)
+    }
+}
+
+/// The whole clients of a lean crowd beside its lean players, on one kind of line.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Likeness {
+    /// Whether that kind is `--other-lines`.
+    pub is_other: bool,
+    /// The whole clients.
+    pub whole: Sample,
+    /// The rest.
+    pub lean: Sample,
+}
+
+/// How some players fared.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Sample {
+    /// How many they were.
+    pub players: usize,
+    /// The mean of their shares of their lines.
+    pub line_percent: f64,
+    /// The standard deviation of those.
+    pub line_percent_deviation: f64,
+    /// Their median wait for a first byte, if any was timed.
+    pub first_byte_p50_ms: Option<f64>,
+}
+
+impl Likeness {
+    pub(crate) fn of_each_kind(lines: &Lines, rates: &[f64], visits: &[Visit]) -> Vec<Self> {
+        let sample = |is_other: bool, is_whole: bool| {
+            let belongs = |player: usize| {
+                lines.is_other(player) == is_other && Doors::is_whole(player) == is_whole
+            };
+            let players = (0..rates.len()).filter(|&player| belongs(player));
+            let shares = players.map(|player| 100.0 * rates[player] / lines.capacity(player));
+            let own = visits.iter().filter(|visit| belongs(visit.player));
+            Sample::of(&Vec::from_iter(shares), own)
+        };
+        let kind = |is_other| Self {
+            is_other,
+            whole: sample(is_other, true),
+            lean: sample(is_other, false),
+        };
+        let kinds = [false, true].map(kind).into_iter();
+        kinds.filter(|kind| kind.lean.players > 0).collect()
+    }
+}
+
+impl Sample {
+    fn of<'a>(shares: &[f64], visits: impl Iterator<Item = &'a Visit>) -> Self {
+        let count = shares.len().max(1) as f64;
+        let mean = shares.iter().sum::<f64>() / count;
+        let variance = shares.iter().map(|share| (share - mean).powi(2)).sum::<f64>() / count;
+        let first_byte = percentile(&mut Vec::from_iter(visits.map(|visit| visit.first_byte)), 0.5);
+        Self {
+            players: shares.len(),
+            line_percent: mean,
+            line_percent_deviation: variance.sqrt(),
+            first_byte_p50_ms: first_byte.map(|time| time.as_secs_f64() * 1e3),
+        }
+    }
+}
+
+impl fmt::Display for Likeness {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} whole clients got {}, ", self.whole.players, self.whole)?;
+        write!(f, "and {} lean players {}", self.lean.players, self.lean)
+    }
+}
+
+impl fmt::Display for Sample {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:.1}% of their lines", self.line_percent)?;
+        self.first_byte_p50_ms.map_or(Ok(()), |ms| write!(f, " after {ms:.0} ms"))
     }
 }

@@ -5,6 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
+use anyhow::Context;
 use tempfile::TempDir;
 
 /// Dropping it deletes the folder.
@@ -25,6 +26,14 @@ impl Scratch {
     pub fn path(&self) -> &Path {
         self.folder.path()
     }
+}
+
+/// Whether a folder is on something other than tmpfs.
+pub fn is_on_disk(folder: &Path) -> anyhow::Result<bool> {
+    /// From statfs(2).
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    let found = rustix::fs::statfs(folder);
+    Ok(found.with_context(|| format!("cannot use {}", folder.display()))?.f_type != TMPFS_MAGIC)
 }
 
 /// A process that cleans up if this one dies without dropping it.

@@ -38,6 +38,7 @@ pub struct Stage {
     /// The id of the node that attacks are aimed at.
     attacked: String,
     scratch: Scratch,
+    _disk: Option<Scratch>,
     rig: Option<Arc<Rig>>,
 }
 
@@ -50,6 +51,8 @@ pub struct Venue {
     pub rig: Option<Arc<Rig>>,
     /// The folder in which the stage makes its own.
     pub folder: PathBuf,
+    /// Another for the measured relay's data, if that is to be on a disk of its own.
+    pub disk: Option<PathBuf>,
     /// Another build of `ridgeline`, for the relays to run.
     pub relay_program: Option<PathBuf>,
     /// Whether the measured relay is kept off the receive cores.
@@ -76,6 +79,7 @@ impl From<&Layout> for Venue {
             layout: layout.clone(),
             rig: None,
             folder: std::env::temp_dir(),
+            disk: None,
             relay_program: None,
             is_pinned: true,
         }
@@ -102,9 +106,13 @@ impl Stage {
         settings: &[String],
         shape: impl FnOnce(&mut Plan),
     ) -> Result<Self> {
-        let Venue { mut layout, rig, folder, relay_program, is_pinned } = venue.into();
-        let scratch = Scratch::new_in(&folder)
-            .with_context(|| format!("cannot make a folder in {}", folder.display()))?;
+        let Venue { mut layout, rig, folder, disk, relay_program, is_pinned } = venue.into();
+        let scratch_in = |folder: &Path| {
+            Scratch::new_in(folder)
+                .with_context(|| format!("cannot make a folder in {}", folder.display()))
+        };
+        let scratch = scratch_in(&folder)?;
+        let disk = disk.as_deref().map(scratch_in).transpose()?;
         let certificate = Certificate::issue(scratch.path())?;
         let mut plan = Plan::new(std::env::current_exe()?, scratch.path().join("cluster"));
         (plan.cores, plan.edges, plan.https) = (1, 1, true);
@@ -150,6 +158,10 @@ impl Stage {
             }
         }
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(id, line)));
+        if let Some(disk) = &disk {
+            let data_dir = disk.path().join("data");
+            plan.tweaks.push(Tweak::settings(measured, &format!("data_dir = {data_dir:?}")));
+        }
         if let Some(program) = relay_program {
             let binary = program.canonicalize();
             let binary =
@@ -174,7 +186,18 @@ impl Stage {
         let cluster = Cluster::start(plan).context("cannot start the cluster")?;
         rig.as_deref().map(Rig::pin).transpose()?;
         let (key, target) = (cluster.add_publisher(PUBLISHER)?, cluster.node(measured)?.clone());
-        Ok(Self { cluster, key, certificate, layout, server_cores, target, attacked, scratch, rig })
+        Ok(Self {
+            cluster,
+            key,
+            certificate,
+            layout,
+            server_cores,
+            target,
+            attacked,
+            scratch,
+            _disk: disk,
+            rig,
+        })
     }
 
     /// A folder that goes when the stage does.
@@ -250,6 +273,7 @@ impl Stage {
             server: vec![self.target.pid],
             rig: self.rig.clone(),
             lines: None,
+            lean: None,
         }
     }
 

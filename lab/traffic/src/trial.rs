@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::Serialize;
 
 use crate::attack::{self, Flood};
 use crate::cores::{self, Layout};
 use crate::library::Library;
-use crate::limits::{REAL_PLAYER_BYTES, WARMING_PLAYERS_MAX};
-use crate::load::{Load, Order, Player, Players, Tally, percentile};
+use crate::limits::{FRAMED_BYTES_MAX, LEAN_PLAYER_BYTES, REAL_PLAYER_BYTES, WARMING_PLAYERS_MAX};
+use crate::load::{Load, Order, Player, Players, Tally, WRONG_BYTES, percentile};
 use crate::meter::{self, Meter};
-use crate::real_players::LineFigures;
+use crate::real_players::{Likeness, LineFigures};
 use crate::reserve::Reserve;
-use crate::rig::{Arrivals, Carried, Departures, LastMile, Lines, Rig};
+use crate::rig::{self, Arrivals, Carried, Departures, LastMile, Lines, Rig};
 use crate::verdict::{Strain, Verdict};
 
 /// The time between the early players, the flood, and the late players.
@@ -49,6 +49,8 @@ pub struct Trial {
     pub rig: Option<Arc<Rig>>,
     /// On a rig, what the players of [`Trial::steady`] are behind. Without, they are at no distance.
     pub lines: Option<Lines>,
+    /// If most of those players are lean, their edge.
+    pub lean: Option<rig::Edge>,
 }
 
 /// What a trial measured. MB is a million bytes.
@@ -70,6 +72,9 @@ pub struct Figures {
     /// How real players fared.
     #[serde(flatten)]
     pub lines: Option<LineFigures>,
+    /// In a lean crowd, how its whole clients fared beside the rest, for each kind of line.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub likeness: Vec<Likeness>,
     /// Downloads that finished.
     pub downloads_per_second: f64,
     /// The median time of a download.
@@ -126,6 +131,8 @@ struct Reading {
     parents: meter::Reading,
     arrivals: Arrivals,
     departures: Departures,
+    /// The packets that have waited for a wire core since the reading before, on average.
+    wire_backlog: f64,
 }
 
 impl Trial {
@@ -136,17 +143,41 @@ impl Trial {
 
     /// Fetches every file twice, to fill the server's cache: what is wanted once may be only on disk.
     pub fn warm<P: Player>(&self, players: &Players<P>) -> anyhow::Result<()> {
+        (0..2).try_for_each(|_| self.warm_once(players))
+    }
+
+    /// Fetches every file once.
+    pub fn warm_once<P: Player>(&self, players: &Players<P>) -> anyhow::Result<()> {
         let few = Self { players: self.players.min(WARMING_PLAYERS_MAX), ..self.clone() };
-        (0..2).try_for_each(|_| match few.each_once(players, None)?.failures.pop_first() {
+        match few.each_once(players, None)?.failures.pop_first() {
             Some((cause, _)) => anyhow::bail!("cannot warm the cache: {cause}"),
             None => Ok(()),
-        })
+        }
     }
 
     /// Players ask for popular files. The late ones arrive after `attack` has begun.
     pub fn steady<P: Player>(
         &self,
         players: &Players<P>,
+        attack: Option<&attack::Plan>,
+    ) -> anyhow::Result<Figures> {
+        let aimed = self.aim(attack)?;
+        let Some(edge) = self.lean else {
+            return self.steady_behind(self.last_mile()?, players, aimed, attack);
+        };
+        let (rig, lines) =
+            self.rig.as_deref().zip(self.lines).context("lean players need lines")?;
+        let cores = &self.layout.players;
+        let (last_mile, doors) =
+            LastMile::open_for_lean(rig, lines, self.players, cores, edge, &self.library)?;
+        self.steady_behind(Some(last_mile), &doors.mix(players), aimed, attack)
+    }
+
+    fn steady_behind<P: Player>(
+        &self,
+        last_mile: Option<LastMile<'_>>,
+        players: &Players<P>,
+        aimed: Option<attack::Aimed>,
         attack: Option<&attack::Plan>,
     ) -> anyhow::Result<Figures> {
         let early = self.players - self.players * self.late_percent / 100;
@@ -156,9 +187,7 @@ impl Trial {
             Some(late) => 2 * STAGGER + spread(late),
         };
         let arrivals: Vec<_> = (0..self.players).map(arrival).collect();
-        let aimed = self.aim(attack)?;
         let order = if self.turnover { Order::Turnover } else { Order::Popular };
-        let last_mile = self.last_mile()?;
         let reserve = Reserve::touch(self.growth_bytes(), &self.layout.players)?;
         let (players, sharing) = (players.clone(), self.lines.map_or(1, |it| it.line_players));
         let players: &Players<P> = &(Arc::new(move |number| players(number / sharing)) as _);
@@ -168,11 +197,18 @@ impl Trial {
         let (flood, flooded_from) = (self.flood(aimed)?, Instant::now());
         reserve.free_during(STAGGER + self.ramp);
         let before = self.read(&meter, Some(&load), flood.as_ref())?;
-        last_mile.as_ref().map(LastMile::take_carried);
-        sleep(self.window);
-        let after = self.read(&meter, Some(&load), flood.as_ref())?;
-        let carried = last_mile.as_ref().map(LastMile::take_carried);
+        let take_carried = || last_mile.as_ref().map(LastMile::take_carried);
+        let carried_before = take_carried();
+        let mut wire_backlog = 0.0;
+        match &self.rig {
+            Some(rig) => wire_backlog = rig.watch_wire(self.window)?,
+            None => sleep(self.window),
+        }
+        let after = Reading { wire_backlog, ..self.read(&meter, Some(&load), flood.as_ref())? };
+        let carried = take_carried();
         let mut tally = load.stop()?;
+        let all_carried = [&carried_before, &carried, &take_carried()];
+        ensure!(all_carried.into_iter().flatten().all(|it| it.wrong_frames == 0), WRONG_BYTES);
         tally.visits.retain(|visit| visit.arrived >= flooded_from);
         flood.map(Flood::stop).transpose()?;
         self.figures(&before, &after, tally, carried, attack)
@@ -227,7 +263,9 @@ impl Trial {
     /// The memory that real players need as they arrive. An edge frames the files for them, and its
     /// parents may have to fetch some.
     fn growth_bytes(&self) -> u64 {
-        self.lines.map_or(0, |_| 2 * self.library.bytes() + self.players as u64 * REAL_PLAYER_BYTES)
+        let each = if self.lean.is_some() { LEAN_PLAYER_BYTES } else { REAL_PLAYER_BYTES };
+        let framed = self.library.bytes().min(FRAMED_BYTES_MAX);
+        self.lines.map_or(0, |_| 2 * framed + self.players as u64 * each)
     }
 
     /// A meter of the cores that the server is charged for.
@@ -263,6 +301,7 @@ impl Trial {
                 .iter()
                 .map(|&pid| cores::disk_read(pid))
                 .sum::<anyhow::Result<_>>()?,
+            wire_backlog: 0.0,
             departures: rig.map(Rig::departures).transpose()?.unwrap_or_default(),
             players: Meter::rough(&self.layout.players).read()?,
             parents: Meter::rough(&self.parents_own_cores()).read()?,
@@ -304,6 +343,8 @@ impl Trial {
             parents_busy_percent: 100.0 * after.parents.fullness_since(&before.parents),
             stolen_percent: 100.0 * after.charged.stolen_share_since(&before.charged),
             rig_lost_percent: 100.0 * count(|reading| reading.departures.lost) / sends,
+            // Little's law.
+            wire_wait_ms: 1e3 * after.wire_backlog * (after.at - before.at).as_secs_f64() / sends,
             out_of_descriptors: tally.failures.keys().any(|cause| cause.contains(&no_descriptor)),
         }
     }
@@ -332,9 +373,15 @@ impl Trial {
         let rates = Vec::from_iter(shares.map(|(after, before)| (after - before) as f64 / seconds));
         let lines = self.lines.zip(carried);
         let lines = lines.map(|(lines, carried)| LineFigures::new(&lines, &rates, &carried));
+        let likeness = match self.lean.and(self.lines).filter(|_| lines.is_some()) {
+            Some(lines) => Likeness::of_each_kind(&lines, &rates, &tally.visits),
+            None => Vec::new(),
+        };
         let strain = self.strain(before, after, &tally, attack);
+        let late_ms = lines.as_ref().map(|lines| lines.rig_late_ms);
         Ok(Figures {
-            verdict: Verdict::of(&strain, lines.as_ref().map(|lines| lines.rig_late_ms)),
+            verdict: Verdict::of(&strain, late_ms, &likeness),
+            likeness,
             strain,
             fetched_percent: None,
             cpu_seconds_per_gb: busy_cores / (megabytes_per_second / 1e3),
@@ -374,8 +421,8 @@ fn fairness(shares: &[u64]) -> f64 {
 /// A trial without a flood, beside the same trial with one.
 #[derive(Clone, Debug, Serialize)]
 pub struct Comparison {
-    /// Without the flood.
-    pub quiet: Figures,
+    /// Without the flood, unless that was left out.
+    pub quiet: Option<Figures>,
     /// With it, if there was one.
     pub flooded: Option<Figures>,
     /// Goodput with the flood, as a percentage of goodput without.
@@ -384,9 +431,12 @@ pub struct Comparison {
 
 impl Comparison {
     /// Works out the share kept.
-    pub fn new(quiet: Figures, flooded: Option<Figures>) -> Self {
-        let kept = |with: &Figures| 100.0 * with.megabytes_per_second / quiet.megabytes_per_second;
-        Self { percent_kept: flooded.as_ref().map(kept), quiet, flooded }
+    pub fn new(quiet: impl Into<Option<Figures>>, flooded: Option<Figures>) -> Self {
+        let quiet = quiet.into();
+        let percent_kept = quiet.as_ref().zip(flooded.as_ref()).map(|(quiet, flooded)| {
+            100.0 * flooded.megabytes_per_second / quiet.megabytes_per_second
+        });
+        Self { quiet, flooded, percent_kept }
     }
 }
 
@@ -396,7 +446,7 @@ impl std::fmt::Display for Comparison {
             f,
             "              MB/s  per core  files/s   p50 ms   p99 ms  1st byte  failed  fairness   attack/s  cores  receive     MB"
         )?;
-        let rows = [("no flood", Some(&self.quiet)), ("flood", self.flooded.as_ref())];
+        let rows = [("no flood", self.quiet.as_ref()), ("flood", self.flooded.as_ref())];
         for (label, row) in rows.into_iter().filter_map(|(label, row)| Some((label, row?))) {
             let time = |ms: Option<f64>| ms.map_or("never".into(), |ms| format!("{ms:.1}"));
             write!(
@@ -418,6 +468,9 @@ impl std::fmt::Display for Comparison {
             write!(f, "\n  {:.3} processor seconds a GB", row.cpu_seconds_per_gb)?;
             if let Some(lines) = &row.lines {
                 write!(f, "; {lines}")?;
+            }
+            for likeness in &row.likeness {
+                write!(f, "\n  {likeness}")?;
             }
             for reason in &row.verdict.invalid_because {
                 write!(f, "\n  not valid: {reason}")?;

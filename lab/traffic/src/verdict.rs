@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::real_players::Likeness;
+
 /// The share of its rate that a flood of forged packets must reach.
 const FLOOD_SHARE_MIN: f64 = 0.95;
 
@@ -18,6 +20,15 @@ const LOST_PERCENT_MAX: f64 = 0.1;
 /// The share of the server's cores that a virtual machine's host may take.
 const STOLEN_PERCENT_MAX: f64 = 10.0;
 
+/// By how many points of their lines a lean crowd may differ from its whole clients, or by three standard
+/// errors of their mean if they are so few that this is more.
+const UNLIKE_POINTS_MAX: f64 = 5.0;
+
+/// The same for the median first byte, as a share of the clients'. Round trips range over a factor of four,
+/// so that of one client has a standard deviation of about half.
+const UNLIKE_FIRST_BYTE_MAX: f64 = 0.2;
+const FIRST_BYTE_DEVIATION: f64 = 0.5;
+
 /// How hard everything but the server had to work.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Strain {
@@ -33,6 +44,8 @@ pub struct Strain {
     pub stolen_percent: f64,
     /// The share of the server's sends that the rig lost for want of time.
     pub rig_lost_percent: f64,
+    /// How long a send waited for a wire core, on average. Other packets in those queues count too.
+    pub wire_wait_ms: f64,
     /// Whether the players ran out of file descriptors.
     pub out_of_descriptors: bool,
 }
@@ -48,7 +61,7 @@ pub struct Verdict {
 
 impl Verdict {
     /// `late_ms` is how late real players' lines ran, if there were any.
-    pub(crate) fn of(strain: &Strain, late_ms: Option<f64>) -> Self {
+    pub(crate) fn of(strain: &Strain, late_ms: Option<f64>, likeness: &[Likeness]) -> Self {
         let mut reasons = Vec::new();
         if strain.forged_per_second < FLOOD_SHARE_MIN * strain.forged_wanted_per_second {
             reasons.push(format!(
@@ -66,6 +79,10 @@ impl Verdict {
         if let Some(late_ms) = late_ms.filter(|&late_ms| late_ms > LATE_MS_MAX) {
             reasons.push(format!("the lines ran {late_ms:.1} ms late"));
         }
+        if late_ms.is_some() && strain.wire_wait_ms > LATE_MS_MAX {
+            reasons.push(format!("sends waited {:.1} ms for the wire", strain.wire_wait_ms));
+        }
+        reasons.extend(likeness.iter().filter(|it| !are_alike(it)).map(Likeness::to_string));
         if strain.rig_lost_percent > LOST_PERCENT_MAX {
             reasons.push(format!("the rig lost {:.1}% of the sends", strain.rig_lost_percent));
         }
@@ -80,9 +97,46 @@ impl Verdict {
     }
 }
 
+/// With no whole client, nothing shows that they are.
+fn are_alike(Likeness { whole, lean, .. }: &Likeness) -> bool {
+    let three_errors = 3.0 / (whole.players as f64).sqrt();
+    let points_max = UNLIKE_POINTS_MAX.max(three_errors * lean.line_percent_deviation);
+    let share_max = UNLIKE_FIRST_BYTE_MAX.max(three_errors * FIRST_BYTE_DEVIATION);
+    let first_bytes = whole.first_byte_p50_ms.zip(lean.first_byte_p50_ms);
+    whole.players > 0
+        && (whole.line_percent - lean.line_percent).abs() <= points_max
+        && first_bytes.is_none_or(|(whole, lean)| (whole - lean).abs() <= share_max * whole)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::real_players::Sample;
+
+    #[test]
+    fn a_lean_crowd_that_fares_otherwise_than_its_whole_clients_voids_a_trial() {
+        let sample = |players, line_percent, first_byte| Sample {
+            players,
+            line_percent,
+            line_percent_deviation: 10.0,
+            first_byte_p50_ms: Some(first_byte),
+        };
+        let lean = sample(9800, 90.0, 300.0);
+        for (whole, is_valid) in [
+            (sample(200, 94.0, 340.0), true),
+            (sample(200, 96.0, 300.0), false),
+            (sample(200, 84.0, 300.0), false),
+            (sample(200, 90.0, 400.0), false),
+            (sample(200, 90.0, 240.0), false),
+            (sample(9, 81.0, 400.0), true),
+            (sample(9, 79.0, 300.0), false),
+            (sample(0, 90.0, 300.0), false),
+        ] {
+            let likeness = Likeness { is_other: false, whole, lean };
+            let verdict = Verdict::of(&Strain::default(), Some(0.3), &[likeness]);
+            assert_eq!(verdict.valid, is_valid, "{likeness}");
+        }
+    }
 
     #[test]
     fn each_limit_of_the_rig_voids_a_trial_and_is_named() {
@@ -97,10 +151,11 @@ mod tests {
             (Strain { forged_per_second: 2.8e6, ..easy }, None, Some("reached 2800000 of")),
             (Strain { parents_busy_percent: 99.0, ..easy }, None, Some("parents' cores")),
             (Strain { rig_lost_percent: 0.5, ..easy }, None, Some("lost 0.5%")),
+            (Strain { wire_wait_ms: 3.0, ..easy }, Some(0.3), Some("3.0 ms for the wire")),
             (Strain { stolen_percent: 19.0, ..easy }, None, Some("host took 19%")),
             (Strain { out_of_descriptors: true, ..easy }, None, Some("descriptors")),
         ] {
-            let verdict = Verdict::of(&strain, late_ms);
+            let verdict = Verdict::of(&strain, late_ms, &[]);
             assert_eq!(verdict.valid, reason.is_none(), "{verdict:?}");
             assert!(verdict.invalid_because.concat().contains(reason.unwrap_or_default()));
         }

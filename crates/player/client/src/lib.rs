@@ -52,6 +52,8 @@ pub use config::{Config, Via};
 pub use edges::Memory;
 pub use error::Error;
 pub use file::File;
+#[cfg(feature = "lean")]
+pub use link::lean;
 pub use part::Part;
 pub use reader::{Chunk, Reader};
 pub use report::{EdgeReport, Report};

@@ -162,7 +162,14 @@ mod tests {
         let tally = |visits: &[(u64, u64, Ending)]| {
             let visit = |&(arrived, took, ending)| {
                 let (took, zero) = (Duration::from_secs(took), Duration::ZERO);
-                Visit { arrived: at(arrived), first_byte: zero, longest_stall: zero, took, ending }
+                Visit {
+                    player: 0,
+                    arrived: at(arrived),
+                    first_byte: zero,
+                    longest_stall: zero,
+                    took,
+                    ending,
+                }
             };
             Tally { visits: visits.iter().map(visit).collect(), ..Tally::default() }
         };

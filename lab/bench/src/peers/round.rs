@@ -13,6 +13,7 @@ use ridgeline_traffic::attack::{self, FULL_FLOOD};
 use ridgeline_traffic::cores::Needs;
 use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::native::{self, Habits};
+use ridgeline_traffic::scratch::is_on_disk;
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Figures, Trial};
 use ridgeline_traffic::{http, pipelined};
@@ -231,11 +232,8 @@ impl Round {
 }
 
 fn check_file_system(folder: &Path, work: Work) -> Result<()> {
-    /// From statfs(2).
-    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
     let shown = folder.display();
-    let found = rustix::fs::statfs(folder).with_context(|| format!("cannot use {shown}"))?;
     let wanted = if work.is_on_disk() { "a real disk: see --disk" } else { "tmpfs: see --tmpfs" };
-    ensure!((found.f_type == TMPFS_MAGIC) != work.is_on_disk(), "{shown} is not on {wanted}");
+    ensure!(is_on_disk(folder)? == work.is_on_disk(), "{shown} is not on {wanted}");
     Ok(())
 }

@@ -52,6 +52,8 @@ pub(super) const FLOOD_LINES: Figure =
     figure("% of lines flooded", |reports| flooded(reports, "line_percent"));
 pub(super) const FLOOD_FAILED: Figure =
     figure("failed flooded", |reports| flooded(reports, "failed"));
+pub(super) const FLOOD_FIRST_BYTE: Figure =
+    figure("first byte p99 s flooded", |reports| flooded(reports, FIRST_BYTE) / 1e3);
 pub(super) const KEPT: Figure =
     figure("% kept", |reports| 100.0 * flooded(reports, GOODPUT) / quiet(reports, GOODPUT));
 /// What is kept by the flooded edge together with seven that are in peace.
@@ -61,6 +63,11 @@ pub(super) const FIRST_BYTE_GROWTH: Figure = figure("first byte p99 times", |rep
     flooded(reports, FIRST_BYTE) / quiet(reports, FIRST_BYTE)
 });
 pub(super) const FETCHED: Figure = figure("% fetched", |reports| quiet(reports, "fetched_percent"));
+
+/// What the edge read from its disk, against what players got.
+pub(super) const READ: Figure = figure("% read from disk", |reports| {
+    100.0 * quiet(reports, "disk_megabytes_per_second") / quiet(reports, GOODPUT)
+});
 
 /// The worker's own time, without that of the cores that receive for it.
 pub(super) const WORKER_COST: Figure =

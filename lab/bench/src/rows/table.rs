@@ -19,10 +19,14 @@ const FORGERS: &str = "--attack-cores 6 --copies 8";
 const MORE_FORGERS: &str = "--attack-cores 7 --copies 8";
 const FEW_PLAYERS: u32 = 800;
 
+/// The target's large crowds by datagrams are lean, and so can spare two. Half of one is all whole clients.
+const LEAN_CROWD: &str = "--lean --attack-cores 8 --copies 8";
+
 /// The forged datagrams that cost an edge the most.
 const UDP_FLOOD: [&str; 2] = ["false-tokens", "udp-hellos"];
 
 const FOUR_CORES: &str = "--as-installed --workers 2 --receive-cores 2";
+const SIX_CORES: &str = "--as-installed --workers 3 --receive-cores 3";
 const TWO_CORES: &str = "--as-installed --workers 1 --receive-cores 1";
 const WARM: &str = "--turnover --players 256 --files 16";
 const COLD: &str = "--cache cold --files 128 --players 16";
@@ -32,7 +36,7 @@ const HTTP: &str = "--via plain-http";
 pub(super) fn rows() -> Vec<Row> {
     let whole = Scale { group: "target", divisor: 1, cores: FOUR_CORES };
     let half = Scale { group: "half", divisor: 2, cores: TWO_CORES };
-    let groups = [whole.rows(), half.rows(), cost(), flood(), tokens(), region()];
+    let groups = [whole.rows(), large(), half.rows(), cost(), flood(), tokens(), region()];
     groups.into_iter().flatten().collect()
 }
 
@@ -107,7 +111,11 @@ impl Scale {
         figures: &[(Figure, Bound)],
     ) -> Row {
         let Self { group, divisor, cores } = self;
-        let forgers = if players <= FEW_PLAYERS { MORE_FORGERS } else { FORGERS };
+        let forgers = match players {
+            ..=FEW_PLAYERS => MORE_FORGERS,
+            _ if options.contains(HTTP) || *divisor > 1 => FORGERS,
+            _ => LEAN_CROWD,
+        };
         let players = players / divisor;
         let flood = format!(
             "{forgers} --attack {first}={} --attack {second}={}",
@@ -119,6 +127,47 @@ impl Scale {
         );
         attacked(&format!("{group}/{players}{suffix}"), &options, figures)
     }
+}
+
+/// Crowds that only lean players make possible, under the whole flood.
+fn large() -> Vec<Row> {
+    let rig = "--rig nic --lean --wire-cores 5 --attack-cores 9 --copies 8";
+    let slow_and_fast = |players: u32, fast: u32| {
+        format!("--players {players} --line-rate 1-5 --other-lines {fast}/{players}:5-100")
+    };
+    // One origin, since all the other nodes keep their files in this machine's memory.
+    let library = "--real-players --late 100 --files 200 --file-size 100MB --random-offsets \
+        --cold-tenth --seconds 10 --origins 1 --disk /var/tmp --set relay.memory_mib=2048 \
+        --set relay.disk_mib=32768";
+    vec![
+        attacked(
+            "target/mixed",
+            &format!("{rig} {SIX_CORES} {PATCH} {}", slow_and_fast(9100, 1100)),
+            &[
+                (FLOOD_GBIT, AtLeast(50.0)),
+                (FLOOD_LINES, AtLeast(95.0)),
+                (FLOOD_FIRST_BYTE, AtMost(1.0)),
+                (PEACE_LINES, AtLeast(95.0)),
+                (PEACE_FIRST_BYTE, AtMost(1.0)),
+            ],
+        ),
+        attacked(
+            "target/2000",
+            &format!("{rig} {FOUR_CORES} {PATCH} --players 2000 --line-rate 5-100"),
+            &[(KEPT, AtLeast(80.0)), (FLOOD_GBIT, AtLeast(48.0))],
+        ),
+        attacked(
+            "target/library",
+            &format!("{rig} {SIX_CORES} {library} {}", slow_and_fast(2250, 250)),
+            &[
+                (PEACE_LINES, AtLeast(95.0)),
+                (KEPT, AtLeast(90.0)),
+                (PEACE_COST, Free),
+                (READ, Free),
+                (FETCHED, Free),
+            ],
+        ),
+    ]
 }
 
 /// What a byte costs, in peace.

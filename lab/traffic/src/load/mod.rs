@@ -66,7 +66,7 @@ impl fmt::Display for Refused {
 #[derive(Debug)]
 pub struct Check<'a> {
     library: &'a Library,
-    counted: &'a AtomicU64,
+    counted: &'a Arc<Count>,
     file: usize,
     offset: u64,
     begun: bool,
@@ -99,8 +99,24 @@ impl Check<'_> {
         }
         ensure!(self.library.holds(self.file, self.offset, bytes), WRONG_BYTES);
         self.offset += bytes.len() as u64;
-        self.counted.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.counted.add(bytes.len() as u64);
         Ok(())
+    }
+
+    /// For a download that is compared in another thread: the file's number, and the count to add to.
+    pub(crate) fn delegate(&self) -> (usize, Arc<Count>) {
+        (self.file, self.counted.clone())
+    }
+
+    /// That thread has had the first bytes.
+    pub(crate) fn note_begun(&mut self) {
+        self.begun = true;
+        self.note_progress();
+    }
+
+    /// It has had them all.
+    pub(crate) fn note_complete(&mut self) {
+        self.offset = self.library.length(self.file);
     }
 
     /// Ends a wait, and returns when the first wait ended.
@@ -112,21 +128,36 @@ impl Check<'_> {
         first
     }
 
-    fn into_visit(mut self, arrived: Instant, ending: Ending) -> Visit {
+    fn into_visit(mut self, player: usize, arrived: Instant, ending: Ending) -> Visit {
         let first_byte = self.note_progress() - arrived;
         let (longest_stall, took) = (self.longest_stall, arrived.elapsed());
-        Visit { arrived, first_byte, longest_stall, took, ending }
+        Visit { player, arrived, first_byte, longest_stall, took, ending }
     }
 }
 
-const WRONG_BYTES: &str = "the server sent wrong bytes";
+/// The cause of failure that voids a load.
+pub(crate) const WRONG_BYTES: &str = "the server sent wrong bytes";
 
-/// One player's counters, on cache lines of their own.
+/// A running total, on cache lines of its own.
 #[derive(Debug, Default)]
 #[repr(align(128))]
+pub(crate) struct Count(AtomicU64);
+
+impl Count {
+    pub fn add(&self, more: u64) {
+        self.0.fetch_add(more, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// One player's.
+#[derive(Debug, Default)]
 struct Counters {
-    bytes: AtomicU64,
-    downloads: AtomicU64,
+    bytes: Arc<Count>,
+    downloads: Count,
 }
 
 #[derive(Debug)]
@@ -192,17 +223,17 @@ impl Load {
 
     /// Bytes checked so far.
     pub fn bytes(&self) -> u64 {
-        self.shared.counters.iter().map(|own| own.bytes.load(Ordering::Relaxed)).sum()
+        self.shared.counters.iter().map(|own| own.bytes.get()).sum()
     }
 
     /// The same for each player, with those who took its place.
     pub fn shares(&self) -> Vec<u64> {
-        self.shared.counters.iter().map(|own| own.bytes.load(Ordering::Relaxed)).collect()
+        self.shared.counters.iter().map(|own| own.bytes.get()).collect()
     }
 
     /// Downloads finished so far.
     pub fn downloads(&self) -> u64 {
-        self.shared.counters.iter().map(|own| own.downloads.load(Ordering::Relaxed)).sum()
+        self.shared.counters.iter().map(|own| own.downloads.get()).sum()
     }
 
     /// Whether every player has left.
@@ -290,9 +321,10 @@ async fn play<P: Player>(
                 () = &mut overdue => None,
             },
         };
-        tally.shares[0] += check.offset - from;
+        tally.shares[0] = counters.bytes.get();
         let (ending, cause) = judge(outcome, &check);
-        tally.visits.extend(arrived.take().map(|arrived| check.into_visit(arrived, ending)));
+        let visit = arrived.take().map(|arrived| check.into_visit(number, arrived, ending));
+        tally.visits.extend(visit);
         if let Some(cause) = cause {
             *tally.failures.entry(cause).or_default() += 1;
             if player.is_err() {
@@ -301,7 +333,7 @@ async fn play<P: Player>(
             sleep(FAILURE_PAUSE).await;
         } else if ending == Ending::Finished {
             tally.finished.push(started.elapsed());
-            counters.downloads.fetch_add(1, Ordering::Relaxed);
+            counters.downloads.add(1);
         } else {
             tally.unfinished.push(started.elapsed());
             break;

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 /// One player's first download, timed from when the player was due to arrive.
 #[derive(Clone, Copy, Debug)]
 pub struct Visit {
-    /// When that was.
+    /// The player's number.
+    pub player: usize,
+    /// When it was due.
     pub arrived: Instant,
     /// How long it waited for its first byte, or until the end if none came.
     pub first_byte: Duration,

@@ -16,8 +16,10 @@ use ridgeline_proof::Time;
 use tun_rs::SyncDevice;
 
 use super::calendar::Calendar;
+use super::lean::{Crowd, Door};
 use super::segments::Send;
 use super::{Carried, Lines, player_number};
+use crate::limits::WHOLE_CLIENT_EVERY;
 use crate::line::Line;
 use crate::reserve::touched;
 
@@ -33,7 +35,7 @@ const BATCH: usize = 64;
 
 /// Packets that reach a player together, and so share an acknowledgement: every second one gets
 /// its own, as RFC 5681 asks.
-const PACKETS_JOINED: usize = 2;
+pub(super) const PACKETS_JOINED: usize = 2;
 
 /// Room for the largest send, with the device's header.
 const SEND_BYTES_MAX: usize = 65 << 10;
@@ -56,6 +58,8 @@ pub(super) struct Carrier {
     blocks: Vec<Block>,
     /// The block that is being filled.
     open: usize,
+    /// The lean players, whose lines hold no content.
+    crowd: Option<Crowd>,
 }
 
 /// Sends, one after another.
@@ -98,17 +102,30 @@ impl Block {
 
 impl Carrier {
     /// Players whose numbers are `players` apart get lines that are alike. So many `threads` share them.
-    pub fn new(kinds: Lines, players: usize, threads: usize, device: SyncDevice) -> Self {
+    pub fn new(
+        kinds: Lines,
+        players: usize,
+        threads: usize,
+        device: SyncDevice,
+        door: Option<Door>,
+    ) -> Self {
         let tick = (kinds.shortest_packet_time() / 2).clamp(TICK_MIN, TICK_MAX);
+        let now = Time::now();
+        let mut held = kinds.bytes_on_the_way(players) / threads;
+        if door.is_some() {
+            // A thread's few whole clients may have faster lines than most.
+            held /= WHOLE_CLIENT_EVERY / 4;
+        }
         Self {
             kinds,
             players,
             device,
             random: fastrand::Rng::new(),
             lines: HashMap::new(),
-            on_the_way: Calendar::new(Time::now(), tick),
-            blocks: Block::enough_for(kinds.bytes_on_the_way(players) / threads),
+            on_the_way: Calendar::new(now, tick),
+            blocks: Block::enough_for(held),
             open: 0,
+            crowd: door.map(|door| Crowd::new(door, kinds, players, Calendar::new(now, tick))),
         }
     }
 
@@ -118,6 +135,9 @@ impl Carrier {
             let mut carried = carried.lock();
             let read = (0..BATCH).take_while(|_| self.read(&mut carried)).count();
             self.deliver(&mut headers, &mut carried);
+            if let Some(crowd) = &mut self.crowd {
+                crowd.run(&mut carried);
+            }
             drop(carried);
             if read < BATCH {
                 thread::sleep(self.on_the_way.next() - Time::now());
@@ -133,8 +153,11 @@ impl Carrier {
         let Ok(length) = self.device.recv(&mut block.bytes[send_start..]) else { return false };
         let send_end = send_start + length;
         let Some(send) = Send::parse(&block.bytes[send_start..send_end]) else { return true };
-        block.filled = send_end;
         carried.sends += 1;
+        if self.crowd.as_mut().is_some_and(|crowd| crowd.take(&send, carried)) {
+            return true;
+        }
+        block.filled = send_end;
         let (line, round_trip) = self.lines.entry(send.destination()).or_insert_with(|| {
             let player = player_number(send.destination()) % self.players;
             (self.kinds.line(player), self.kinds.round_trip(player))

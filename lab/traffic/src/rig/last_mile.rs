@@ -7,7 +7,6 @@
 //! A line and its player share a core. Waking another core for each packet would cost more than all
 //! the rest of a player's work.
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
@@ -18,10 +17,12 @@ use parking_lot::Mutex;
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::carrier::Carrier;
+use super::lean::{self, Door, Doors};
 use super::{Lines, Rig, SERVER, SERVER_MAC, WORLD, WORLD_INTERFACE};
-use super::{mac, outlet, player_address};
+use super::{mac, outlet, player_ipv4};
 use crate::attack::inject::Redirect;
 use crate::cores;
+use crate::library::Library;
 use crate::line::Tally;
 
 /// The outlet of players who are behind lines.
@@ -50,6 +51,8 @@ pub struct Carried {
     pub lateness: Duration,
     /// Those parts.
     pub parts: u64,
+    /// Frames for lean players whose content was not the library's.
+    pub wrong_frames: u64,
 }
 
 #[derive(Debug)]
@@ -63,6 +66,30 @@ impl<'a> LastMile<'a> {
     /// Players whose numbers are `players` apart get lines that are alike. This thread must be in
     /// the rig's world.
     pub fn open(rig: &'a Rig, lines: Lines, players: usize, cores: &[usize]) -> Result<Self> {
+        Self::open_with(rig, lines, players, cores, Vec::new())
+    }
+
+    /// The same, with room for lean players of this `edge`, who come in by the doors.
+    pub fn open_for_lean(
+        rig: &'a Rig,
+        lines: Lines,
+        players: usize,
+        cores: &[usize],
+        edge: lean::Edge,
+        library: &Arc<Library>,
+    ) -> Result<(Self, Doors)> {
+        let (doors, inner) = Doors::new(edge, library, cores.len())?;
+        Ok((Self::open_with(rig, lines, players, cores, inner)?, doors))
+    }
+
+    fn open_with(
+        rig: &'a Rig,
+        lines: Lines,
+        players: usize,
+        cores: &[usize],
+        doors: Vec<Door>,
+    ) -> Result<Self> {
+        let mut doors = doors.into_iter();
         let carried = cores.iter().map(|_| Mutex::default()).collect();
         let shared = Arc::new(Shared { stop: false.into(), carried });
         let _outlet = outlet::open_for_pinned(&rig.world, OUTLET, cores)?;
@@ -83,8 +110,9 @@ impl<'a> LastMile<'a> {
             let shared = last_mile.shared.clone();
             let (sender, started) = std::sync::mpsc::channel();
             let thread = thread::Builder::new().name("lines".into());
+            let door = doors.next();
             let carry = move || {
-                let carrier = Carrier::new(lines, players, shared.carried.len(), device);
+                let carrier = Carrier::new(lines, players, shared.carried.len(), device, door);
                 let _ = sender.send(rustix::thread::gettid().as_raw_pid());
                 carrier.run(&shared.carried[index], &shared.stop);
             };
@@ -101,10 +129,7 @@ impl<'a> LastMile<'a> {
 
     /// Which of a number of `cores` carries the line with this number. Its player should run there.
     pub fn core_of(line: usize, cores: usize) -> usize {
-        match player_address(SERVER.into(), line) {
-            IpAddr::V4(address) => usize::from(address.octets()[3]) % cores,
-            IpAddr::V6(_) => 0,
-        }
+        usize::from(player_ipv4(SERVER.into(), line).octets()[3]) % cores
     }
 
     fn add_device(&self, index: usize) -> Result<SyncDevice> {
@@ -136,11 +161,13 @@ impl<'a> LastMile<'a> {
     pub fn take_carried(&self) -> Carried {
         let mut all = Carried::default();
         for own in &self.shared.carried {
-            let Carried { tally, sends, lateness, parts } = std::mem::take(&mut *own.lock());
+            let Carried { tally, sends, lateness, parts, wrong_frames } =
+                std::mem::take(&mut *own.lock());
             all.tally.absorb(tally);
             all.sends += sends;
             all.lateness += lateness;
             all.parts += parts;
+            all.wrong_frames += wrong_frames;
         }
         all
     }

@@ -19,6 +19,9 @@ pub struct Lines {
     /// The rates of real players' lines, spread evenly on a logarithmic scale
     #[arg(long, value_name = "MBIT/S-MBIT/S", default_value = "5-100")]
     pub line_rate: Spread,
+    /// Give N of every M players a line of other rates, as in 1/9:5-100
+    #[arg(long, value_name = "N/M:MBIT/S-MBIT/S")]
+    pub other_lines: Option<OtherLines>,
     /// Their round trips with an empty queue, spread evenly
     #[arg(long, value_name = "MS-MS", default_value = "20-80")]
     pub line_round_trip: Spread,
@@ -49,13 +52,14 @@ impl Lines {
 
     /// How long the fastest line takes over a full packet.
     pub(super) fn shortest_packet_time(&self) -> Duration {
-        time_on_line(1500, self.line_rate.most)
+        time_on_line(1500, self.rates().map(|rate| rate.most).fold(0.0, f64::max))
     }
 
     /// What all lines of so many `players` carry in the longest time that a packet spends on one.
     pub(super) fn bytes_on_the_way(&self, players: usize) -> usize {
         let queue = Duration::from_millis(self.line_queue as u64);
-        let queue = queue.max(time_on_line(QUEUE_BYTES_MIN, self.line_rate.least));
+        let slowest = self.rates().map(|rate| rate.least).fold(f64::MAX, f64::min);
+        let queue = queue.max(time_on_line(QUEUE_BYTES_MIN, slowest));
         let rate: f64 = (0..players).map(|player| self.megabits(player) * 1e6 / 8.0).sum();
         (rate * (queue.as_secs_f64() + self.line_round_trip.most / 1e3)) as usize
     }
@@ -65,9 +69,51 @@ impl Lines {
         self.megabits(player) * 1e6 / 8.0 * CONTENT_SHARE
     }
 
+    /// Whether this player has one of the other lines.
+    pub fn is_other(&self, player: usize) -> bool {
+        self.others_before(player + 1) > self.others_before(player)
+    }
+
+    fn others_before(&self, player: usize) -> usize {
+        self.other_lines.map_or(0, |other| player * other.players / other.of_every)
+    }
+
+    fn rates(&self) -> impl Iterator<Item = Spread> {
+        self.other_lines.map(|other| other.rate).into_iter().chain([self.line_rate])
+    }
+
     fn megabits(&self, player: usize) -> f64 {
-        let Spread { least, most } = self.line_rate;
-        least * (most / least).powf(scatter(player, std::f64::consts::GOLDEN_RATIO))
+        let (Spread { least, most }, place) = match self.other_lines {
+            Some(other) if self.is_other(player) => (other.rate, self.others_before(player)),
+            _ => (self.line_rate, player - self.others_before(player)),
+        };
+        least * (most / least).powf(scatter(place, std::f64::consts::GOLDEN_RATIO))
+    }
+}
+
+/// A second kind of line, written `N/M:RATES`. Its players are spread evenly among the rest.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct OtherLines {
+    players: usize,
+    of_every: usize,
+    rate: Spread,
+}
+
+impl FromStr for OtherLines {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        const FORM: &str = "expected a share of the players and their rates, such as 1/9:5-100";
+        let (share, rate) = text.split_once(':').ok_or(FORM)?;
+        let (players, of_every) = share.split_once('/').ok_or(FORM)?;
+        match (players.parse::<u32>(), of_every.parse::<u32>()) {
+            (Ok(players), Ok(of_every)) if 0 < players && players < of_every => Ok(Self {
+                players: players as usize,
+                of_every: of_every as usize,
+                rate: rate.parse()?,
+            }),
+            _ => Err(FORM),
+        }
     }
 }
 
@@ -106,11 +152,33 @@ fn percentage(text: &str) -> Result<f64, &'static str> {
 mod tests {
     use super::*;
 
+    fn lines(rate: &str, other: Option<&str>) -> Lines {
+        Lines {
+            line_rate: rate.parse().unwrap(),
+            other_lines: other.map(|other| other.parse().unwrap()),
+            line_round_trip: "20-80".parse().unwrap(),
+            line_queue: 50,
+            line_loss: 0.0,
+            line_players: 1,
+        }
+    }
+
+    #[test]
+    fn a_mixed_crowd_has_the_lines_of_two_separate_ones() {
+        let mixed = lines("1-5", Some("11/91:5-100"));
+        let (fast, slow): (Vec<_>, Vec<_>) = (0..9100).partition(|&player| mixed.is_other(player));
+        for (players, count, alone) in [(slow, 8000, "1-5"), (fast, 1100, "5-100")] {
+            let expected = (0..count).map(|player| lines(alone, None).megabits(player));
+            assert!(players.into_iter().map(|player| mixed.megabits(player)).eq(expected));
+        }
+        for bad in ["", "1/9", "9:5", "0/9:5", "9/9:5", "1/9:0", "-1/9:5"] {
+            assert!(bad.parse::<OtherLines>().is_err(), "{bad}");
+        }
+    }
+
     #[test]
     fn a_few_players_cover_both_ranges() {
-        let (line_rate, line_round_trip) = ("1-100".parse().unwrap(), "20-80".parse().unwrap());
-        let lines =
-            Lines { line_rate, line_round_trip, line_queue: 50, line_loss: 0.0, line_players: 1 };
+        let lines = lines("1-100", None);
         let mut quarters = [0; 4];
         for player in 0..40 {
             let is_fast = lines.megabits(player) > 10.0;

@@ -14,6 +14,7 @@ mod calendar;
 mod card;
 mod carrier;
 mod last_mile;
+mod lean;
 mod lines;
 mod namespace;
 mod outlet;
@@ -22,16 +23,19 @@ mod private;
 mod segments;
 mod shaping;
 mod steering;
+mod wire;
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::sync::atomic::{AtomicU8, Ordering};
+use std::time::Duration;
 use std::{fs, io};
 
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
 pub use self::last_mile::{Carried, LastMile};
-pub use self::lines::Lines;
+pub use self::lean::{Doors, Edge, Mixed};
+pub use self::lines::{Lines, OtherLines};
 pub(crate) use self::namespace::Namespace;
 use self::namespace::core_mask;
 pub use self::steering::Rule;
@@ -83,7 +87,7 @@ pub struct Options {
     /// Cores that only receive the server's packets; with none, its workers' cores do
     #[arg(long, value_name = "N", value_parser = within(0, 64), default_value_t = 0)]
     pub receive_cores: usize,
-    /// The most cores that only receive what the server sends [default: two for each worker]
+    /// Cores that only receive what the server sends [default: two for each worker, up to a fifth]
     #[arg(long, value_name = "N", value_parser = within(1, 64))]
     pub wire_cores: Option<usize>,
     /// The least time between the server's interrupts, whichever server it is [default: 50]
@@ -138,9 +142,8 @@ impl Options {
         );
         ensure!(self.rig == Kind::Card || self.steer.is_none(), "--steer needs --rig card");
         let mut layout = Layout::of(needs, self.has_rig().then_some(self.receive_cores))?;
-        if let Some(most) = self.wire_cores.filter(|&most| most < layout.wire.len()) {
-            let spare = layout.wire.split_off(most);
-            layout.players.extend(spare);
+        if let Some(wanted) = self.wire_cores {
+            layout.set_wire_cores(wanted);
         }
         Ok(layout)
     }
@@ -459,15 +462,14 @@ impl Rig {
     /// What the server has sent so far. Losses on lines count only while those lines last.
     pub fn departures(&self) -> Result<Departures> {
         let mut lost = self.world.sent_by(|name| name.starts_with(last_mile::DEVICE))?.dropped;
-        // A row for each core, in hexadecimal. The second column is what overflowed its backlog.
-        for row in fs::read_to_string("/proc/net/softnet_stat")?.lines() {
-            let column = |at| u64::from_str_radix(row.split(' ').nth(at).unwrap_or_default(), 16);
-            if self.wire.contains(&(column(12)? as usize)) {
-                lost += column(1)?;
-            }
-        }
+        lost += wire::Backlog::of(&self.wire)?.overflowed;
         let sends = self.server.sent_by(|name| name == self.nic.name)?.packets;
         Ok(Departures { sends, lost })
+    }
+
+    /// Takes `time`, and gives the average number of packets that waited for a wire core meanwhile.
+    pub fn watch_wire(&self, time: Duration) -> Result<f64> {
+        wire::mean_backlog(&self.wire, time)
     }
 }
 
@@ -511,9 +513,13 @@ const PLAYER_NETWORKS: u32 = 4096;
 
 /// The address of a player of `target`. They repeat after a million.
 pub fn player_address(target: IpAddr, number: usize) -> IpAddr {
+    player_ipv4(target, number).into()
+}
+
+fn player_ipv4(target: IpAddr, number: usize) -> Ipv4Addr {
     let number = 1 + (number % 1_000_000) as u32;
     let (lap, network) = (number / PLAYER_NETWORKS, number % PLAYER_NETWORKS);
-    source(target, 80, network << 8 | ((network + lap) % 256)).into()
+    source(target, 80, network << 8 | ((network + lap) % 256))
 }
 
 /// The number of the player at an address.

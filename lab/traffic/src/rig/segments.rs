@@ -48,6 +48,19 @@ impl<'a> Send<'a> {
         self.word(IP + 16)
     }
 
+    /// The port that it is for, if it is UDP.
+    pub fn udp_port(&self) -> Option<u16> {
+        (self.bytes[PROTOCOL] == UDP).then(|| self.word(TRANSPORT) as u16)
+    }
+
+    /// What follows one packet's UDP header.
+    pub fn datagram(&self, packet: usize) -> &'a [u8] {
+        match self.bytes[GSO_TYPE] {
+            0 => &self.bytes[TRANSPORT + UDP_HEADER_BYTES..],
+            _ => self.content_of(packet..packet + 1),
+        }
+    }
+
     pub fn packets(&self) -> usize {
         (self.bytes.len() - self.content).div_ceil(self.segment_bytes).max(1)
     }

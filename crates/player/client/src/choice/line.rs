@@ -27,7 +27,7 @@ pub enum Capacity {
 
 /// Bytes, and the time that they took.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub time: Duration,
     pub bytes: f64,
 }
@@ -53,7 +53,7 @@ struct Trial {
 }
 
 #[derive(Debug)]
-pub(super) struct Line {
+pub(crate) struct Line {
     pub capacity: Capacity,
     /// How many edges may share one stripe.
     pub width: usize,

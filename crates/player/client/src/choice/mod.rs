@@ -12,7 +12,7 @@
 //!    waits, and opens a link to that edge if there is none;
 //! 4. [`Choice::blame`] when an edge refuses, fails or lies.
 
-mod line;
+pub(crate) mod line;
 mod links;
 mod order;
 mod regions;

@@ -30,6 +30,8 @@ use ridgeline_wire::Ask;
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
+#[cfg(feature = "lean")]
+pub use self::datagrams::lean;
 pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
 use self::journey::Journey;

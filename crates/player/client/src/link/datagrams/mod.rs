@@ -6,6 +6,8 @@
 
 mod copies;
 mod flight;
+#[cfg(feature = "lean")]
+pub mod lean;
 mod limits;
 mod outbox;
 mod pace;

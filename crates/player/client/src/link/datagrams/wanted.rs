@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use ridgeline_proof::Invalid;
-use ridgeline_proof::limits::RUN_SEGMENTS;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_wire::datagram::{
     FRAME_PAYLOAD_BYTES, Label, PROOF_FRAMES, RECORD_FRAMES_MAX, RunLayout, SEGMENT_FRAMES,
     decode_counted, frames_of_counted,
@@ -14,6 +14,9 @@ use ridgeline_wire::frame::Kind;
 use ridgeline_wire::{Ask, Span};
 
 use super::limits::BLIND_FRAMES_EXTRA;
+
+/// The bytes that frames leave out count as zeros. This is a segment whose frames were all empty.
+pub(super) static ZEROS: [u8; SEGMENT_BYTES] = [0; SEGMENT_BYTES];
 
 #[derive(Debug)]
 pub(super) struct Wanted {
@@ -266,7 +269,11 @@ impl Wanted {
                 self.segments.resize_with(segment + 1, Part::default);
             }
             let part = &mut self.segments[segment];
-            if part.arrived == 0 {
+            if payload.is_empty() {
+                part.arrived |= 1 << (place % SEGMENT_FRAMES);
+                return;
+            }
+            if part.bytes.is_empty() {
                 let frames = SEGMENT_FRAMES.min(self.rest.end - index + place % SEGMENT_FRAMES);
                 part.bytes.reserve_exact(usize::from(frames) * FRAME_PAYLOAD_BYTES);
             }
@@ -302,7 +309,11 @@ impl Wanted {
         let whole = self.segments.pop_front_if(|part| part.has(0..frames.len() as u16));
         let Some((mut part, layout)) = whole.zip(layout) else { return Ok(None) };
         self.rest.start = frames.end;
-        part.bytes.resize(layout.bytes_of(frames).len(), 0);
+        let length = layout.bytes_of(frames).len();
+        if part.bytes.is_empty() {
+            return Ok(Some((Kind::Data, Bytes::from_static(&ZEROS[..length]))));
+        }
+        part.bytes.resize(length, 0);
         Ok(Some((Kind::Data, part.bytes.into())))
     }
 
