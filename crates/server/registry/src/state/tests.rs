@@ -114,6 +114,15 @@ fn the_records_of_earlier_versions_are_derived_and_outlast_a_new_backup() {
     }
 }
 
+#[test]
+fn a_backup_of_the_last_release_has_the_records_of_its_publishes() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../tests/fixtures/backups/0.5.0.backup");
+    let folder = tempfile::tempdir().unwrap();
+    let state = restored(folder.path(), fs::File::open(path).unwrap());
+    assert_every_name_has_a_record(&state, false);
+    assert!(state.read(|_, names| names.is_purged(&name("/studio/purged"))).unwrap());
+}
+
 /// A scan for gaps relies on it.
 fn assert_history_is_known(state: &State) {
     let mut last = HashMap::new();
