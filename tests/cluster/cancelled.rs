@@ -84,16 +84,15 @@ fn a_cancelled_retire_does_not_land_after_a_follower_has_started() {
     assert!(matches!(reply, Reply::Refused(Refusal::Overtaken)), "{reply:?}");
 }
 
-/// It has only a few tries.
 #[cfg(feature = "planted-bugs")]
 #[test]
-fn a_fence_fails_no_publish_of_0_4() {
+fn a_fence_fails_no_publish_that_began_before_it() {
     const ORIGINS: [&str; 3] = ["origin-0", "origin-1", "origin-2"];
     let overlay = Overlay::start_with(|plan| plan.registries = 1);
     std::fs::write(overlay.path("replay"), "replay").unwrap();
     let publish = |name| {
         let mut command = overlay.command();
-        command.env("RIDGELINE_LAB", "level-3,keep-moment").args([
+        command.env("RIDGELINE_LAB", "keep-moment").args([
             "publish",
             "replay",
             name,

@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use ridgeline_config::{Config, file, read_seating};
 use ridgeline_control::Identity;
 use ridgeline_proof::Hash;
-use ridgeline_registry_client::RegistryClient;
+use ridgeline_proof::testing::name;
+use ridgeline_registry_client::{Change, Refusal, RegistryClient, Reply};
 use tokio::runtime::Runtime;
 
 use crate::common::{Overlay, eventually};
@@ -18,23 +19,14 @@ fn seats_in(overlay: &Overlay, path: &str) -> Option<Vec<String>> {
     Some(seating.seats.iter().map(|seat| seat.id.to_string()).collect())
 }
 
-#[cfg(feature = "planted-bugs")]
 #[test]
-fn an_overlay_is_upgraded_node_by_node_and_then_switched_once() {
-    use ridgeline_overlay::local::Tweak;
-
-    let mut overlay = Overlay::start_with(|plan| {
+fn an_overlay_without_seats_is_switched_once() {
+    let overlay = Overlay::start_with(|plan| {
         (plan.origins, plan.cores, plan.edges) = (1, 1, 1);
-        for role in ["origin", "core", "edge"] {
-            plan.tweaks.push(Tweak::env(role, "RIDGELINE_LAB", "level-3"));
-        }
+        plan.seats = false;
     });
     overlay.publish("/studio/a", b"a");
-    for id in ["origin-0", "edge-0", "core-0"] {
-        overlay.tweak(&Tweak::env(id, "RIDGELINE_LAB", "")).unwrap();
-        overlay.revive(id);
-        eventually("it delivers", || overlay.get("/studio/a", &[]).is_ok());
-    }
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
     assert_eq!(seats_in(&overlay, "cluster/seats.toml"), None);
 
     for _ in 0..2 {
@@ -48,26 +40,20 @@ fn an_overlay_is_upgraded_node_by_node_and_then_switched_once() {
         eventually("the node has stored the seats", || stored.exists());
     }
     let move_unsigned = || {
-        let mut command = overlay.command();
-        command.env("RIDGELINE_LAB", "previous-level");
-        crate::common::Outcome::of(command.args(["channel", "set", "/studio/stable", "/studio/a"]))
+        let (channel, release) = (name("/studio/stable"), name("/studio/a"));
+        overlay.send_unsigned(Change::MoveChannel { channel, release })
     };
-    move_unsigned().succeeds();
+    assert!(matches!(move_unsigned(), Reply::Answered(_)));
     overlay.line("overlay seat --signed-changes").succeeds();
     overlay.line("overlay seat").succeeds();
     overlay.publish("/studio/b", b"b");
     overlay.line("channel set /studio/stable /studio/b").succeeds();
-    move_unsigned().fails_with(1);
+    assert!(matches!(move_unsigned(), Reply::Refused(Refusal::Unsigned)));
 }
 
-#[cfg(feature = "planted-bugs")]
 #[test]
 fn the_switch_is_refused_while_it_would_stop_delivery() {
-    use ridgeline_overlay::local::Tweak;
-
-    let mut overlay = Overlay::start_with(|plan| {
-        plan.tweaks.push(Tweak::env("origin-2", "RIDGELINE_LAB", "level-3"));
-    });
+    let mut overlay = Overlay::start_with(|plan| plan.seats = false);
     overlay.publish("/studio/a", b"a");
     overlay.kill("origin-1").unwrap();
     overlay.kill("origin-2").unwrap();
@@ -90,28 +76,6 @@ fn the_switch_is_refused_while_it_would_stop_delivery() {
     eventually("it delivers under seats", || overlay.get("/studio/a", &[]).is_ok());
     overlay.kill("origin-1").unwrap();
     overlay.line(submit).succeeds();
-}
-
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn a_node_of_version_0_3_is_refused_until_it_is_upgraded() {
-    let level = |switch| ridgeline_overlay::local::Tweak::env("origin-0", "RIDGELINE_LAB", switch);
-    let mut overlay = start(3, 1);
-    overlay.tweak(&level("previous-level")).unwrap();
-    overlay.kill("origin-0").unwrap();
-    overlay.restart("origin-0").unwrap();
-    let why = "origin-0 runs version 0.3";
-    eventually("a replica says why", || {
-        let log = |number| overlay.path(&format!("cluster/logs/registry-{number}.log"));
-        (0..3).any(|number| fs::read_to_string(log(number)).unwrap().contains(why))
-    });
-    fs::write(overlay.path("a"), "a").unwrap();
-    let refusal = overlay.line("publish a /studio/a --timeout 8").fails_with(5);
-    assert!(refusal.contains(why), "{refusal}");
-
-    overlay.tweak(&level("")).unwrap();
-    overlay.revive("origin-0");
-    overlay.line("publish a /studio/a").succeeds();
 }
 
 #[test]
@@ -381,13 +345,9 @@ fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
     assert!(overlay.line("registry redo").fails_with(1).contains("no record of origin-1"));
 }
 
-#[cfg(feature = "planted-bugs")]
 #[test]
 fn status_shows_an_upgraded_overlay_that_still_lacks_seats() {
-    let level = |switch| ridgeline_overlay::local::Tweak::env("edge-0", "RIDGELINE_LAB", switch);
-    let mut overlay = Overlay::start_with(|plan| plan.tweaks.push(level("level-3")));
-    overlay.tweak(&level("")).unwrap();
-    overlay.revive("edge-0");
+    let overlay = Overlay::start_with(|plan| plan.seats = false);
     assert_eq!(seats_in(&overlay, "cluster/seats.toml"), None);
     let status = overlay.command().arg("status").output().unwrap();
     let is_told = String::from_utf8_lossy(&status.stdout).contains("overlay seat");

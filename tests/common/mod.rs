@@ -15,8 +15,10 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
+use ridgeline_control::{Identity, Purpose, dial};
 use ridgeline_overlay::local::{Cluster, Plan};
 use ridgeline_proof::KeyId;
+use ridgeline_registry_client::{Change, ChangeId, Reply, Request};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -34,6 +36,23 @@ pub struct Overlay {
 }
 
 impl Overlay {
+    /// The leader's reply to a change of the operator's that is no signed order.
+    pub fn send_unsigned(&self, change: Change) -> Reply {
+        let root = Identity::operator(self.config().root_key().unwrap());
+        let request = Request::Change(ChangeId(ridgeline_proof::random_bytes()), change);
+        let mut replica = self.config().registries[0];
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            loop {
+                let mut link = dial(&root, replica, Purpose::Registry).await.unwrap();
+                link.send(&request).await.unwrap();
+                match Reply::receive(&mut link).await.unwrap() {
+                    Reply::Elsewhere(Some(leader)) => replica = leader,
+                    reply => return reply,
+                }
+            }
+        })
+    }
+
     /// The default cluster.
     pub fn start() -> Self {
         Self::start_with(|_| {})

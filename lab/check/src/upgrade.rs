@@ -116,7 +116,7 @@ async fn play(scene: &Scene, cluster: &mut Cluster, new: &Path, mut random: Rng)
     for node in cluster.nodes().iter().filter(|node| node.role == Role::Registry) {
         let goal = (Promise::Upgrades, format!("the new rules are in force on {}", node.id));
         let level = || cluster.metrics(node.id.as_str()).map_or(0.0, |it| it.sum("registry_level"));
-        scene.demand(goal, RECOVERY_PATIENCE, || std::future::ready(level() >= 3.0)).await;
+        scene.demand(goal, RECOVERY_PATIENCE, || std::future::ready(level() >= 4.0)).await;
     }
     // The first release comes from an origin's disk, through relays that have lost their own.
     for node in cluster.nodes().to_vec() {

@@ -8,7 +8,7 @@ use ridgeline_watch::{Reading, in_parallel};
 
 use crate::context::Context;
 use crate::registry::as_operator;
-use crate::submit::switch::link_levels;
+use crate::submit::switch::running_at;
 
 /// What a departure would stop for lack of witnesses. Offline, all are taken to run.
 pub fn hazard(
@@ -63,8 +63,8 @@ fn running(members: &[Member], context: &Context) -> Result<Vec<Label>> {
     if context.config()?.outbox.is_none() {
         let client = as_operator(context.config()?)?;
         let addresses = nodes.iter().filter_map(|node| node.addresses.publish);
-        let levels = context.block_on(async { Ok(link_levels(&client, addresses).await) })?;
-        nodes.retain(|node| levels.contains_key(&node.key));
+        let running = context.block_on(async { Ok(running_at(&client, addresses).await) })?;
+        nodes.retain(|node| running.contains(&node.key));
         let mut readings = in_parallel(&nodes, |node| Reading::of(node)).into_iter();
         nodes.retain(|_| {
             readings.next().is_some_and(|it| {

@@ -96,17 +96,6 @@ fn nor_one_whose_stand_in_has_no_vote_yet() {
     assert!(refusal.contains("only 1 of 3 replicas"), "{refusal}");
 }
 
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn the_switch_to_seats_waits_for_an_old_origin_that_is_no_witness() {
-    let overlay = Overlay::start_with(|plan| {
-        plan.origins = 5;
-        plan.tweaks.push(level("origin-4", "level-3"));
-    });
-    let refusal = overlay.line("overlay seat").fails_with(1);
-    assert!(refusal.contains("could become witnesses: origin-4."), "{refusal}");
-}
-
 #[test]
 fn a_seating_that_a_command_of_0_4_has_signed_does_not_spoil_the_folder() {
     use ridgeline_proof::{Seating, SignedSeating};
@@ -119,15 +108,6 @@ fn a_seating_that_a_command_of_0_4_has_signed_does_not_spoil_the_folder() {
     ridgeline_config::write_seating(&overlay.path("cluster/seats-latest.toml"), &old).unwrap();
     overlay.line("overlay sync").succeeds();
     assert!(overlay.operator().seating().unwrap().unwrap().is_upgraded());
-}
-
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn the_switch_to_seats_waits_for_an_old_core() {
-    let old = ridgeline_overlay::local::Tweak::env("core-0", "RIDGELINE_LAB", "level-3");
-    let overlay = Overlay::start_with(|plan| plan.tweaks.push(old));
-    let refusal = overlay.line("overlay seat").fails_with(1);
-    assert!(refusal.contains("not upgraded: core-0."), "{refusal}");
 }
 
 #[test]
@@ -212,22 +192,13 @@ fn channels_move_while_the_disks_of_the_only_group_are_full() {
     assert!(do_all_move, "full origins stop every change");
 }
 
-#[cfg(feature = "planted-bugs")]
-fn level(id: &str, switch: &str) -> ridgeline_overlay::local::Tweak {
-    ridgeline_overlay::local::Tweak::env(id, "RIDGELINE_LAB", switch)
-}
-
-/// It has the seating of version 0.4, and `edge-0` and `origin-2` are old.
-#[cfg(feature = "planted-bugs")]
+/// It has the seating of version 0.4.
 fn half_upgraded() -> Overlay {
     use ridgeline_control::Identity;
     use ridgeline_proof::{Seating, SignedSeating};
     use ridgeline_registry_client::RegistryClient;
 
-    // With such a node it is made without seats.
-    let overlay = Overlay::start_with(|plan| {
-        plan.tweaks.extend([level("edge-0", "level-3"), level("origin-2", "level-3")]);
-    });
+    let overlay = Overlay::start_with(|plan| plan.seats = false);
     let root = overlay.config().root_key().unwrap();
     let members = overlay.operator().members().unwrap();
     let seating =
@@ -237,22 +208,6 @@ fn half_upgraded() -> Overlay {
     overlay
 }
 
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn the_upgrade_of_a_seating_waits_for_an_old_node_with_the_root_key_offline_too() {
-    let overlay = half_upgraded();
-    eventually("the folder has the seating", || {
-        overlay.line("overlay sync");
-        overlay.config().seating().unwrap().is_some()
-    });
-    overlay.take_the_root_key_offline();
-    overlay.line("overlay seat").succeeds();
-    let submit = "overlay submit cluster/outbox/000001.toml --as cluster/nodes/core-0/node.toml";
-    let refusal = overlay.line(submit).fails_with(1);
-    assert!(refusal.contains("not upgraded: origin-2."), "{refusal}");
-}
-
-#[cfg(feature = "planted-bugs")]
 #[test]
 fn no_account_is_left_readable_after_an_upgrade_with_the_root_key_offline() {
     let overlay = half_upgraded();
@@ -269,16 +224,13 @@ fn no_account_is_left_readable_after_an_upgrade_with_the_root_key_offline() {
     overlay.line(set).succeeds();
 }
 
-#[cfg(feature = "planted-bugs")]
 #[test]
-fn the_upgrade_of_a_seating_waits_for_every_old_node() {
+fn the_upgrade_of_a_seating_waits_for_every_replica() {
     let mut overlay = half_upgraded();
-    for old in ["origin-2", "edge-0"] {
-        let refusal = overlay.line("overlay seat").fails_with(1);
-        assert!(refusal.contains(&format!("not upgraded: {old}.")), "{refusal}");
-        overlay.tweak(&level(old, "")).unwrap();
-        overlay.revive(old);
-    }
+    overlay.kill("registry-2").unwrap();
+    let refusal = overlay.line("overlay seat").fails_with(1);
+    assert!(refusal.contains("do not answer: registry-2."), "{refusal}");
+    overlay.revive("registry-2");
     overlay.line("overlay seat").succeeds();
     assert!(overlay.config().seating().unwrap().unwrap().is_upgraded());
     overlay.publish("/studio/a", b"a");

@@ -151,10 +151,8 @@ fn an_origin_that_was_down_deletes_on_the_operators_order() {
 }
 
 /// An overlay that 0.3.1 made, and its operator's command.
-#[cfg(feature = "planted-bugs")]
 mod before_seats {
-    use ridgeline_control::{Identity, Purpose, dial};
-    use ridgeline_registry_client::{Change, ChangeId, Refusal, Reply, Request};
+    use ridgeline_registry_client::{Change, Refusal, Reply};
 
     use super::*;
     use crate::common::Overlay;
@@ -163,41 +161,22 @@ mod before_seats {
         Overlay::start_with(|plan| {
             plan.registries = registries;
             plan.tweaks.push(hold_for(WEEK));
-            plan.tweaks.push(Tweak::env("edge-0", "RIDGELINE_LAB", "level-3"));
+            plan.seats = false;
         })
-    }
-
-    fn seat(overlay: &mut Overlay) {
-        overlay.tweak(&Tweak::env("edge-0", "RIDGELINE_LAB", "")).unwrap();
-        overlay.revive("edge-0");
-        overlay.line("overlay seat").succeeds();
     }
 
     fn purge_unsigned(overlay: &Overlay, name: &str) -> Reply {
-        let root = Identity::operator(overlay.config().root_key().unwrap());
-        let purge = Change::Purge(vec![name.parse().unwrap()]);
-        let request = Request::Change(ChangeId(ridgeline_proof::random_bytes()), purge);
-        let mut replica = overlay.config().registries[0];
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            loop {
-                let mut link = dial(&root, replica, Purpose::Registry).await.unwrap();
-                link.send(&request).await.unwrap();
-                match Reply::receive(&mut link).await.unwrap() {
-                    Reply::Elsewhere(Some(leader)) => replica = leader,
-                    reply => return reply,
-                }
-            }
-        })
+        overlay.send_unsigned(Change::Purge(vec![name.parse().unwrap()]))
     }
 
     /// Origins would keep the bytes, so the command must not be told that it is done.
     #[test]
     fn once_there_are_seats_a_command_that_signs_no_order_cannot_purge() {
-        let mut overlay = start_without_seats(1);
+        let overlay = start_without_seats(1);
         overlay.publish("/studio/a", b"a");
         let reply = purge_unsigned(&overlay, "/studio/a");
         assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
-        seat(&mut overlay);
+        overlay.line("overlay seat").succeeds();
         overlay.publish("/studio/b", b"b");
         let reply = purge_unsigned(&overlay, "/studio/b");
         assert!(matches!(reply, Reply::Refused(Refusal::Unsigned)), "{reply:?}");
@@ -213,7 +192,7 @@ mod before_seats {
             overlay.kill("origin-0").unwrap();
             let reply = purge_unsigned(&overlay, "/studio/leak");
             assert!(matches!(reply, Reply::Answered(_)), "{reply:?}");
-            seat(&mut overlay);
+            overlay.line("overlay seat").succeeds();
             if loses_its_index {
                 let data = &overlay.node("origin-0").unwrap().data_dir;
                 fs::remove_file(data.join("store/index.redb")).unwrap();

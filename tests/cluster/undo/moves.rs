@@ -86,7 +86,7 @@ fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
 
     let overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-        plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "level-3"));
+        plan.tweaks.push(Tweak::env("registry", "RIDGELINE_LAB", "previous-level"));
     });
     super::interruptions::block_on(async {
         let publisher = overlay.studio().await;
@@ -103,24 +103,6 @@ fn a_rerun_overwrites_no_rollback_while_the_leader_is_of_the_last_version() {
         client.move_channel(stable.clone(), name("/studio/1")).await.unwrap();
         assert!(matches!(begin().await.foresee(), Err(MoveError::Overtaken { .. })));
     });
-}
-
-/// It could not decode the real one, and would take the registry for unreachable.
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn a_command_of_the_last_version_gets_only_refusals_that_it_knows() {
-    let overlay = start();
-    overlay.revoke_key();
-    overlay.add_key("--folder /studio/clips --add-only");
-    overlay.publish("/studio/clips/1", b"x");
-    overlay.export("server");
-    let mut command = overlay.command();
-    command.current_dir(overlay.path("")).env("RIDGELINE_LAB", "previous-level");
-    command.args(
-        "channel set /studio/clips/now /studio/clips/1 --config server/ridgeline.toml".split(' '),
-    );
-    let refused = Outcome::of(&mut command).fails_with(1);
-    assert!(refused.contains("this credential may not do that"), "{refused}");
 }
 
 #[test]
@@ -232,36 +214,4 @@ fn a_build_machine_with_no_key_can_see_where_a_channel_points() {
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.line("overlay export publisher studio ci --no-keys").succeeds();
     assert_eq!(overlay.on("ci", "channel show /studio/stable").succeeds()["release"], "/studio/1");
-}
-
-/// Its `retire --older-than` and `key undo` go by dates that are no longer logged.
-#[cfg(feature = "planted-bugs")]
-#[test]
-fn a_command_of_the_last_version_is_not_told_that_new_names_have_no_date() {
-    use ridgeline_registry_client::{Log, Span};
-
-    // An upgraded overlay, which does not yet need signed changes.
-    let overlay = Overlay::start_with(|plan| {
-        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-        plan.tweaks.push(ridgeline_overlay::local::Tweak::env("edge", "RIDGELINE_LAB", "level-3"));
-    });
-    overlay.publish("/studio/1", b"x");
-    super::interruptions::block_on(async {
-        let all = Span::Prefix("/studio/".to_owned());
-        let publisher = overlay.studio().await;
-        publisher
-            .registry()
-            .log(Log::Channels, all, 0, |_, date| panic!("{date:?}"))
-            .await
-            .unwrap();
-    });
-    let as_last_version = |words: &str| {
-        let mut command = overlay.command();
-        Outcome::of(command.env("RIDGELINE_LAB", "previous-level").args(words.split(' ')))
-    };
-    assert!(
-        as_last_version("channel log /studio/.ridgeline/dates").fails_with(1).contains("upgraded")
-    );
-    as_last_version("channel set /studio/stable /studio/1").succeeds();
-    as_last_version("channel log /studio/stable").succeeds();
 }

@@ -34,19 +34,13 @@ pub use slots::{Allowance, Turns};
 pub use warnings::{OUTGOING, Warnings, explain_reset, warn_refused};
 
 /// How much of the control protocol this build knows. Each level only adds, so send a peer nothing
-/// above [`Link::level`]. Version 0.3.1 is level 2, 0.4 is level 3, and 0.5 is level 4.
-pub const LEVEL: u8 = 4;
+/// above [`Link::level`]. Version 0.5 is level 4, and 0.6 is level 5.
+pub const LEVEL: u8 = 5;
 
-/// The lowest level that a node may have. Commands of level 2 are still served.
-const NODE_LEVEL_MIN: u8 = 3;
+/// The lowest level that a peer may have.
+const LEVEL_MIN: u8 = 4;
 
-/// The highest level that this process offers: [`LEVEL`], unless the lab has it pass for an earlier version.
+/// The highest level that this process offers: [`LEVEL`], unless the lab has it pass for the last release.
 pub fn own_level() -> u8 {
-    if ridgeline_proof::lab::switch("previous-level") {
-        2
-    } else if ridgeline_proof::lab::switch("level-3") {
-        3
-    } else {
-        LEVEL
-    }
+    if ridgeline_proof::lab::switch("previous-level") { LEVEL_MIN } else { LEVEL }
 }

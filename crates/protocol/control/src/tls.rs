@@ -19,10 +19,10 @@ use rustls::{
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-/// The levels that this build can speak, each with its name, highest first. A link is of the highest
-/// that both ends know.
+/// The levels that this build can name, highest first. A link is of the highest that both ends know.
+/// The last is listed only so that its refusal can say why.
 const ALPN: [(u8, &[u8]); 3] =
-    [(crate::LEVEL, b"ridgeline/6"), (3, b"ridgeline/5"), (2, b"ridgeline/4")];
+    [(crate::LEVEL, b"ridgeline/7"), (4, b"ridgeline/6"), (3, b"ridgeline/5")];
 
 pub(crate) struct Tls {
     pub(crate) connector: TlsConnector,

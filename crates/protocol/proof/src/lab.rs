@@ -23,7 +23,7 @@
 //! | `replay-bulletins`, `withhold-keys`, `local-for-full` | A core lies in rounds |
 //! | `obey-anyone` | A stolen leader logs changes of names from any node |
 //! | `receipts-outlive-disk` | The registry takes receipts from before an origin's restart |
-//! | `previous-level`, `level-3` | A program's control links are those of 0.3.1; of 0.4 |
+//! | `previous-level` | A program's control links are those of the last release |
 //! | `heir-is-not-asked` | The registry lets a group be removed before its heir has copied it |
 //! | `keep-moment` | A command signs its first order from the first moment that it learnt, as if that were new |
 //! | `no-holes` | An origin's file system cannot punch holes |

@@ -57,11 +57,7 @@ impl RegistryClient {
     /// With a seating, whose signature the caller has checked, no one replica is believed that a
     /// change is done, or on any answer that [needs backing](Query::backing).
     pub fn with_seating(self, seating: Option<SignedSeating>) -> Self {
-        // Version 0.3.1 knows of no seats.
-        Self {
-            seating: seating.filter(|_| !ridgeline_proof::lab::switch("previous-level")),
-            ..self
-        }
+        Self { seating, ..self }
     }
 
     /// Fails if it sends no changes, so that the work for one need not begin.

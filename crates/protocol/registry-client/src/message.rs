@@ -321,15 +321,8 @@ pub enum Query {
         /// The last name of the page before.
         after: Option<Name>,
     },
-    /// Asks for [`Answer::Log`].
-    Log {
-        /// Which log.
-        log: Log,
-        /// The channels or names to cover.
-        span: Span,
-        /// The name and the position of the last entry of the page before.
-        after: Option<(Name, u64)>,
-    },
+    /// No longer sent. It keeps the later variants in their places.
+    Unused,
     /// Asks for [`Answer::Survey`] of part of the names' past.
     SurveyBetween {
         /// The names are as they were before the entry at its end, and those that were gone before
@@ -347,7 +340,7 @@ pub enum Query {
         /// In seconds since 1970.
         since: u64,
     },
-    /// Like [`Query::Log`], but entries before `since` may be left out.
+    /// Asks for [`Answer::Log`]. Entries before `since` may be left out.
     LogSince {
         /// A catalogue position.
         since: u64,

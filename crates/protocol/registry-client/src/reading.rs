@@ -94,7 +94,6 @@ impl Query {
             | Self::List { .. }
             | Self::Survey { .. }
             | Self::SurveyBetween { .. }
-            | Self::Log { .. }
             | Self::LogSince { .. }
             | Self::Expiries { .. }
             | Self::Records(_)
@@ -120,6 +119,7 @@ impl Query {
             Self::Seats | Self::PurgeOrder(_) | Self::Confirm(_) | Self::EntriesBeforeSeats => None,
             // These only prepare or foretell a change, which is judged when it is made.
             Self::Challenge
+            | Self::Unused
             | Self::Moment
             | Self::Incarnation
             | Self::CheckNames(_)

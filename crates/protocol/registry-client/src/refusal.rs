@@ -37,17 +37,8 @@ pub enum Error {
 
 /// Why the registry said no. New variants go at the end.
 #[derive(
-    Clone,
-    Debug,
-    PartialEq,
-    Eq,
-    Serialize,
-    Deserialize,
-    thiserror::Error,
-    strum::IntoStaticStr,
-    strum::EnumDiscriminants,
+    Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, strum::IntoStaticStr,
 )]
-#[strum_discriminants(name(RefusalKind), vis(), derive(PartialOrd))]
 #[strum(serialize_all = "snake_case")]
 #[expect(missing_docs, reason = "each variant's message describes it")]
 pub enum Refusal {
@@ -254,16 +245,5 @@ fn describe_wait(waited: Duration) -> String {
         "is not ready".to_owned()
     } else {
         format!("did not answer in {waited:.0?}")
-    }
-}
-
-impl Refusal {
-    /// The lowest level of control links at which a program can decode it. A variant's position tells.
-    pub fn level(&self) -> u8 {
-        match RefusalKind::from(self) {
-            kind if kind > RefusalKind::DeltasShowPaid => 4,
-            kind if kind >= RefusalKind::AddOnly => 3,
-            _ => 2,
-        }
     }
 }

@@ -23,10 +23,6 @@ use crate::quota::{Charge, Spared};
 use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, Wants, span};
 use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
 
-/// The first level of a link whose publisher can read the receipt of a new origin.
-const NEW_ORIGINS_LEVEL: u8 = 3;
-
-/// A reply that may still be waiting for the disk.
 type Pending = BoxFuture<'static, Reply>;
 
 pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result<(), LinkError> {
@@ -35,11 +31,10 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     if is_revoked() {
         link.take_only_short_frames();
     }
-    let level = link.level();
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
     let (upload, offered, sealed, signed) = Default::default();
-    let mut session = Session { replica, reader, level, key, upload, offered, sealed, signed };
+    let mut session = Session { replica, reader, key, upload, offered, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
@@ -153,7 +148,6 @@ async fn account_for(replica: &Replica, request: Request) -> Reply {
 struct Session<'a> {
     replica: &'a Replica,
     reader: LinkReader,
-    level: u8,
     key: GrantedKey,
     upload: Option<UploadId>,
     /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
@@ -380,7 +374,7 @@ impl Session<'_> {
         }
         // Read before the rows, so that a receipt from an index that is then lost dies with it.
         let incarnation = self.replica.incarnation().ok_or(Refused::Unavailable)?;
-        let is_new = self.level >= NEW_ORIGINS_LEVEL && self.replica.is_new();
+        let is_new = self.replica.is_new();
         let key = self.key.clone();
         let sign = move |replica: &Replica| {
             let rows = replica.store.rows(&Vec::from_iter(needed.keys().copied())).map_err(disk)?;

@@ -297,10 +297,6 @@ pub const FENCES_PER_KEY_MAX: usize = 4;
 /// trips.
 pub const RIGHT_OF_WAY_TIME: Duration = Duration::from_secs(3);
 
-/// A publisher of version 0.4 signs from the same moment for this long, and has only a few tries. So it
-/// hears of a fence only once its next try will be from a later one.
-pub const OLD_MOMENT_WAIT: Duration = Duration::from_secs(3);
-
 /// A seat confirms no listing of a state that it left longer ago. It is time for a page to reach a
 /// client on a slow line.
 pub const CONFIRMED_LAG_MAX: Duration = Duration::from_secs(150);

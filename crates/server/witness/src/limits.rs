@@ -25,9 +25,6 @@ pub const CALL_STALL_MAX: Duration = HOLD_WAIT_MAX.saturating_mul(2);
 /// How long a round waits for words. A link to the farthest witness can open and answer in it.
 pub const WORDS_WAIT_MAX: Duration = Duration::from_secs(3);
 
-/// How long it waits for an origin's word once the seats alone give a lease: the longest round trip, and slack.
-pub const ORIGINS_WORD_WAIT_MAX: Duration = Duration::from_secs(1);
-
 /// Calls under way on one link. Further ones fail at once, or wait unread.
 pub const CALLS_MAX: usize = 64;
 

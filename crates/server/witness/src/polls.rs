@@ -7,7 +7,7 @@ use futures_util::stream::FuturesUnordered;
 use ridgeline_control::{Link, LinkError, within};
 use ridgeline_proof::limits::UNLOGGED_REVOCATIONS_MAX;
 use ridgeline_proof::{
-    Bulletin, Certificate, Hash, KeyRow, Panel, Places, Revocation, Seating, Signed, Tables, Word,
+    Bulletin, Certificate, Hash, KeyRow, Places, Revocation, Seating, Signed, Tables, Word,
 };
 use ridgeline_registry_client::Witnessed;
 use tokio::time::timeout;
@@ -15,9 +15,7 @@ use tokio::time::timeout;
 use crate::Witness;
 use crate::calls::Answer;
 use crate::head::{Position, State};
-use crate::limits::{
-    ORIGINS_WORD_WAIT_MAX, UNLOGGED_BY_KEY_MAX, UNLOGGED_BY_OPERATOR_MAX, WORDS_WAIT_MAX,
-};
+use crate::limits::{UNLOGGED_BY_KEY_MAX, UNLOGGED_BY_OPERATOR_MAX, WORDS_WAIT_MAX};
 use crate::message::{Acknowledged, Want};
 
 /// A state that has all that was acknowledged before some nonces were drawn.
@@ -69,13 +67,8 @@ impl Witness {
         let mut answers = self.ask_all(seating, want_of, None);
         let mut states = BTreeMap::<Position, State>::new();
         let mut words = Vec::<(Position, Word)>::new();
-        let mut by_seats_alone = None;
         loop {
-            let next = match by_seats_alone {
-                Some(_) => timeout(ORIGINS_WORD_WAIT_MAX, answers.next()).await.ok().flatten(),
-                None => answers.next().await,
-            };
-            let Some((_, answer)) = next else { return by_seats_alone };
+            let (_, answer) = answers.next().await?;
             let Some(Answer { reply, state }) = answer else { continue };
             let Some((position, word)) = reply.news.holdings.position.zip(reply.word) else {
                 continue;
@@ -94,22 +87,9 @@ impl Witness {
             let mut candidates = states.range(earliest..).map(|(_, state)| state);
             if let Some(attested) = candidates.find_map(|state| self.certify(state, &words, nonces))
             {
-                if !self.is_worth_another_word(&attested.certificate) {
-                    return Some(attested);
-                }
-                by_seats_alone = Some(attested);
+                return Some(attested);
             }
         }
-    }
-
-    /// Launchers of 0.4 take no lease from three seats alone, so a round waits for origins that may answer.
-    fn is_worth_another_word(&self, certificate: &Certificate) -> bool {
-        let Seating { seats, origins, .. } = &*certificate.endorsements.seating;
-        let words = certificate.words.iter().map(|word| usize::from(word.place)).collect();
-        let contacts = self.contacts.lock();
-        let is_silent = |key| contacts.get(key).is_some_and(|contact| contact.is_silent);
-        !Panel::new(seats.len(), origins.len()).gives_lease(words)
-            && !origins.iter().all(|origin| is_silent(&origin.seat.key))
     }
 
     /// Each of the `words` has been checked against the state at its position.

@@ -149,11 +149,6 @@ impl Reading {
         })
     }
 
-    /// The level of an origin's or a relay's control links, if its metrics were read. Versions before 0.5 give zero.
-    pub fn link_level(&self) -> Option<u8> {
-        Some(self.metrics.as_ref()?.sum("follower_link_level") as u8)
-    }
-
     /// How long the catalogue is, by its latest bulletin.
     pub fn known_entries(&self) -> Option<u64> {
         self.metrics.as_ref()?.known_entries()

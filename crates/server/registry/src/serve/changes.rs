@@ -100,10 +100,7 @@ impl Desk {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
         };
-        match (self.node.propose(&ledger, change).await?, demand) {
-            (Err(refusal), Some(demand)) => Err(demand.explain(refusal).into()),
-            (outcome, _) => Ok(outcome?),
-        }
+        Ok(self.node.propose(&ledger, change).await??)
     }
 
     /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns. A

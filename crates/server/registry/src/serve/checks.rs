@@ -106,13 +106,13 @@ impl Checker<'_> {
             | Query::ChannelState(name)
             | Query::Confirm(Question::Life(name))
             | Query::DeltasFrom { base: name, .. } => self.may_read(name.as_str()),
+            Query::Unused => Err(Refusal::Malformed),
             Query::Survey { span, .. }
             | Query::Facts { span, .. }
             | Query::Confirm(Question::Page { span, .. })
             | Query::Placements { span, .. }
             | Query::SurveyBetween { span, .. }
-            | Query::LogSince { span, .. }
-            | Query::Log { span, .. } => match span {
+            | Query::LogSince { span, .. } => match span {
                 Span::One(name) => self.may_read(name.as_str()),
                 Span::Prefix(prefix) => self.may_read(prefix),
             },

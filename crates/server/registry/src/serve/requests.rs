@@ -5,14 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_control::{Allowance, Link, LinkError, OUTGOING, Peer, Purpose, Turns, within};
+use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{
-    ChannelRow, Invalid, PublicKey, Tables, TablesChanges, TablesHead, Time, codec,
-};
+use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, codec};
 use ridgeline_registry_client::{
-    Answer, Change, ChangeId, Fenced, Log, Query, Refusal, Reply, Request, SignedOrder, Span,
-    dates_log,
+    Answer, Change, ChangeId, Fenced, Query, Refusal, Reply, Request, SignedOrder,
 };
 use tokio::sync::oneshot;
 use tokio::time::sleep;
@@ -27,7 +24,7 @@ use super::secrecy::UnmarkedSecrets;
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
-use crate::limits::{MOVE_COST_NAMES, OLD_MOMENT_WAIT, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
+use crate::limits::{MOVE_COST_NAMES, TRANSFER_TIMEOUT, UNDER_WAY_PAUSE};
 use crate::metrics::DropReason;
 use crate::node::{Node, NotLeading};
 use crate::raft::overdue;
@@ -66,8 +63,6 @@ impl From<NotLeading> for Unanswered {
 #[derive(Clone)]
 pub(super) struct Asker {
     pub(super) peer: Peer,
-    /// That of its link.
-    level: u8,
     allowance: Allowance,
     began: Time,
     /// The change as the peer has signed it.
@@ -133,7 +128,6 @@ impl Desk {
             let is_change = matches!(request, Request::Change(..));
             let asker = Asker {
                 peer: peer.clone(),
-                level: link.level(),
                 allowance: allowance.clone(),
                 began,
                 order: order.map(Arc::new),
@@ -150,8 +144,7 @@ impl Desk {
             let (answer, reassured) = tokio::join!(biased; answer, reassure);
             reassured?;
             let has_image = is_backup && answer.is_ok();
-            let reply =
-                answer.unwrap_or_else(|why| codec::encode(&self.excuse(&asker, why)).into());
+            let reply = answer.unwrap_or_else(|why| codec::encode(&self.excuse(why)).into());
             allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
             drop(turns);
             if has_image {
@@ -183,20 +176,13 @@ impl Desk {
         }
     }
 
-    fn excuse(&self, asker: &Asker, why: Unanswered) -> Reply {
+    fn excuse(&self, why: Unanswered) -> Reply {
         match why {
             Unanswered::Refused(refusal) => {
                 self.node.metrics.count_refusal(&refusal);
-                if asker.level < refusal.level() {
-                    OUTGOING
-                        .warn(format_args!("refusing a command of an earlier version: {refusal}"));
-                    return Reply::Refused(for_older_command(refusal));
-                }
                 Reply::Refused(refusal)
             }
-            Unanswered::Unwitnessed if asker.level >= 3 && self.node.other_leader().is_none() => {
-                Reply::Unwitnessed
-            }
+            Unanswered::Unwitnessed if self.node.other_leader().is_none() => Reply::Unwitnessed,
             Unanswered::NotLeading | Unanswered::Unwitnessed => Reply::Elsewhere(
                 self.node.other_leader().and_then(|leader| leader.addresses.publish),
             ),
@@ -266,9 +252,6 @@ impl Desk {
                             self.right_of_way.give(publisher);
                         }
                         asker.wait(duty.fulfil(&self.node)).await??;
-                        if refusal == Refusal::Overtaken && asker.level < refusal.level() {
-                            asker.wait(sleep(OLD_MOMENT_WAIT)).await?;
-                        }
                         Err(refusal.into())
                     }
                     Err(why) => Err(why),
@@ -304,23 +287,15 @@ impl Desk {
             return Ok(encode(Answer::Moment(ledger.moment())));
         }
         self.checker(asker, ledger).query(&query)?;
-        if asker.level < 3 && ledger.level() >= 2 && reads_dates(&query) {
-            return Err(Refusal::NotUpgraded.into());
-        }
         if let Some(answer) = read_ledger(ledger, &query) {
             return Ok(encode(answer));
         }
         Ok(encode(match query {
-            Query::Tables if asker.level < 4 && has_newer_accounts(&ledger.tables) => {
-                Answer::Tables(with_older_accounts(ledger.tables.all_rows(), asker.level))
-            }
             Query::Tables => return Ok(self.encoded_tables(&ledger.tables)),
             Query::Challenge => Answer::Challenge(self.stopwatch.challenge(Time::now(), ledger)),
             Query::Backup => Answer::Done,
             Query::Outlook(names) => {
-                let mut outlook = self.outlook(&asker.peer, ledger, names).await?;
-                outlook.tables = with_older_accounts(outlook.tables, asker.level);
-                let answer = Answer::Outlook(outlook);
+                let answer = Answer::Outlook(self.outlook(&asker.peer, ledger, names).await?);
                 if shows_changes(&answer) {
                     asker.wait(self.node.until_names_are_witnessed()).await??;
                 }
@@ -437,54 +412,8 @@ fn open_request(frame: &[u8], sender: &Peer, anchor: &PublicKey) -> Result<Opene
     Ok(Opened { request: Request::Change(id, change), order, mark, wants_confirmation })
 }
 
-fn has_newer_accounts(tables: &Tables) -> bool {
-    tables.publishers.rows().any(|account| !account.is_plain())
-}
-
-/// Leaves out what a command of that `level` could not read.
-fn with_older_accounts(mut rows: TablesChanges, level: u8) -> TablesChanges {
-    for (_, account) in &mut rows.publishers {
-        if level < 4 {
-            account.salt = None;
-        }
-        if level < 3 {
-            account.paywall = None;
-            account.spread.clear();
-            account.pool = Default::default();
-        }
-    }
-    rows
-}
-
-/// The nearest refusal that a command of an earlier version can read.
-fn for_older_command(refusal: Refusal) -> Refusal {
-    match refusal {
-        Refusal::UnderSecret { release: taken, .. }
-        | Refusal::NotAlone { name: taken, .. }
-        | Refusal::ForeignPart { part: taken, .. } => Refusal::Conflict(taken),
-        Refusal::OtherGame { channel, from, to } => Refusal::KindChange { channel, from, to },
-        Refusal::Barred(name) => Refusal::Purged(name),
-        // A publisher then commits again.
-        Refusal::Overtaken => Refusal::StaleReceipts,
-        _ => Refusal::Forbidden,
-    }
-}
-
 pub(super) fn encode(answer: Answer) -> Bytes {
     codec::encode(&Reply::Answered(answer)).into()
-}
-
-/// Whether it is how version 0.3.1 asks when names were bound. Those dates end with level 1, so its
-/// `retire --older-than` and `key undo` would take every later name for an old one.
-fn reads_dates(query: &Query) -> bool {
-    match query {
-        Query::Log { log: Log::Channels, span, .. }
-        | Query::LogSince { log: Log::Channels, span, .. } => match span {
-            Span::One(name) => *name == dates_log(&name.publisher()),
-            Span::Prefix(_) => true,
-        },
-        _ => false,
-    }
 }
 
 /// Whether a request takes one of its key's turns even if it is short. Nothing that a key's owner
@@ -546,10 +475,9 @@ pub(super) fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answ
         Query::SurveyBetween { entries, span, after } => {
             Answer::Survey(names.survey(span, entries.clone(), after.as_ref())?)
         }
-        Query::Log { log, span, after } | Query::LogSince { log, span, after, .. } => {
-            let since = if let Query::LogSince { since, .. } = query { *since } else { 0 };
+        Query::LogSince { since, log, span, after } => {
             let after = after.as_ref().map(|(channel, position)| (channel, *position));
-            Answer::Log(names.log(*log, (span, since), after)?)
+            Answer::Log(names.log(*log, (span, *since), after)?)
         }
         Query::Channel(channel) => Answer::Channel(outlook::see_channel(ledger, names, channel)?),
         Query::ChannelState(channel) => {

@@ -11,7 +11,7 @@ use std::ops::Range;
 use ridgeline_control::Peer;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Weight};
-use ridgeline_registry_client::{Change, Quota, Refusal};
+use ridgeline_registry_client::{Change, Quota};
 
 use super::checks::receipts_for;
 use super::requests::{Desk, Unanswered};
@@ -25,8 +25,6 @@ pub(crate) struct Demand {
     lengths: u64,
     /// Those of its receipts. `None` if the lengths alone show that it fits.
     weights: Option<Vec<(Weight, u64)>>,
-    /// Whether it came as version 0.3.1 sends it, which gives up when it hears of a quota.
-    is_plain: bool,
 }
 
 impl Demand {
@@ -47,7 +45,7 @@ impl Demand {
             weights =
                 Some(receipts_for(ledger, commit).filter_map(|receipt| receipt.weight).collect());
         }
-        Some(Self { quota, lengths, weights, is_plain: matches!(change, Change::Commit(_)) })
+        Some(Self { quota, lengths, weights })
     }
 
     /// The leader's bound, or this replica's own if that is lower. The catalogue is read again only
@@ -95,15 +93,6 @@ impl Demand {
             bound.unwrap_or(0).max(quota.live.bytes)
         });
         bounds.min()
-    }
-
-    /// The refusal as its sender is to hear it.
-    pub(super) fn explain(&self, refusal: Refusal) -> Refusal {
-        let fits = |(weight, _): &(Weight, u64)| spare(&self.quota, *weight, 0).is_some();
-        if self.is_plain && refusal.is_over_bytes() && self.weights.iter().flatten().all(fits) {
-            return Refusal::StaleReceipts;
-        }
-        refusal
     }
 }
 

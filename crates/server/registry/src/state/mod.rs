@@ -68,10 +68,10 @@ use crate::limits::DIGESTS_KEPT;
 use crate::limits::{APPLY_TIME_PER_NAME_MAX, BULK_NAMES_MIN};
 use crate::raft::{LogEntry, StoredMembership};
 
-/// The latest rules that this program can apply. Versions 0.2, 0.3 and 0.4 have levels 0, 1 and 2. A
+/// The latest rules that this program can apply. Versions 0.2 to 0.6 have levels 0 to 4. A
 /// group stays at its level until an [`Action::Raise`], which is proposed only when every replica
 /// knows the next.
-pub(crate) const LEVEL: u8 = 3;
+pub(crate) const LEVEL: u8 = 4;
 
 /// The lowest level of control links at which a replica knows the rules of this level.
 pub(crate) const fn link_level_for(rules: u8) -> u8 {

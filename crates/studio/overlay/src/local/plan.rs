@@ -33,6 +33,8 @@ pub struct Plan {
     pub threads: usize,
     /// Whether edges get an HTTPS port. A tweak must then name their certificate.
     pub https: bool,
+    /// Whether a new overlay gets seats. One that was founded before version 0.4 may still have none.
+    pub seats: bool,
     /// Changes to some nodes, applied in order.
     pub tweaks: Vec<Tweak>,
     /// How long to wait for nodes to become healthy.
@@ -97,6 +99,7 @@ impl Plan {
             regions: 1,
             threads: 1,
             https: false,
+            seats: true,
             tweaks: Vec::new(),
             patience: Duration::from_secs(120),
         }
@@ -133,10 +136,9 @@ impl Plan {
         })
     }
 
-    /// Not if a node runs an earlier release, or plays one.
+    /// Not if a node runs an earlier release.
     pub(super) fn starts_with_seats(&self) -> bool {
-        let plays_one = |tweak: &Tweak| tweak.env.iter().any(|(_, value)| value.contains("level"));
-        !self.tweaks.iter().any(|tweak| tweak.binary.is_some() || plays_one(tweak))
+        self.seats && self.tweaks.iter().all(|tweak| tweak.binary.is_none())
     }
 
     /// The settings that `threads` stands for.

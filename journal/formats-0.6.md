@@ -1,0 +1,61 @@
+# The formats of 0.6
+
+## The problem
+
+A launch, a faster edge, recovery by replay, cheaper uploads and mirrors each need something new on a link or on a disk. If each took a
+level or a migration of its own, an overlay would pass through mixes of versions that no test has run. So all of them share one level
+of each kind, and one migration. [The formats of 0.4](formats-0.4.md) gave the ledger its sections and its log of facts, and those
+still have room for everything here.
+
+## The levels
+
+| What | 0.5 | 0.6 | How it is agreed |
+|---|--:|--:|---|
+| Control links | 4 | 5 | For each link, by ALPN. A peer below level 4 is refused, with the reason |
+| The registry's rules | 3 | 4 | The leader logs `Raise(4)` once every replica has linked at level 5 |
+| The data port | 2 | 3 | By the note after the hello |
+| The file `ledger`, and images | 5 | 5 | Unchanged: what is new is a section |
+
+That `Raise` is the one migration of the registry. It rewrites nothing. Until it is logged, a replica can go back to 0.5.
+
+Until 0.6 is released, its levels are open. Whatever is added belongs to them, by these rules:
+
+- A new variant goes at the end of its enum, and a new field at the end of its message. Neither is sent on an older link.
+- A new `Change` or `Query` gives 5 as its `level`. The client then does not send it to an older replica, and the leader refuses the
+  change until the rules are raised.
+- A command of 0.5 cannot decode a new `Refusal`. So a request that 0.5 can send gets only refusals that 0.5 knows.
+- A rule that decides otherwise than before asks for level 4 of the ledger, since stored logs are replayed.
+- The catalogue's entries, the tables' rows, bulletins, certificates and seatings do not change. Launchers and relays of 0.5 decode them.
+- A stored file takes its next format number once, and its reader keeps reading the earlier ones.
+
+## Where each thing goes
+
+| Need | Where |
+|---|---|
+| The running hash of the log | A section, from level 4 on |
+| Origins' copies of the log | A replica's link to an origin with the purpose `Raft`, which an older origin just closes, and a folder there. The seats' signatures on a point of the log travel only there, so no bulletin grows |
+| A change that waits for those copies | A new want between witnesses. On an older link it is sent as the old one |
+| Publishes of any size, whole or not at all | A `Change` that stages a batch, which is a fact, and one that activates the upload. A section holds the open uploads. The catalogue gets ordinary bindings, and the head that bulletins show passes them all at once |
+| A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit, its terms and a list of moves, which apply the existing rules in one draft |
+| Uploads that origins rebuild and pass on | New upload requests, for a packed tree and for a delta with its base, and a repair request by which an origin offers a tree to its peers. Receipts and stored trees do not change |
+| A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
+| Signed mirrors | A record that the root key signs, with a serial, in a section. A table's row would change what older launchers hash. So the seats sign its digest for a recent entry, rounds carry both as a last field, and a new ask gives them to launchers |
+| "Busy" with a wait | A notice of kind 6, by datagram and on a stream. A player of 0.5 skips it |
+| Relay links by datagrams | The data port's level 3. A child uses them only with a parent that has stated it |
+| A release's game and reclaimed files | Optional parts under `RELEASE/.ridgeline/`, each with a format byte. Older launchers never ask for them. Manifests and deltas do not change |
+| An install's marks | `.ridgeline/marks`, which replaces `.ridgeline/once` when that is first read |
+| The disk cache | Its records stay. A finished file gains a closing list of their headers, which 0.5 cuts off as a torn tail. Files of another layout take a new magic |
+
+## What went
+
+Nothing serves programs from before 0.5 any more: accounts cut down for older commands, the nearest refusal that they could read, the
+wait after a fence, the query of a whole log, a round's wait for one more origin's word, and the checks of nodes' versions before a switch of seats.
+A node that is too old now cannot link at all, so it cannot be in an overlay that switches.
+
+Two larger parts stay. Stored logs need the rules of levels 0 to 2. And an overlay that was founded before 0.4 may still run without seats.
+
+| Option | Why not |
+|---|---|
+| A level for each feature | With five features there are 32 mixes of two nodes, and only the two ends would ever be released |
+| The log's hash in the bulletin | One signature would cover both. But every launcher checks that signature, over bytes that it must be able to decode |
+| Dropping the old name from ALPN | An older peer would see only a failed handshake, and no log would name it |
