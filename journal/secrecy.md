@@ -1,5 +1,7 @@
 # Secrecy is recorded, and a secret path is not a name
 
+The command now has a [blind way](recorded-relations.md#a-path-that-is-typed-after-a-secret-release) to ask for a typed name.
+
 ## The problem
 
 Two guesses lay under a dozen bugs.

@@ -168,7 +168,7 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
 async fn address(finder: &Finder, args: &Args) -> Result<Address> {
     match &args.path {
         Some(path) => Ok(Address::new(args.name.clone(), path)),
-        None => finder.address_of(&args.name).await.map_err(update::failed),
+        None => finder.address_of_typed(&args.name).await.map_err(update::failed),
     }
 }
 

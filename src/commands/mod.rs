@@ -15,7 +15,6 @@ mod get;
 mod ingest;
 mod installed;
 mod key;
-mod lineage;
 mod ls;
 #[cfg(unix)]
 mod node;

@@ -13,7 +13,7 @@ use ridgeline_registry_client::{
     ChannelStart, Error as RegistryError, Fenced, Footing, Form, NameState, Outlook, Refusal,
     Statement,
 };
-use ridgeline_release::{game_name, is_short_cut};
+use ridgeline_release::{assumed_game_name, game_name, is_short_cut};
 use serde_json::json;
 
 use super::publish_checks::{CheckArgs, Checked};
@@ -187,19 +187,29 @@ async fn publish_with(
     let checked @ Checked { build, outlook, .. } = &checked?;
     traced?;
     let start = announcement.as_ref().map(Announcement::start);
+    let mut is_game_assumed = false;
     let game = match &args.game {
         None if build.is_some() => {
             let mut previous = None;
             if let Some(ChannelStart { channel, target: Some(target), .. }) = &start {
                 previous = publisher.last_own_release(channel, target).await.map_err(failed)?;
             }
-            let bases = Vec::from_iter(previous.into_iter().chain(release.delta_from.clone()));
+            let bases = Vec::from_iter(previous.iter().chain(&release.delta_from).cloned());
             let game = publisher.inherited_game(name, &bases).await.map_err(failed)?;
             let mover = announcement.as_ref().and_then(Announcement::last_mover);
             if let Some(channel) = channel
                 && mover.is_some_and(|key| key != publisher.key())
             {
                 publisher.check_game(name, channel, game.as_ref()).await.map_err(failed)?;
+            }
+            if let Some(game) = &game
+                && publisher.is_game_assumed(name, previous.as_ref()).await.map_err(failed)?
+            {
+                is_game_assumed = true;
+                tracing::warn!(
+                    "{name} is assumed to be the game {game}, by way of a delta's base; give --game to say \
+                     which it is, or players who come from another channel keep copies of what it replaces"
+                );
             }
             game
         }
@@ -211,7 +221,7 @@ async fn publish_with(
         is_live: args.live,
         ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
-    let sending = send_or_mend(args, config, checked, publisher, &statement);
+    let sending = send_or_mend(args, config, checked, publisher, (&statement, is_game_assumed));
     let (published, summary) = beside(sending, warn_of_quotas(publisher, outlook)).await?;
     let was_bound = matches!(outlook.states.first(), Some(NameState::Bound(_)));
     if (was_bound || published.new_names == 0) && !args.dry_run {
@@ -291,9 +301,11 @@ async fn send_or_mend(
     config: &Config,
     checked: &Checked,
     publisher: &Publisher,
-    statement: &Statement,
+    (statement, is_game_assumed): (&Statement, bool),
 ) -> Result<(Published, Option<Summary>)> {
-    let send = |making| send(args, config, checked, publisher.clone(), statement.clone(), making);
+    let send = |making| {
+        send(args, config, checked, publisher.clone(), (statement.clone(), is_game_assumed), making)
+    };
     let mut sent = send(Making::WhatIsNew).await?;
     // A publish to another channel has just bound its own ancestors, and this one can do without.
     if let Some(Refusal::Conflict(name)) = sent.as_ref().err().and_then(Error::refusal)
@@ -339,7 +351,7 @@ async fn send(
     config: &Config,
     checked: &Checked,
     mut publisher: Publisher,
-    mut statement: Statement,
+    (mut statement, is_game_assumed): (Statement, bool),
     making: Making,
 ) -> Result<Result<(Published, Option<Summary>), Error>> {
     let bar = progress_bar("");
@@ -370,6 +382,9 @@ async fn send(
                 prepared.await?;
             checked.check_made(name, draft.manifest(), manifest_digest).map_err(failed)?;
             publisher = publisher.with_premises(premises);
+            if is_game_assumed {
+                parts.push(Item::bytes(assumed_game_name(name)?, Vec::new()));
+            }
             if let Some(game) = &statement.game {
                 parts.push(Item::bytes(game_name(name)?, game.to_string()));
             }

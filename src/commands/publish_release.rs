@@ -16,14 +16,13 @@ use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_publisher::channel::has_parts;
 use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
-use ridgeline_release::ancestors::{self, Mark};
 use ridgeline_release::{
-    DraftError, Listing, Manifest, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
+    DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
 };
 use serde::Serialize;
 
 use super::published::Releases;
-use super::{lineage, paywall, secret, update};
+use super::{paywall, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -220,9 +219,9 @@ impl ReleaseArgs {
         {
             let earlier = base.ancestors().await.unwrap_or_default();
             let names = [vec![base.name().clone()], earlier].concat();
-            let marks = job.marks(base, draft.manifest(), &names).await?;
-            draft.add_ancestors_with_marks(&names, &marks)?;
+            draft.add_ancestors(&names)?;
         }
+        previous.iter().chain(&others).take(1).for_each(|base| job.warn_of_dropped_marks(base));
         let taken = job.taken(&draft.parts).await?;
         draft.parts.retain(|it| !taken.contains(&it.name));
         let mut updates = Vec::new();
@@ -301,43 +300,22 @@ impl Job<'_> {
         make(options).await.map_err(draft_failed)
     }
 
-    /// What the list of the ancestors `names` vouches for. One that was published with the release comes out
-    /// the same again on any machine, since its tree may need mending. Any other may be a thief's.
-    async fn marks(
-        &self,
-        base: &Release,
-        manifest: &Manifest,
-        names: &[Name],
-    ) -> Result<Vec<Mark>> {
-        let mut marks = lineage::marks_after(base, manifest).await.unwrap_or_default();
-        if marks.is_empty() {
-            return Ok(marks);
-        }
-        let own = lineage::count_own(&marks, base, self.publisher).await?;
-        let mut published = None;
-        if let [NameState::Bound(old) | NameState::Retired(old)] =
-            &self.states(&[ancestors_name(self.name)?]).await?[..]
-        {
-            let digest =
-                |count: usize| Hash::of(&ancestors::encode_with_marks(names, &marks[..count]));
-            published = [0, 1, marks.len()].into_iter().find(|count| digest(*count) == old.digest);
-        }
-        let count = match published {
-            Some(count) if count <= own || self.mends_own_list().await? => count,
-            _ => own,
+    /// Says so if `base` ships a file once that this ships as any other, and does not reclaim.
+    fn warn_of_dropped_marks(&self, base: &Release) {
+        let outline = self.listing.outline();
+        let is_left_to_players = |path: &&str| {
+            outline.position(path).is_some_and(|entry| {
+                outline.ships_as_any_file(path)
+                    && self.listing.reclaimed().binary_search(&(entry as u32)).is_err()
+            })
         };
-        marks.truncate(count);
-        Ok(marks)
-    }
-
-    /// Whether this makes everything again, and the list of ancestors came with the release itself.
-    async fn mends_own_list(&self) -> Result<bool> {
-        if self.making != Making::Everything {
-            return Ok(false);
+        if let Some(path) = base.manifest().shipped_once().find(is_left_to_players) {
+            tracing::warn!(
+                "{} shipped {path:?} once, so players who have changed it keep theirs; to replace \
+                 those too, list it under `reclaim` in the file of --parts",
+                base.name()
+            );
         }
-        let names = [self.name.clone(), ancestors_name(self.name)?];
-        let records = self.publisher.registry().records(&names).await.map_err(registry::failed)?;
-        Ok(matches!(&records[..], [Some(release), Some(list)] if release.id == list.id))
     }
 
     /// Refuses a release that has lost the parts of the one before it.

@@ -56,8 +56,9 @@ fn a_beta_that_follows_the_game_needs_no_flag_and_a_followed_channel_may_change_
     overlay.publish_alike("beta", " --delta-from /studio/2");
 
     let report = overlay.line("update /studio/beta game").succeeds();
-    assert_eq!((&report["restorable"], &report["displaced"]), (&json!([]), &json!([])));
     overlay.assert_installed("beta");
+    // A sequel may have a delta too.
+    assert_eq!(report["restorable"], json!(["game.exe"]));
     overlay.line("update /studio/fern game").succeeds();
     overlay.assert_installed("2");
 }
@@ -122,14 +123,45 @@ fn a_release_that_names_no_game_and_keeps_little_is_another_game_though_it_has_a
 
 /// It looks just like a beta of the same game, on a channel of its own.
 #[test]
-#[should_panic(expected = "known issue: a sequel inherits the label")]
-fn a_sequel_with_a_delta_and_no_label_of_its_own_replaces_no_game_unasked() {
+fn a_sequel_with_a_delta_and_no_label_of_its_own_deletes_no_game() {
+    for options in [" --game fern", ""] {
+        let overlay = small();
+        make(&overlay.path("fern"), &[("fern.pak", file("only in fern"))]);
+        make(&overlay.path("moss"), &[("moss.pak", file("only in moss"))]);
+        overlay.publish_alike("fern", options);
+        overlay.publish_alike("moss", " --delta-from /studio/fern-1");
+        // The channel hands the doubt on with the label.
+        overlay.line("publish moss /studio/moss-2 --channel /studio/moss").succeeds();
+        for [first, second] in [["fern", "moss"], ["moss", "fern"]] {
+            overlay.line(&format!("update /studio/{first} game")).succeeds();
+            let report = overlay.line(&format!("update /studio/{second} game")).succeeds();
+            assert_eq!(kept(&overlay, &report), [format!("only in {first}")]);
+            assert_eq!(restored(&overlay, "game.exe"), first.as_bytes());
+            std::fs::remove_dir_all(overlay.path("game")).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_sequel_with_an_assumed_label_and_little_in_common_is_another_game() {
     let overlay = small();
     overlay.publish_alike("fern", " --game fern");
-    overlay.publish_alike("moss", " --delta-from /studio/fern-1");
     overlay.line("update /studio/fern game").succeeds();
-    let is_refused = overlay.line("update /studio/moss game").code == 1;
-    assert!(is_refused, "known issue: a sequel inherits the label");
+    make(&overlay.path("moss"), &[("moss.exe", file("moss"))]);
+    let publish = "publish moss /studio/moss-1 --channel /studio/moss --delta-from /studio/fern-1";
+    overlay.line(publish).succeeds();
+    overlay.assert_other_game("update /studio/moss game", "fern");
+}
+
+#[test]
+fn a_label_that_was_given_spares_players_the_copies_and_comes_down_its_channel() {
+    let overlay = small();
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("beta", " --game fern --delta-from /studio/fern-1");
+    overlay.line("publish beta /studio/beta-2 --channel /studio/beta").succeeds();
+    overlay.line("update /studio/fern game").succeeds();
+    let report = overlay.line("update /studio/beta game").succeeds();
+    assert_eq!((&report["restorable"], &report["displaced"]), (&json!([]), &json!([])));
 }
 
 #[test]

@@ -4,11 +4,12 @@ use std::fs;
 
 use serde_json::json;
 
-use super::player::update_meanwhile;
+use super::player::{kept, update_meanwhile};
 use super::{CHANNEL, Thing, file, listing, make, small};
 use crate::common::{Overlay, eventually};
 
 const ONCE: &str = "once = ['settings']\n";
+const RECLAIM: &str = "reclaim = ['settings']\n";
 
 impl Overlay {
     /// Publishes files whose text is the `version`, with this text as `parts.toml` unless it is empty.
@@ -189,14 +190,53 @@ fn the_players_settings_outlast_a_rollback_from_a_release_that_is_retired() {
 }
 
 #[test]
-fn a_later_release_that_drops_the_mark_repairs_the_file() {
+fn a_changed_file_is_replaced_only_by_a_release_that_reclaims_it() {
     let overlay = small();
     overlay.release_in_parts("1", "game settings", ONCE);
     overlay.update();
-    fs::write(overlay.path("game/settings"), "").unwrap();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.release_in_parts("2", "game settings", "");
     overlay.update();
-    overlay.assert_installed("2");
+    assert_eq!(overlay.text_at("settings"), "mine");
+    overlay.release_in_parts("3", "game settings", RECLAIM);
+    let report = overlay.update();
+    overlay.assert_installed("3");
+    assert_eq!(kept(&overlay, &report), ["mine"]);
+}
+
+#[test]
+fn a_secret_release_reclaims_a_file() {
+    let overlay = small();
+    overlay.line("secret new one").succeeds();
+    for (version, parts) in [("1", ONCE), ("2", RECLAIM)] {
+        make(&overlay.path(version), &[("settings", file(version))]);
+        fs::write(overlay.path("parts.toml"), parts).unwrap();
+        let options = format!("--channel {CHANNEL} --parts parts.toml --secret one");
+        overlay.line(&format!("publish {version} /studio/{version} {options}")).succeeds();
+        overlay.line(&format!("update {CHANNEL} game --secret one")).succeeds();
+        overlay.assert_installed(version);
+        fs::write(overlay.path("game/settings"), "mine").unwrap();
+    }
+    fs::write(overlay.path("parts.toml"), [ONCE, RECLAIM].concat()).unwrap();
+    let refusal = overlay.line("publish 2 /studio/3 --parts parts.toml --secret one").fails_with(1);
+    assert!(refusal.contains("both `once` and `reclaim`"), "{refusal}");
+}
+
+#[test]
+fn a_thiefs_mark_protects_nothing_though_the_studio_has_marked_another_file_since() {
+    let overlay = small();
+    let stolen = overlay.line("key add studio").succeeds()["key_id"].take();
+    overlay.release_in_parts("evil", "engine game settings", "once = ['engine']");
+    overlay.update();
+    fs::write(overlay.path("game/engine"), "altered").unwrap();
+    overlay.line("key add studio").succeeds();
+    overlay.release_in_parts("1", "engine game settings", ONCE);
+    overlay.update();
+    overlay.line(&format!("key revoke {}", stolen.as_str().unwrap())).succeeds();
+    eventually("the thief's file goes", || {
+        overlay.update();
+        overlay.text_at("engine") == "1"
+    });
 }
 
 #[test]
@@ -243,35 +283,21 @@ fn a_change_of_keys_takes_away_no_edit_of_a_file_that_is_marked_later() {
     assert_eq!(overlay.text_at("settings"), "mine");
 }
 
-/// What unchanged settings of release 1 are once that is retired, and its key replaced.
-fn settings_after_a_change_of_keys(after_the_install: impl FnOnce(&Overlay)) -> String {
+/// Nothing tells such a release from a thief's.
+#[test]
+fn a_retired_release_under_a_revoked_key_loses_its_unchanged_defaults_and_no_edit() {
     let overlay = small();
-    overlay.release_in_parts("1", "game settings", ONCE);
+    let once = "once = ['keys', 'settings']";
+    overlay.release_in_parts("1", "game keys settings", once);
     overlay.update();
-    after_the_install(&overlay);
-    overlay.release_in_parts("2", "game settings", ONCE);
-    overlay.release_in_parts("3", "game settings", ONCE);
+    fs::write(overlay.path("game/keys"), "mine").unwrap();
+    overlay.release_in_parts("2", "game keys settings", once);
     overlay.retire_and_wait("1");
     overlay.replace_key();
     overlay.line("key resign studio").succeeds();
-    overlay.update();
-    overlay.text_at("settings")
-}
-
-#[test]
-fn a_change_of_keys_leaves_what_a_retired_release_has_shipped_once() {
-    assert_eq!(settings_after_a_change_of_keys(|_| {}), "1");
-}
-
-/// Neither the player nor the publisher can tell such a release from a thief's.
-#[test]
-#[should_panic(expected = "known issue: an unchanged file gets today's defaults")]
-fn a_change_of_keys_leaves_what_an_unrecorded_release_has_shipped_once() {
-    let lose_the_record = |overlay: &Overlay| {
-        fs::remove_file(overlay.path("cluster/keys/studio/signed")).unwrap();
-    };
-    let settings = settings_after_a_change_of_keys(lose_the_record);
-    assert_eq!(settings, "1", "known issue: an unchanged file gets today's defaults");
+    let report = overlay.update();
+    assert_eq!([overlay.text_at("keys"), overlay.text_at("settings")], ["mine", "2"]);
+    assert_eq!(kept(&overlay, &report), ["1"]);
 }
 
 #[test]
@@ -319,7 +345,7 @@ fn as_installed_by_0_4() -> Overlay {
         overlay.release_in_parts(version, "game settings", ONCE);
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
     overlay
 }
 
@@ -336,17 +362,16 @@ fn a_rollback_updates_an_untraced_file_whose_release_is_retired() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an unknown default is taken for an edit")]
-fn a_rollback_updates_an_untraced_file_whose_manifest_is_nowhere() {
+fn a_default_whose_manifest_is_nowhere_stays_until_it_is_reclaimed() {
     let overlay = as_installed_by_0_4();
     overlay.release_in_parts("4", "game settings", ONCE);
     overlay.update();
-    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
-    overlay.retire_and_wait("2");
-    overlay.line("channel set /studio/stable /studio/1").succeeds();
+    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
+    overlay.update_to("1");
+    assert_eq!(overlay.text_at("settings"), "2");
+    overlay.release_in_parts("5", "game settings", RECLAIM);
     overlay.update();
-    let settings = overlay.text_at("settings");
-    assert_eq!(settings, "1", "known issue: an unknown default is taken for an edit");
+    overlay.assert_installed("5");
 }
 
 #[test]
@@ -407,7 +432,7 @@ fn stays_in_a_rollback_after(versions: &[&str]) -> bool {
         overlay.release_in_parts(version, "game settings", if *version == "1" { "" } else { ONCE });
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.retire_and_wait(versions.last().unwrap());
@@ -421,14 +446,12 @@ fn settings_from_0_4_outlast_a_step_back_from_a_retired_release() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing shows that it is a rollback")]
 fn settings_from_0_4_outlast_two_steps_back_from_a_retired_release() {
-    let stays = stays_in_a_rollback_after(&["1", "2", "3"]);
-    assert!(stays, "known issue: nothing shows that it is a rollback");
+    assert!(stays_in_a_rollback_after(&["1", "2", "3"]));
 }
 
 #[test]
-fn a_list_that_a_thief_gave_the_studios_release_vouches_for_nothing() {
+fn a_thiefs_file_goes_though_the_studios_release_lists_it_as_an_ancestor() {
     let overlay = small();
     overlay.line("overlay export publisher studio thief").succeeds();
     let as_thief =
@@ -454,11 +477,11 @@ fn after_a_rollback_with_stale_notes(before_the_rollback: impl FnOnce(&Overlay))
     overlay.release_in_parts("1", "game settings", "");
     overlay.release_in_parts("2", "game settings", ONCE);
     overlay.update();
-    let notes = fs::read(overlay.path("game/.ridgeline/once")).unwrap();
+    let notes = fs::read(overlay.path("game/.ridgeline/marks")).unwrap();
     fs::remove_file(overlay.path("game/settings")).unwrap();
     overlay.release_in_parts("3", "game settings", ONCE);
     overlay.update();
-    fs::write(overlay.path("game/.ridgeline/once"), notes).unwrap();
+    fs::write(overlay.path("game/.ridgeline/marks"), notes).unwrap();
     before_the_rollback(&overlay);
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
@@ -477,38 +500,22 @@ fn an_edit_outlasts_a_rollback_with_stale_notes() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the earlier notes are not asked")]
 fn an_edit_outlasts_a_rollback_from_a_retired_release_that_a_launcher_of_0_4_installed() {
     let overlay = after_a_rollback_with_stale_notes(|overlay| {
         fs::write(overlay.path("game/settings"), "mine").unwrap();
         overlay.line("channel set /studio/stable /studio/2").succeeds();
         overlay.retire_and_wait("3");
     });
-    assert_eq!(overlay.text_at("settings"), "mine", "known issue: the earlier notes are not asked");
+    assert_eq!(overlay.text_at("settings"), "mine");
 }
 
-/// After this, nothing shows that the notes are stale.
-fn step_forward(overlay: &Overlay) {
-    overlay.release_in_parts("4", "game settings", ONCE);
-    overlay.update();
-}
-
-/// Otherwise every player who has edited such a file would read all earlier releases in a rollback.
 #[test]
-#[should_panic(expected = "known issue: a file that differs from its notes is taken for an edit")]
 fn a_rollback_updates_a_file_that_a_launcher_of_0_4_wrote_anew_before_a_later_update() {
-    let settings = after_a_rollback_with_stale_notes(step_forward).text_at("settings");
-    assert_eq!(
-        settings, "1",
-        "known issue: a file that differs from its notes is taken for an edit"
-    );
-}
-
-#[test]
-fn verify_updates_a_default_that_a_rollback_took_for_an_edit() {
-    let overlay = after_a_rollback_with_stale_notes(step_forward);
-    overlay.line("verify game").succeeds();
-    overlay.assert_installed("1");
+    let step_forward = |overlay: &Overlay| {
+        overlay.release_in_parts("4", "game settings", ONCE);
+        overlay.update();
+    };
+    after_a_rollback_with_stale_notes(step_forward).assert_installed("1");
 }
 
 #[test]
@@ -520,7 +527,7 @@ fn a_part_that_is_added_after_a_rollback_has_that_releases_file() {
         overlay.release_in_parts(version, "game settings", &format!("{ONCE}{hd}"));
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
     overlay.line("update /studio/stable game --without hd").succeeds();
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
@@ -557,9 +564,9 @@ impl Overlay {
 }
 
 #[test]
-fn a_release_that_drops_the_mark_gets_its_file_also_after_a_rollback() {
+fn a_release_that_reclaims_a_file_gets_it_also_after_a_rollback() {
     let overlay = small();
-    for (version, parts) in [("1", ONCE), ("2", ""), ("3", "")] {
+    for (version, parts) in [("1", ONCE), ("2", RECLAIM), ("3", RECLAIM)] {
         overlay.release_in_parts(version, "game settings", parts);
         overlay.update();
     }
@@ -583,18 +590,15 @@ fn settings_after_promotions(installed: &[&str]) -> String {
     overlay.text_at("settings")
 }
 
-/// The install sees just what it does in [`a_beta_that_was_tried_gets_its_file_at_its_launch`].
 #[test]
-#[should_panic(expected = "known issue: nothing shows which release is the earlier")]
 fn the_players_settings_outlast_a_rollback_over_releases_that_name_no_ancestor() {
-    let settings = settings_after_promotions(&["1", "2", "3", "4"]);
-    assert_eq!(settings, "mine", "known issue: nothing shows which release is the earlier");
+    assert_eq!(settings_after_promotions(&["1", "2", "3", "4"]), "mine");
 }
 
 #[test]
 fn a_beta_that_was_tried_gets_its_file_at_its_launch() {
     let overlay = small();
-    for (version, parts) in [("beta", ""), ("1", ONCE), ("2", ONCE)] {
+    for (version, parts) in [("beta", RECLAIM), ("1", ONCE), ("2", ONCE)] {
         overlay.stage(version, parts);
         overlay.update_to(version);
     }
@@ -617,35 +621,18 @@ fn the_players_settings_outlast_a_rollback_by_way_of_a_release_that_no_list_name
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing shows which release is the earlier")]
 fn the_players_settings_outlast_a_rollback_to_an_unlisted_release_that_they_never_had() {
-    let settings = settings_after_promotions(&["2"]);
-    assert_eq!(settings, "mine", "known issue: nothing shows which release is the earlier");
+    assert_eq!(settings_after_promotions(&["2"]), "mine");
 }
 
 #[test]
 fn a_release_that_was_taken_back_gets_its_file_after_a_hotfix() {
     let overlay = small();
-    for (version, parts) in [("1", ONCE), ("2", ""), ("hotfix", ONCE)] {
+    for (version, parts) in [("1", ONCE), ("2", RECLAIM), ("hotfix", ONCE)] {
         overlay.stage(version, parts);
     }
     ["1", "2", "1", "hotfix"].iter().for_each(|version| overlay.update_to(version));
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.update_to("2");
     overlay.assert_installed("2");
-}
-
-#[test]
-fn a_delta_for_the_way_back_does_not_make_the_next_release_an_earlier_one() {
-    for options in ["", " --delta-from /studio/1"] {
-        let overlay = small();
-        overlay.release_in_parts("1", "game settings", ONCE);
-        make(&overlay.path("2"), &["game", "settings"].map(|path| (path, file("2"))));
-        overlay.line(&format!("publish 2 /studio/2 --allow-kind-change{options}")).succeeds();
-        overlay.line("channel set /studio/stable /studio/1 --delta-from /studio/2").succeeds();
-        overlay.update();
-        fs::write(overlay.path("game/settings"), "mine").unwrap();
-        overlay.update_to("2");
-        overlay.assert_installed("2");
-    }
 }

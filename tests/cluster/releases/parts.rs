@@ -223,7 +223,7 @@ fn a_file_of_parts_that_does_not_fit_is_refused_before_anything_is_sent() {
     let too_many =
         String::from_iter((0..257).map(|number| format!("part.p{number}.paths = ['hd']\n")));
     for (text, cause) in [
-        ("", "neither a [part.NAME]"),
+        ("", "no [part.NAME]"),
         ("[part.fr]\npath = ['voice']", "unknown field `path`"),
         ("[part.fr]\npaths = ['voice/fr.pak', 'vocie/**']", "\"vocie/**\" matches no path"),
         ("[part.fr]\npaths = []", "fr has no path"),

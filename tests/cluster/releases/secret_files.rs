@@ -197,19 +197,40 @@ fn a_path_that_is_joined_to_a_channel_reaches_no_edge() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edge hears the hash of a joined path")]
-fn a_path_that_is_joined_to_an_absent_release_reaches_no_edge() {
+fn a_path_that_is_typed_after_an_absent_release_reaches_no_edge() {
     let (overlay, config, were_sent) = tapped();
-    let client = Client::new(config).unwrap();
-    let secret = Secret::load(&overlay.path("one")).unwrap();
-    let name = "/studio/absent/levels/atlantis/map";
-    let found = Runtime::new().unwrap().block_on(SecretFile::find(
-        &client,
-        &name.parse().unwrap(),
-        &secret,
-    ));
-    assert_eq!(found.unwrap_err().status(), Status::NotFound);
-    assert!(were_sent(&[name]) == [false], "known issue: an edge hears the hash of a joined path");
+    use_taps(&overlay, &config);
+    overlay.line("publish game /studio/game/2 --secret one --channel /studio/game").succeeds();
+    for (release, code) in [
+        ("/studio/absent", 1),
+        ("/studio/game/absent", 1),
+        ("/studio/game", 1),
+        ("/studio/game/2", 2),
+    ] {
+        let [folder, name] = ["levels", "levels/atlantis/map"].map(|it| format!("{release}/{it}"));
+        assert_eq!(overlay.get(&name, &["--secret", "one", "--edge", "edge-0"]), Err(code));
+        assert_eq!(were_sent(&[&folder, &name]), [false; 2], "{name}");
+    }
+    overlay.line("get /studio/game/2 -o got --secret two --secret one --edge edge-0").succeeds();
+    assert_eq!(were_sent(&["/studio/game/2"]), [true]);
+    overlay.line("get /studio/game/2 -o got --secret two").fails_with(1);
+}
+
+#[test]
+fn a_release_in_a_folder_is_found_by_a_secret_from_before_blind_names() {
+    let overlay = small();
+    make(&overlay.path(""), &[("replay", file("replay")), ("old", file(&"07".repeat(32)))]);
+    overlay.line("publish replay /studio/replays/1 --secret old").succeeds();
+    assert_eq!(overlay.get("/studio/replays/1", &["--secret", "old"]), Ok(b"replay".into()));
+}
+
+/// Has the command reach edges by the taps in `config`.
+fn use_taps(overlay: &Overlay, config: &Config) {
+    let mut settings = fs::read_to_string(overlay.config_path()).unwrap();
+    for (edge, tap) in Config::of(overlay.config()).unwrap().edges.iter().zip(&config.edges) {
+        settings = settings.replace(&format!("\"{}\"", edge.udp), &format!("\"{}\"", tap.udp));
+    }
+    fs::write(overlay.config_path(), settings).unwrap();
 }
 
 #[test]
@@ -237,11 +258,7 @@ fn a_path_that_is_given_apart_reaches_no_edge_even_if_its_release_is_absent() {
 #[test]
 fn the_command_asks_no_edge_whether_a_secret_path_is_a_channel() {
     let (overlay, config, were_sent) = tapped();
-    let mut settings = fs::read_to_string(overlay.config_path()).unwrap();
-    for (edge, tap) in Config::of(overlay.config()).unwrap().edges.iter().zip(&config.edges) {
-        settings = settings.replace(&format!("\"{}\"", edge.udp), &format!("\"{}\"", tap.udp));
-    }
-    fs::write(overlay.config_path(), settings).unwrap();
+    use_taps(&overlay, &config);
     let options = ["--secret", "one", "--edge", "edge-0"];
     let name = "/studio/1/levels/atlantis/map.fr";
     assert_eq!(overlay.get(name, &options), Err(2));

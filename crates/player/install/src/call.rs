@@ -16,11 +16,11 @@ use crate::fetch::{Fetcher, optional};
 use crate::found::{Disk, Found};
 use crate::game::{Game, Kinship, Relation};
 use crate::in_place::UndoLog;
-use crate::kept::{Base, Kept, KeptManifest};
+use crate::kept::{Base, Kept};
 use crate::lenders::Lenders;
 use crate::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
 use crate::local::Local;
-use crate::once::Origins;
+use crate::marks::{Marks, Source};
 use crate::outcome::Outcome;
 use crate::parts::{Selection, Wish};
 use crate::plan::Plan;
@@ -28,7 +28,6 @@ use crate::preload::{Log, Preload};
 use crate::preloading::{self, Need, Preloading};
 use crate::prepare::Prepared;
 use crate::progress::{Progress, Step, Watcher};
-use crate::provenance::{Provenance, Source};
 use crate::rate::RateLimit;
 use crate::record::{Record, Shipped, read_manifest};
 use crate::release::Release;
@@ -38,6 +37,7 @@ use crate::rollout::Draw;
 use crate::scope::{History, Scope};
 use crate::site::Site;
 use crate::stage::{Gaps, Layout, Stage};
+use crate::standing::{self, Standing};
 use crate::syncing::{settle_stage, sync_disks_for};
 use crate::threads::{Ask, blocking};
 use crate::work::Work;
@@ -119,7 +119,7 @@ struct Findings {
     /// What the install is once they are made.
     game: Game,
     parts: Selection,
-    origins: Origins,
+    marks: Marks,
     is_passing: bool,
     /// What replaced files need of the installed release, and the disk no longer has.
     lost: Vec<Chunk>,
@@ -542,55 +542,29 @@ impl Call {
         kinship: Kinship,
     ) -> Result<History, Error> {
         let ships_once = fetched.is_some_and(|it| it.manifest.shipped_once().next().is_some());
-        let mut origins = blocking(site, |site| Origins::read(&site.root)).await?;
+        let mut marks = blocking(site, |site| Marks::read(&site.root)).await?;
         let mut installed = None;
         if ships_once || kept.record.parts.installed.is_some() {
-            installed = blocking(kept, Source::installed).await;
+            installed = blocking(kept, standing::installed).await;
         }
         let fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
-        let mut provenance = match fetched {
-            Some(it) => {
-                let encoded = it.encoded.clone();
-                let came_before = async {
-                    blocking(site, move |site| {
-                        KeptManifest::at(site.previous_manifest()).is(&encoded)
-                    })
-                    .await
-                };
-                Provenance::ask(&fetcher, &mut origins, installed, it.source.clone(), came_before)
-                    .await?
-            }
-            None => Provenance::of_retired(self.release.clone(), installed),
+        let mut standing = match fetched {
+            Some(it) => Standing::ask(&fetcher, &mut marks, installed, it.source.clone()).await?,
+            None => Standing::of_retired(self.release.clone(), installed),
         };
-        let is_on_its_way =
-            kept.record.is_unfinished || kept.record.release.as_ref() != Some(&self.release);
-        let may_change = |manifest: &Manifest| {
-            is_on_its_way
-                || self.trust == Trust::Nothing
-                || kept.record.parts.lacks_a_part_for(manifest, &self.options.parts)
-                || kept.record.parts.lacks_a_later_part(manifest)
-        };
-        if let Some((fetched, marker)) = fetched.zip(origins.marker.as_ref())
-            && provenance.is_rollback
-            && may_change(&fetched.manifest)
-        {
-            let root = site.root.clone();
-            let trust = if provenance.has_stale_notes { Trust::Nothing } else { self.trust };
-            let (known, wanted) = (origins.clone(), fetched.manifest.clone());
-            let paths = blocking(kept, move |it| {
-                known.untraced(&root, trust, it.manifest_with_parts(), &wanted)
-            })
-            .await;
-            if !paths.is_empty() {
-                provenance.read_defaults(&fetcher, marker, &paths, self.secret(), kept).await?;
+        if let Some(Fetched { manifest, .. }) = fetched {
+            let (known, wanted) = (Vec::from_iter(marks.0.keys().cloned()), manifest.clone());
+            let drops_a_mark = move |kept: &Kept| {
+                let old = kept.manifest_with_parts().into_iter().flat_map(Manifest::shipped_once);
+                let mut marked = known.iter().map(String::as_str).chain(old);
+                marked.any(|path| wanted.ships_as_any_file(path))
+            };
+            if blocking(kept, drops_a_mark).await {
+                standing.read_reclaimed(&fetcher, manifest, self.secret()).await?;
             }
-        }
-        if ships_once && self.mode.commits() && kept.record.release.as_ref() != Some(&self.release)
-        {
-            provenance.mark(&fetcher, &mut origins, kept.record.release.as_ref()).await?;
         }
         let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
-        Ok(History { origins, provenance, is_other_game })
+        Ok(History { marks, standing, is_other_game })
     }
 
     /// Gives what the install is to have of the release.
@@ -661,7 +635,7 @@ impl Call {
         // A cancelled survey takes the files that it has not read for unreadable.
         watcher.check().map_err(at(&site.root))?;
         let game = self.game_after(&record, &disk, manifests, kinship)?;
-        let may_be_another = matches!(kinship.relation, Relation::Unstated | Relation::Relabelled);
+        let may_be_another = matches!(kinship.relation, Relation::Unstated | Relation::Admitted);
         if may_be_another && !self.options.replacing {
             Arc::make_mut(&mut record).disown_files_changed_by(manifest);
         }
@@ -724,7 +698,7 @@ impl Call {
         let lost = old.map_or(Vec::new(), |old| replaced.lost(&disk, old, manifest));
         let before = Before { record: kept.record.clone(), has_other_manifest };
         let Scope { parts, once, .. } = scope;
-        Ok(Findings { before, changes, gaps, game, parts, origins: once.origins, is_passing, lost })
+        Ok(Findings { before, changes, gaps, game, parts, marks: once.marks, is_passing, lost })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.
@@ -738,11 +712,9 @@ impl Call {
         // A channel of an earlier overlay may have moved to a secret single file.
         let becomes_a_file = new.layout().single_file && !old.layout().single_file;
         let may_pass = match kinship.relation {
-            Relation::SameGame | Relation::Relabelled => true,
+            Relation::SameGame | Relation::Admitted => true,
             Relation::OtherGame => false,
-            Relation::CommonPredecessor | Relation::Unstated => {
-                resembles(&record.rows, disk, [new, old])
-            }
+            Relation::Unstated => resembles(&record.rows, disk, [new, old]),
         };
         if may_pass && !becomes_a_file {
             return Ok(record.game.clone().after(kinship.id, self.channel.as_ref()));
@@ -767,7 +739,7 @@ impl Call {
         signer: Option<KeyId>,
         spent: impl Iterator<Item = &'a Log>,
     ) -> Result<Committed, Error> {
-        let Findings { before, changes, game, parts, origins, is_passing, .. } = findings;
+        let Findings { before, changes, game, parts, marks, is_passing, .. } = findings;
         // The game may have been started during the download.
         running::check(work, &changes)?;
         if before.record.release.as_ref() != Some(&self.release) && !changes.actions.is_empty() {
@@ -778,7 +750,7 @@ impl Call {
         let is_same = before.record.release == release && before.record.signers == signers;
         if !is_same || !changes.actions.is_empty() {
             let can_wait = before.record.release == release && changes.actions.is_empty();
-            match origins.write(&work.site.root) {
+            match marks.write(&work.site.root) {
                 Err(error) if can_wait && error.status() == Status::DiskFull => {}
                 written => written?,
             }

@@ -40,6 +40,12 @@ pub enum Error {
         /// The rest of the name.
         path: String,
     },
+    /// A typed name was not asked for, since it may end in a secret path.
+    #[error(
+        "{0} is not served under this secret: the secret is wrong, or the release is absent. Give a \
+         file of a release as `RELEASE --path PATH`, and a public name with no secret or `--path .`"
+    )]
+    NotOfSecret(Name),
     /// The release has no such file.
     #[error("{release} has no file {path:?}")]
     NoSuchPath {

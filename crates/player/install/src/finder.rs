@@ -10,7 +10,7 @@ use ridgeline_client::Error::{NotFound, Revoked};
 use ridgeline_client::{Client, File};
 use ridgeline_proof::{Kind, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
-use ridgeline_release::{Header, Manifest, ManifestError, Secret};
+use ridgeline_release::{Header, Manifest, ManifestError, Secret, blind_name};
 
 use crate::error::Error;
 use crate::fetch::Fetcher;
@@ -121,17 +121,58 @@ impl Finder {
     pub async fn address_of(&self, name: &Name) -> Result<Address, Error> {
         if !self.secrets.is_empty() {
             for folder in Vec::from_iter(name.folders()).into_iter().rev() {
-                let (is_release, is_channel) = tokio::try_join!(
-                    Box::pin(self.is_secret_release(&folder)),
-                    Box::pin(self.is_channel_of_releases(&folder))
-                )?;
-                if is_release || is_channel {
-                    let path = name.as_str()[folder.as_str().len() + 1..].to_owned();
-                    return Err(Error::JoinedPath { release: folder, path });
+                if self.takes_paths(&folder).await? {
+                    return Err(joined(folder, name));
                 }
             }
         }
         Ok(Address { name: name.clone(), path: None })
+    }
+
+    /// The same for a name that a person has typed, which may be a path joined to a release that is not served yet.
+    /// Edges hear of a name in a folder only once its [`blind_name`] has shown it to be a release of one of our secrets.
+    /// So such a name must be given with the path "." if it is public.
+    ///
+    /// A secret from before version 0.6 has releases with no blind name, and gets [`Finder::address_of`].
+    pub async fn address_of_typed(&self, name: &Name) -> Result<Address, Error> {
+        let Some(top) = name.folders().last() else { return self.address_of(name).await };
+        let is_blind = !self.secrets.is_empty() && self.secrets.iter().all(Secret::has_blind_names);
+        if !is_blind || self.is_own_release(name).await? {
+            return self.address_of(name).await;
+        }
+        for folder in name.folders() {
+            let is_joined = if folder == top {
+                self.takes_paths(&folder).await?
+            } else {
+                self.is_own_release(&folder).await?
+            };
+            if is_joined {
+                return Err(joined(folder, name));
+            }
+        }
+        Err(Error::NotOfSecret(name.clone()))
+    }
+
+    /// Whether `name` is a release of one of our secrets. Edges learn nothing unless it is.
+    async fn is_own_release(&self, name: &Name) -> Result<bool, Error> {
+        for blind in self.secrets.iter().filter_map(|secret| blind_name(name, secret).ok()) {
+            match self.client.open(&blind).await {
+                Ok(_) => return Ok(true),
+                Err(NotFound(_)) => {}
+                Err(Revoked(_)) => return Err(Revoked(name.clone()).into()),
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether what follows `folder` in a name may be a secret path.
+    async fn takes_paths(&self, folder: &Name) -> Result<bool, Error> {
+        let (is_release, is_channel) = tokio::try_join!(
+            Box::pin(self.is_secret_release(folder)),
+            Box::pin(self.is_channel_of_releases(folder))
+        )?;
+        Ok(is_release || is_channel)
     }
 
     /// No name is published under such a channel. Its release may be public now, and have been secret
@@ -191,4 +232,9 @@ impl Finder {
         kept.truncate(KEPT_RELEASES_MAX);
         Ok(Some(release))
     }
+}
+
+fn joined(release: Name, name: &Name) -> Error {
+    let path = name.as_str()[release.as_str().len() + 1..].to_owned();
+    Error::JoinedPath { release, path }
 }

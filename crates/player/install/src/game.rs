@@ -1,16 +1,13 @@
 //! Tells another version of the installed game from another game, which would delete it.
 //!
-//! It goes by what the studio has said: where a channel points, which game a release names, and which
-//! releases it follows. Where that leaves a doubt, [`crate::resemblance`] has a say too.
+//! It goes by what the studio has said: where a channel points, and which game a release names. That one
+//! release has a delta from another says nothing. Where a doubt is left, nothing is deleted without a copy.
 
-use std::collections::BTreeSet;
-
-use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::future::{try_join, try_join_all};
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::game_name;
+use ridgeline_release::{assumed_game_name, game_name};
 use serde::{Deserialize, Serialize};
 
-use crate::deltas;
 use crate::error::Error;
 use crate::fetch::{Fetcher, optional};
 use crate::limits::CHANNELS_REMEMBERED_MAX;
@@ -37,24 +34,15 @@ pub(crate) struct Kinship {
 pub(crate) enum Relation {
     SameGame,
     OtherGame,
-    /// A channel that the install follows has gone to another label, which its mover had to confirm. It may
-    /// also be coming back from one, as after a theft.
-    Relabelled,
-    /// At most one names a game, and they share a predecessor. A sequel may have one too.
-    CommonPredecessor,
-    /// At most one names a game, and nothing links them. So it is with a beta from before version 0.4.
+    /// It must be let in, but may be another game. So it is when a channel that the install follows has gone to
+    /// another label, since it may be coming back from one after a theft.
+    Admitted,
+    /// The studio has not said that they are one game, so [`crate::resemblance`] decides whether it is let in.
     Unstated,
 }
 
 impl Kinship {
     pub const SAME: Self = Self { id: None, relation: Relation::SameGame };
-}
-
-/// Releases that are known to be of one game, and the ids that those have.
-#[derive(Debug, Default)]
-struct Family {
-    ids: BTreeSet<Hash>,
-    releases: BTreeSet<Name>,
 }
 
 impl Game {
@@ -80,27 +68,16 @@ impl Game {
         let is_followed = channel.is_some_and(|channel| self.channels.contains(channel));
         let relation = match installed {
             None => Relation::SameGame,
-            Some(installed) if is_followed => {
-                self.relation_by_label(fetcher, installed, id).await?
-            }
-            // Anyone can name another publisher's game or releases.
+            Some(installed) if is_followed => self.on_own_channel(fetcher, installed, id).await?,
+            // Anyone can name another publisher's game.
             Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
-            Some(installed) => {
-                let (mut own, followed, theirs) = try_join3(
-                    Family::of(fetcher, installed),
-                    self.followed(fetcher),
-                    Family::of(fetcher, release),
-                )
-                .await?;
-                own.ids.extend(self.id);
-                own.relation_with(followed, &theirs)
-            }
+            Some(installed) => self.by_labels(fetcher, [installed, release], id).await?,
         };
         Ok(Kinship { id, relation })
     }
 
     /// A channel that the install follows may change everything.
-    async fn relation_by_label(
+    async fn on_own_channel(
         &self,
         fetcher: &Fetcher,
         installed: &Name,
@@ -112,91 +89,57 @@ impl Game {
             recorded => recorded,
         };
         let is_same = ours.is_none_or(|ours| ours == theirs);
-        Ok(if is_same { Relation::SameGame } else { Relation::Relabelled })
+        Ok(if is_same { Relation::SameGame } else { Relation::Admitted })
     }
 
-    /// The families of what the followed channels point to now.
-    async fn followed(&self, fetcher: &Fetcher) -> Result<Family, Error> {
+    async fn by_labels(
+        &self,
+        fetcher: &Fetcher,
+        [installed, release]: [&Name; 2],
+        theirs: Option<Hash>,
+    ) -> Result<Relation, Error> {
+        let Some(theirs) = theirs else { return Ok(Relation::Unstated) };
+        let served = id_of(fetcher, installed).await?;
+        if served.or(self.id).is_none() {
+            // The studio may use those channels for another game by now, so their labels prove no kinship.
+            let followed = self.ids_of_channels(fetcher).await?;
+            let is_other = !followed.is_empty() && !followed.contains(&theirs);
+            return Ok(if is_other { Relation::OtherGame } else { Relation::Unstated });
+        }
+        if ![served, self.id].contains(&Some(theirs)) {
+            return Ok(Relation::OtherGame);
+        }
+        let assumed =
+            try_join(is_assumed(fetcher, installed), is_assumed(fetcher, release)).await?;
+        Ok(match assumed {
+            (false, false) if served.is_some() => Relation::SameGame,
+            // Nothing shows any more how the installed release came by its label.
+            (false, false) => Relation::Admitted,
+            _ => Relation::Unstated,
+        })
+    }
+
+    /// The ids of what the followed channels point to now.
+    async fn ids_of_channels(&self, fetcher: &Fetcher) -> Result<Vec<Hash>, Error> {
         let of_channel = async |channel| match optional(
             fetcher.client().channel(channel).await.map_err(Error::from),
         )? {
-            Some(release) => Family::of(fetcher, &release).await,
-            None => Ok(Family::default()),
+            Some(release) => id_of(fetcher, &release).await,
+            None => Ok(None),
         };
-        let mut family = Family::default();
-        for other in try_join_all(self.channels.iter().map(of_channel)).await? {
-            family.ids.extend(other.ids);
-            family.releases.extend(other.releases);
-        }
-        Ok(family)
+        let ids = try_join_all(self.channels.iter().map(of_channel)).await?;
+        Ok(ids.into_iter().flatten().collect())
     }
 }
 
-impl Family {
-    async fn of(fetcher: &Fetcher, release: &Name) -> Result<Self, Error> {
-        let (id, ancestors) =
-            try_join(id_of(fetcher, release), deltas::ancestors(fetcher, release)).await?;
-        let releases = ancestors.into_iter().chain([release.clone()]).collect();
-        Ok(Self { ids: id.into_iter().collect(), releases })
-    }
-
-    /// The studio may use a `followed` channel for another game by now. So their labels count only if this
-    /// has none, and then prove no kinship.
-    fn relation_with(mut self, followed: Self, other: &Self) -> Relation {
-        self.releases.extend(followed.releases);
-        if !self.ids.is_empty() {
-            return self.relation_to(other);
-        }
-        match (Self { ids: followed.ids, ..self }).relation_to(other) {
-            Relation::SameGame => Relation::CommonPredecessor,
-            relation => relation,
-        }
-    }
-
-    /// Labels decide where both have one, since a sequel may be published as a delta from its game.
-    fn relation_to(&self, other: &Self) -> Relation {
-        if !self.ids.is_disjoint(&other.ids) {
-            Relation::SameGame
-        } else if !self.ids.is_empty() && !other.ids.is_empty() {
-            Relation::OtherGame
-        } else if self.releases.is_disjoint(&other.releases) {
-            Relation::Unstated
-        } else {
-            Relation::CommonPredecessor
-        }
-    }
+/// Whether nobody gave `release` its label. A false denial would cost the player a game, so it is confirmed.
+async fn is_assumed(fetcher: &Fetcher, release: &Name) -> Result<bool, Error> {
+    let Ok(name) = assumed_game_name(release) else { return Ok(false) };
+    Ok(optional(fetcher.open(&name).await)?.is_some())
 }
 
 /// The binding has the digest, so none of the file is downloaded.
 async fn id_of(fetcher: &Fetcher, release: &Name) -> Result<Option<Hash>, Error> {
     let Ok(name) = game_name(release) else { return Ok(None) };
     Ok(fetcher.open_shortcut(&name).await?.map(|file| file.binding().digest))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn family(label: Option<&str>, versions: &[u8]) -> Family {
-        Family {
-            ids: label.iter().map(|label| Hash::of(label.as_bytes())).collect(),
-            releases: versions.iter().map(|n| format!("/studio/{n}").parse().unwrap()).collect(),
-        }
-    }
-
-    #[test]
-    fn labels_decide_and_without_them_a_common_release_is_a_hint() {
-        let cases = [
-            (family(Some("fern"), &[1]), family(Some("fern"), &[2]), Relation::SameGame),
-            (family(Some("fern"), &[1]), family(Some("moss"), &[2, 1]), Relation::OtherGame),
-            (family(None, &[1]), family(Some("fern"), &[2, 1]), Relation::CommonPredecessor),
-            (family(None, &[3, 1]), family(None, &[2, 1]), Relation::CommonPredecessor),
-            (family(Some("fern"), &[1]), family(None, &[2]), Relation::Unstated),
-            (family(None, &[1]), family(None, &[2]), Relation::Unstated),
-        ];
-        for (ours, theirs, expected) in cases {
-            assert_eq!(ours.relation_to(&theirs), expected, "{ours:?} and {theirs:?}");
-            assert_eq!(theirs.relation_to(&ours), expected, "{theirs:?} and {ours:?}");
-        }
-    }
 }

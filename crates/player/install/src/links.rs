@@ -12,7 +12,7 @@ use walkdir::{DirEntry, WalkDir};
 
 use crate::error::{Error, at};
 use crate::inode::{Identity, identity};
-use crate::once::Origins;
+use crate::marks::Marks;
 use crate::record::{Row, Rows, Shipped};
 use crate::site::check_link;
 use crate::survey::digest;
@@ -30,12 +30,7 @@ type Top<'a> = (&'a str, PathBuf);
 
 impl Links {
     /// Fails if a mount has made two of the folders one.
-    pub fn find(
-        root: &Path,
-        rows: &Rows,
-        wanted: &Manifest,
-        once: &Origins,
-    ) -> Result<Self, Error> {
+    pub fn find(root: &Path, rows: &Rows, wanted: &Manifest, once: &Marks) -> Result<Self, Error> {
         let is_folder = |row: &Row| row.shipped() == Some(&Shipped::Folder);
         // A killed update may have made such a folder, or may have yet to displace a link there.
         let may_be_folder =
@@ -111,7 +106,7 @@ fn leaves_the_install(link: &Path, path: &str) -> Result<bool, Error> {
 }
 
 /// Whether the `link` at `path` leads to a folder that holds nothing but the game's.
-fn is_spare(link: &Path, path: &str, rows: &Rows, wanted: &Manifest, once: &Origins) -> bool {
+fn is_spare(link: &Path, path: &str, rows: &Rows, wanted: &Manifest, once: &Marks) -> bool {
     let is_the_games = |found: DirEntry| {
         let Some(inside) = found.path().strip_prefix(link).ok().and_then(portable) else {
             return false;

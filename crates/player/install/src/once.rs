@@ -1,117 +1,31 @@
 //! Files that are shipped once, and are then the player's.
 //!
-//! They have no row in the record. `.ridgeline/once` remembers where each came from, for two reasons. One
-//! that the player has changed stays theirs in a rollback to a release that ships it as any other file. And a
-//! thief's must go, though no later release knows of it.
+//! They have no row in the record, and their [`Marks`] instead. The order of releases plays no part:
+//!
+//! | The wanted release | The file is unchanged | It is changed |
+//! |---|---|---|
+//! | Ships it once, or not at all | It stays, unless it may be a thief's | It stays |
+//! | Ships it as any other file | It is updated | It stays, unless it is reclaimed or its mark may be a thief's |
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
-use ridgeline_durable::{if_present, state_file};
 use ridgeline_proof::Hash;
-use ridgeline_release::{Content, Manifest, Node, STATE_FOLDER};
-use serde::{Deserialize, Serialize};
+use ridgeline_release::{Content, Manifest, Node};
 
-use crate::call::Trust;
-use crate::error::{Error, at};
 use crate::links::Links;
-use crate::provenance::{Marker, Provenance, Source};
-use crate::record::{Owner, Record, Row, Shipped, read_or_default};
-use crate::site::{ONCE, replace_file};
+use crate::marks::{Mark, Marks, Shipment};
+use crate::record::{Owner, Record, Row, Shipped, read_manifest};
+use crate::standing::Standing;
 use crate::survey::digest;
-
-const FORMAT: u8 = 1;
-
-/// Bytes that a release has had at a path.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Origin {
-    source: Source,
-    digest: Hash,
-    length: u64,
-    owner: Owner,
-}
-
-impl Origin {
-    fn new(source: &Source, content: &Content, owner: Owner) -> Self {
-        Self { source: source.clone(), digest: content.digest, length: content.length(), owner }
-    }
-}
-
-/// What each such file has, unless the player has changed it. They are stored before a commit, so a file
-/// that is being replaced has two.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Origins {
-    files: BTreeMap<String, Vec<Origin>>,
-    /// The latest release that marked them.
-    pub marker: Option<Marker>,
-}
-
-impl Origins {
-    pub fn path(root: &Path) -> PathBuf {
-        root.join(STATE_FOLDER).join(ONCE)
-    }
-
-    pub fn read(root: &Path) -> Result<Self, Error> {
-        let mut origins: Self = read_or_default(&Self::path(root), FORMAT)?;
-        origins.files.retain(|path, _| crate::record::stays_inside(path));
-        Ok(origins)
-    }
-
-    pub fn write(&self, root: &Path) -> Result<(), Error> {
-        let path = Self::path(root);
-        if self.files.is_empty() {
-            return if_present(fs::remove_file(&path)).map(drop).map_err(at(&path));
-        }
-        if Self::read(root)? == *self {
-            return Ok(());
-        }
-        replace_file(&path, &state_file::encode(FORMAT, self))
-    }
-
-    /// Whether an update has written a file at `path`, and not only found one.
-    pub fn was_written(&self, path: &str) -> bool {
-        self.files.get(path).into_iter().flatten().any(|origin| origin.owner == Owner::Install)
-    }
-
-    /// The paths that `wanted` ships as any file, and whose files may be those of any release before `old`.
-    /// Version 0.4.0 did not note which had written them.
-    pub fn untraced(
-        &self,
-        root: &Path,
-        trust: Trust,
-        old: Option<&Manifest>,
-        wanted: &Manifest,
-    ) -> BTreeSet<String> {
-        let marked = self.files.keys().map(String::as_str);
-        let mut paths =
-            BTreeSet::from_iter(marked.chain(old.into_iter().flat_map(Manifest::shipped_once)));
-        for path in wanted.shipped_once() {
-            paths.remove(path);
-        }
-        let is_unknown = |path: &str| {
-            let full = root.join(path);
-            let digest = full.symlink_metadata().ok().and_then(|found| digest_of(&full, &found));
-            let mut origins = self.files.get(path).into_iter().flatten();
-            digest.is_some_and(|digest| origins.all(|origin| origin.digest != digest))
-        };
-        // Such a file that differs from its notes has nearly always been edited.
-        paths.retain(|path| trust == Trust::Nothing || !self.was_written(path));
-        paths.retain(|path| wanted.get(path).is_some() && is_unknown(path));
-        paths.into_iter().map(String::from).collect()
-    }
-
-    pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
-        let of_files = self.files.values_mut().flatten().map(|origin| &mut origin.source);
-        of_files.chain(self.marker.as_mut().map(|marker| &mut marker.source))
-    }
-}
 
 /// What one call does with such files.
 #[derive(Debug, Default)]
 pub(crate) struct Once {
     /// To be stored before the commit.
-    pub origins: Origins,
+    pub marks: Marks,
     /// Those that are there, and are left alone.
     pub staying: BTreeSet<String>,
     /// Those that the commit writes, unless the game does so first.
@@ -133,39 +47,55 @@ pub(crate) struct Facts<'a> {
     pub whole: &'a Manifest,
     /// The chosen parts of that.
     pub wanted: &'a Manifest,
-    pub provenance: &'a Provenance,
+    /// Where the manifests of other releases that the install has had may be.
+    pub others: &'a [PathBuf],
+    pub standing: &'a Standing,
 }
 
-/// Which releases ship one path once.
-struct Marks {
-    /// The wanted one does.
-    is_once: bool,
-    /// A later one may.
-    is_rollback: bool,
+/// A file that is on the disk.
+struct Present<'a> {
+    length: u64,
+    digest: &'a dyn Fn() -> Option<Hash>,
+}
+
+impl Present<'_> {
+    fn is(&self, length: u64, digest: Hash) -> bool {
+        self.length == length && (self.digest)() == Some(digest)
+    }
+
+    fn has(&self, content: Option<&Content>) -> bool {
+        content.is_some_and(|content| self.is(content.length(), content.digest))
+    }
 }
 
 impl Facts<'_> {
     /// Blocks.
-    pub fn decide(&self, Origins { files: mut known, marker }: Origins) -> Once {
+    pub fn decide(&self, Marks(mut known): Marks) -> Once {
         let was_once = BTreeSet::from_iter(self.old.into_iter().flat_map(Manifest::shipped_once));
+        let others =
+            LazyCell::new(|| Vec::from_iter(self.others.iter().map(|it| read_manifest(it))));
         let mut once = Once::default();
-        once.origins.marker = marker;
         once.shipped.extend(self.whole.shipped_once().map(String::from));
         for path in self.whole.shipped_once().chain(was_once.iter().copied()) {
             known.entry(path.into()).or_default();
         }
-        for (path, mut origins) in known {
+        for (path, mut mark) in known {
             let is_once = once.shipped.contains(&path);
             let was_once = was_once.contains(path.as_str());
-            let row = self.row_of(&path, was_once, &origins);
+            let row = self.row_of(&path, was_once, &mark.shipments);
             let content = self.wanted.get(&path).and_then(Node::content);
             let full = self.root.join(&path);
             let found = full.symlink_metadata().ok();
             if row.is_some() && !is_once {
                 continue;
             }
+            if is_once {
+                mark.by = Some(self.standing.wanted.clone());
+            } else if was_once && mark.by.is_none() {
+                mark.by.clone_from(&self.standing.installed);
+            }
             if found.is_none() {
-                origins.clear();
+                mark.shipments.clear();
             }
             let mut is_written = found.is_none();
             let is_no_file =
@@ -179,116 +109,115 @@ impl Facts<'_> {
                 // What is there is the last release's, and makes way as for any file.
                 is_written = true;
             } else if let Some(found) = found.filter(|_| !self.links.hide(&path)) {
-                let digest = std::cell::LazyCell::new(|| digest_of(&full, &found));
+                let digest = LazyCell::new(|| digest_of(&full, &found));
+                let file = Present { length: found.len(), digest: &|| *digest };
                 if let Some(row) = row {
-                    self.add_origin_of_row(row, found.len(), || *digest, &mut origins);
+                    self.add_shipment_of_row(row, &file, &mut mark);
                 }
-                if origins.is_empty() {
-                    origins.extend(self.likely_origin(&path, was_once));
+                // Version 0.4.0 did not note what it wrote.
+                let default = || {
+                    let kept = self.old.into_iter().chain(&*others);
+                    kept.filter_map(|it| it.get(&path)?.content()).find(|it| file.has(Some(it)))
+                };
+                if mark.shipments.is_empty() {
+                    mark.shipments.extend(self.likely_shipment(&path, was_once, default));
                 }
-                let is_rollback =
-                    self.provenance.is_rollback && !(was_once && self.provenance.goes_forward);
-                let marks = Marks { is_once, is_rollback };
-                match self.reclaim(&origins, found.len(), || *digest, content, marks) {
-                    Some(row) => _ = once.reclaimed.insert(path.clone(), row),
-                    None => _ = once.staying.insert(path.clone()),
+                let owner = if content.is_some() && !is_once {
+                    self.owner_as_any_file(&path, &mark, &file, || default().is_some())
+                } else {
+                    self.is_a_thiefs(&mark, &file, content).then_some(Owner::Player)
+                };
+                if let Some(owner) = owner {
+                    let row = digest.map(|digest| Row::placed(owner, Shipped::File(digest, None)));
+                    once.reclaimed.insert(path.clone(), row.unwrap_or_default());
+                } else {
+                    once.staying.insert(path.clone());
                 }
-                is_written = once.reclaimed.contains_key(&path);
+                is_written = owner.is_some();
             } else if is_once {
                 once.missing.insert(path.clone());
             }
             if let Some(content) = content.filter(|_| is_once && is_written) {
-                add(&mut origins, Origin::new(&self.provenance.wanted, content, Owner::Install));
+                mark.add(Shipment::new(&self.standing.wanted, content, Owner::Install));
             }
-            if !origins.is_empty() {
-                once.origins.files.insert(path, origins);
+            if !mark.shipments.is_empty() {
+                once.marks.0.insert(path, mark);
             }
         }
         once
     }
 
     /// The row, if it shows that the install has the path as any other.
-    fn row_of(&self, path: &str, was_once: bool, origins: &[Origin]) -> Option<&Row> {
+    fn row_of(&self, path: &str, was_once: bool, shipments: &[Shipment]) -> Option<&Row> {
         let row = self.record.rows.get(path)?;
         // Version 0.4.0 left a row for such a file, and a damaged record has one for every path.
         let is_left_over = was_once && !self.record.is_unfinished;
         let is_a_guess = row.placed.as_ref().is_some_and(|placed| placed.owner == Owner::Unknown);
-        if is_left_over || (is_a_guess && !origins.is_empty()) { None } else { Some(row) }
+        if is_left_over || (is_a_guess && !shipments.is_empty()) { None } else { Some(row) }
     }
 
     /// Notes where a file came from that was not shipped once so far.
-    fn add_origin_of_row(
-        &self,
-        row: &Row,
-        length: u64,
-        digest: impl Fn() -> Option<Hash>,
-        origins: &mut Vec<Origin>,
-    ) {
-        let Some(source) = self.provenance.installed.clone() else { return };
-        if self.provenance.disowned.contains(&source) && !origins.is_empty() {
+    fn add_shipment_of_row(&self, row: &Row, file: &Present, mark: &mut Mark) {
+        let Some(source) = self.standing.installed.clone() else { return };
+        let length = file.length;
+        if self.standing.disowned.contains(&source) && !mark.shipments.is_empty() {
             // It has taken the place of one that was shipped once, and is the thief's even if the game has saved it since.
-            if let Some(digest) = digest() {
-                add(origins, Origin { source, digest, length, owner: Owner::Player });
+            if let Some(digest) = (file.digest)() {
+                mark.add(Shipment { source, digest, length, owner: Owner::Player });
             }
-        } else if let Some(&Shipped::File(incoming, _)) = row.incoming.as_deref()
-            && digest() == Some(incoming)
+        } else if let Some(&Shipped::File(digest, _)) = row.incoming.as_deref()
+            && file.is(length, digest)
         {
-            add(origins, Origin { source, digest: incoming, length, owner: Owner::Install });
+            mark.add(Shipment { source, digest, length, owner: Owner::Install });
         } else if let Some(placed) = &row.placed
             && let Shipped::File(digest, _) = placed.shipped
             // An unfinished record names the next release, but may have the last one's rows.
-            && (origins.is_empty() || !self.record.is_unfinished)
+            && (mark.shipments.is_empty() || !self.record.is_unfinished)
         {
-            add(origins, Origin { source, digest, length, owner: placed.owner });
+            mark.add(Shipment { source, digest, length, owner: placed.owner });
         }
     }
 
     /// For a file that version 0.4.0 wrote, or that the player had first.
-    fn likely_origin(&self, path: &str, was_once: bool) -> Option<Origin> {
-        let (source, manifest) = match was_once {
-            true => (self.provenance.installed.as_ref()?, self.old?),
-            false => (&self.provenance.wanted, self.whole),
+    fn likely_shipment<'a>(
+        &'a self,
+        path: &str,
+        was_once: bool,
+        default: impl FnOnce() -> Option<&'a Content>,
+    ) -> Option<Shipment> {
+        let (source, content) = if was_once {
+            (self.standing.installed.as_ref()?, default().or(self.old?.get(path)?.content())?)
+        } else {
+            (&self.standing.wanted, self.whole.get(path)?.content()?)
         };
-        Some(Origin::new(source, manifest.get(path)?.content()?, Owner::Player))
+        Some(Shipment::new(source, content, Owner::Player))
     }
 
-    /// The row for a file of this length and digest, unless it is the player's.
-    fn reclaim(
+    /// Whose a file counts as, now that the wanted release ships it as any other. `None` if it stays as it is.
+    fn owner_as_any_file(
         &self,
-        origins: &[Origin],
-        length: u64,
-        digest: impl Fn() -> Option<Hash>,
-        wanted: Option<&Content>,
-        Marks { is_once, is_rollback }: Marks,
-    ) -> Option<Row> {
-        let is_disowned = |origin: &Origin| self.provenance.disowned.contains(&origin.source);
-        let is_from = |origin: &&Origin| origin.length == length && digest() == Some(origin.digest);
-        let is_wanted =
-            || wanted.is_some_and(|it| it.length() == length && digest() == Some(it.digest));
-        let row = |owner| {
-            let row = digest().map(|digest| Row::placed(owner, Shipped::File(digest, None)));
-            Some(row.unwrap_or_default())
-        };
-        if wanted.is_some() && !is_once {
-            return match origins.iter().find(is_from) {
-                Some(origin) => row(origin.owner),
-                None if !is_rollback || is_wanted() => row(Owner::Player),
-                None if digest().is_some_and(|it| self.provenance.defaults.contains(&it)) => {
-                    row(Owner::Player)
-                }
-                None => None,
-            };
+        path: &str,
+        mark: &Mark,
+        file: &Present,
+        is_a_default: impl FnOnce() -> bool,
+    ) -> Option<Owner> {
+        if let Some(unchanged) = mark.shipments.iter().find(|it| file.is(it.length, it.digest)) {
+            return Some(unchanged.owner);
         }
-        let is_a_thiefs = origins.iter().any(|origin| is_disowned(origin) && is_from(&origin))
-            && origins.iter().filter(is_from).all(is_disowned)
-            && !is_wanted();
-        if is_a_thiefs { row(Owner::Player) } else { None }
+        let makes_way = self.standing.reclaimed.contains(path)
+            || mark.by.as_ref().is_some_and(|by| self.standing.disowned.contains(by))
+            || file.has(self.wanted.get(path).and_then(Node::content))
+            || is_a_default();
+        makes_way.then_some(Owner::Player)
     }
-}
 
-fn add(origins: &mut Vec<Origin>, origin: Origin) {
-    if !origins.contains(&origin) {
-        origins.push(origin);
+    /// Whether only releases that may be a thief's have had these bytes.
+    fn is_a_thiefs(&self, mark: &Mark, file: &Present, wanted: Option<&Content>) -> bool {
+        let is_disowned = |it: &Shipment| self.standing.disowned.contains(&it.source);
+        let is_from = |it: &&Shipment| file.is(it.length, it.digest);
+        mark.shipments.iter().any(|it| is_disowned(it) && is_from(&it))
+            && mark.shipments.iter().filter(is_from).all(is_disowned)
+            && !file.has(wanted)
     }
 }
 

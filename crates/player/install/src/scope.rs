@@ -8,10 +8,11 @@ use ridgeline_release::{Entry, Manifest};
 use crate::error::Error;
 use crate::kept::Kept;
 use crate::links::Links;
-use crate::once::{Facts, Once, Origins};
+use crate::marks::Marks;
+use crate::once::{Facts, Once};
 use crate::parts::Selection;
-use crate::provenance::Provenance;
 use crate::record::{Owner, Record, Row, Shipped};
+use crate::standing::Standing;
 
 pub(crate) struct Scope {
     pub manifest: Arc<Manifest>,
@@ -22,8 +23,8 @@ pub(crate) struct Scope {
 
 /// What is known of the files that were shipped once.
 pub(crate) struct History {
-    pub origins: Origins,
-    pub provenance: Provenance,
+    pub marks: Marks,
+    pub standing: Standing,
     /// The release replaces another game, whose settings are not its own.
     pub is_other_game: bool,
 }
@@ -35,15 +36,15 @@ impl Scope {
         kept: &Kept,
         whole: &Arc<Manifest>,
         parts: Selection,
-        History { origins, provenance, is_other_game }: History,
+        History { marks, standing, is_other_game }: History,
     ) -> Result<Self, Error> {
         let mut manifest = whole.clone();
         if whole.parts().is_some() {
             let chosen = parts.installed.clone().unwrap_or_default();
             manifest = Arc::new(whole.select(&chosen, |_| false)?);
         }
-        let origins = if is_other_game { Origins::default() } else { origins };
-        let links = Links::find(root, &kept.record.rows, &manifest, &origins)?;
+        let marks = if is_other_game { Marks::default() } else { marks };
+        let links = Links::find(root, &kept.record.rows, &manifest, &marks)?;
         let facts = Facts {
             root,
             links: &links,
@@ -51,9 +52,10 @@ impl Scope {
             old: kept.manifest_with_parts().filter(|_| !is_other_game),
             whole,
             wanted: &manifest,
-            provenance: &provenance,
+            others: &kept.others,
+            standing: &standing,
         };
-        let once = facts.decide(origins);
+        let once = facts.decide(marks);
         let stays =
             |entry: &Entry| entry.node.content().is_some() && once.staying.contains(&entry.path);
         if manifest.entries().iter().any(stays) {

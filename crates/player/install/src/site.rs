@@ -29,6 +29,8 @@ pub(crate) const RECORD: &str = "record";
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const NEW_MANIFEST: &str = "manifest.new";
 pub(crate) const REPLACED: &str = "replaced";
+pub(crate) const MARKS: &str = "marks";
+/// What version 0.5.0 had in its place.
 pub(crate) const ONCE: &str = "once";
 const PREVIOUS_MANIFEST: &str = "manifest.previous";
 const BOOKMARK: &str = "progress";
@@ -36,8 +38,8 @@ const LOCK: &str = "install.lock";
 /// Where [`replace_file`] writes first. What a kill leaves there, the next write replaces.
 const UNFINISHED: &str = "unfinished.tmp";
 /// In the order to delete them.
-const FILES: [&str; 8] =
-    [MANIFEST, RECORD, ONCE, NEW_MANIFEST, PREVIOUS_MANIFEST, UNFINISHED, BOOKMARK, LOCK];
+const FILES: [&str; 9] =
+    [MANIFEST, RECORD, MARKS, ONCE, NEW_MANIFEST, PREVIOUS_MANIFEST, UNFINISHED, BOOKMARK, LOCK];
 
 /// An install's folder, locked for as long as this lives.
 #[derive(Debug)]

@@ -12,7 +12,7 @@ use ridgeline_durable::state_file;
 use crate::bound::Checked;
 use crate::call::Call;
 use crate::found::Found;
-use crate::once::Origins;
+use crate::marks::Marks;
 use crate::outcome::Outcome;
 use crate::record::{self, Record, Row, Shipped};
 use crate::survey::inspect;
@@ -29,7 +29,7 @@ pub(crate) fn outcome(call: &Call, release: &File) -> Option<Outcome> {
         && record.game.channels.first() == call.channel.as_ref();
     // Only the manifest says which parts are due, and which files that are shipped once are missing.
     let has_parts = record.parts.installed.is_some() || !call.options.parts.choices.is_empty();
-    let has_parts = has_parts || Origins::path(&site.root).exists();
+    let has_parts = has_parts || Marks::exist(&site.root);
     if !is_same_call || has_parts || record.is_unfinished || record.is_passing {
         return None;
     }

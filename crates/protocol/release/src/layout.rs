@@ -4,7 +4,7 @@ use ridgeline_proof::{Hash, Name, NameError};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BLOCK_BYTES_MAX;
-use crate::{Chunk, Manifest, Node, STATE_FOLDER, placed};
+use crate::{Chunk, Manifest, Node, STATE_FOLDER, Secret, placed};
 
 /// Consecutive chunks of a release, published as one file: first a frame, then each chunk whose
 /// [`Chunk::packed`] is not zero. If that makes no bytes, there is no file.
@@ -121,6 +121,23 @@ pub fn parts_mark_name(release: &Name) -> Result<Name, NameError> {
 /// The name of the file that says which game `release` is a version of. It holds the game's label.
 pub fn game_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/game"))
+}
+
+/// The name of the empty file which says that nobody gave `release` its label. That came by way of a delta's
+/// base, which may be another game.
+pub fn assumed_game_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/game-assumed"))
+}
+
+/// The name of the list of files that `release` [reclaims](crate::reclaimed).
+pub fn reclaimed_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/reclaimed"))
+}
+
+/// The name of the empty file that shows holders of `secret` that `release` is one of its releases. Nobody else can
+/// work the name out, so asking for it shows an edge nothing.
+pub fn blind_name(release: &Name, secret: &Secret) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/known-{:.32}", secret.tag(release)))
 }
 
 /// The name of the list of releases that came before `release`.

@@ -40,6 +40,7 @@ pub struct Listing {
     outline: Manifest,
     /// One for each entry. Folders and links have the default.
     stamps: Vec<Stamp>,
+    reclaimed: Vec<u32>,
 }
 
 impl Listing {
@@ -66,7 +67,8 @@ impl Listing {
         }
         entries.sort_unstable_by(|(a, _), (b, _)| a.path.cmp(&b.path));
         let (entries, stamps) = entries.into_iter().unzip();
-        Ok(Self { folder: folder.to_owned(), outline: Manifest::new(entries)?, stamps })
+        let outline = Manifest::new(entries)?;
+        Ok(Self { folder: folder.to_owned(), outline, stamps, reclaimed: Vec::new() })
     }
 
     /// Lists one file, as if it were alone in its folder.
@@ -75,12 +77,23 @@ impl Listing {
         let path = fs::canonicalize(path).map_err(unreadable)?;
         let folder = path.parent().unwrap_or(&path).to_owned();
         let (entry, stamp) = describe(&folder, &path).map_err(unreadable)?;
-        Ok(Self { folder, outline: Manifest::new(vec![entry])?, stamps: vec![stamp] })
+        let outline = Manifest::new(vec![entry])?;
+        Ok(Self { folder, outline, stamps: vec![stamp], reclaimed: Vec::new() })
     }
 
     /// Divides the release. The entries are those of the outline.
     pub fn with_parts(self, parts: Parts) -> Result<Self, DraftError> {
         Ok(Self { outline: self.outline.with_parts(Some(parts))?, ..self })
+    }
+
+    /// Says which entries of the outline the release [reclaims](crate::reclaimed).
+    pub fn with_reclaimed(self, reclaimed: Vec<u32>) -> Self {
+        Self { reclaimed, ..self }
+    }
+
+    /// Those entries.
+    pub fn reclaimed(&self) -> &[u32] {
+        &self.reclaimed
     }
 
     /// The folder that was listed.

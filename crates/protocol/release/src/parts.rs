@@ -120,6 +120,14 @@ impl Manifest {
         })
     }
 
+    /// Whether `path` is a file that is not shipped once.
+    pub fn ships_as_any_file(&self, path: &str) -> bool {
+        self.position(path).is_some_and(|entry| {
+            self.entries()[entry].node.content().is_some()
+                && self.parts().is_none_or(|parts| !parts.group(entry).is_once)
+        })
+    }
+
     /// What an install of the `chosen` parts is to have. A file that is shipped once is left out if it
     /// `is_there`. The result has no layout, and other numbers for its entries.
     pub fn select(

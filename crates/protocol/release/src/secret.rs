@@ -10,7 +10,7 @@ use std::{fmt, fs, io};
 
 use aes_siv::KeyInit;
 use aes_siv::siv::Aes256Siv;
-use ridgeline_proof::{Hash, random_bytes};
+use ridgeline_proof::{Hash, Name, random_bytes};
 
 /// What encrypting adds to a message's length.
 pub const TAG_BYTES: usize = 16;
@@ -35,9 +35,14 @@ pub(crate) enum Purpose {
     Frame = 3,
     DeltaIndex = 4,
     Patch = 5,
+    Reclaimed = 6,
+    Name = 7,
 }
 
-/// 256 random bits that encrypt and decrypt releases.
+/// So many of a new secret's bytes are random. The rest tell its edition.
+const RANDOM_BYTES: usize = 28;
+
+/// 256 bits that encrypt and decrypt releases.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Secret {
     bytes: [u8; 32],
@@ -47,7 +52,17 @@ pub struct Secret {
 impl Secret {
     /// Draws a new secret.
     pub fn generate() -> Self {
-        Self::from_bytes(random_bytes())
+        Self::from_bytes(in_second_edition(random_bytes()))
+    }
+
+    /// Whether its releases have a [`crate::blind_name`]. A secret from before version 0.6 has releases without.
+    pub fn has_blind_names(&self) -> bool {
+        self.bytes == in_second_edition(self.bytes)
+    }
+
+    /// A hash of `name` that only its holders can make.
+    pub(crate) fn tag(&self, name: &Name) -> Hash {
+        Hash::of(&encrypt(Some(self), Purpose::Name, name.as_str().as_bytes()))
     }
 
     /// The secret with these bits.
@@ -84,6 +99,14 @@ impl Secret {
     fn cipher(&self) -> Aes256Siv {
         Aes256Siv::new(&self.key.into())
     }
+}
+
+/// The edition is in the digits themselves, since players are often given those alone.
+fn in_second_edition(mut bytes: [u8; 32]) -> [u8; 32] {
+    let (random, edition) = bytes.split_at_mut(RANDOM_BYTES);
+    let check = blake3::derive_key("Ridgeline secret, edition 2", random);
+    edition.copy_from_slice(&check[..edition.len()]);
+    bytes
 }
 
 impl FromStr for Secret {
@@ -130,6 +153,12 @@ pub(crate) fn decrypt<'a>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_new_secret_has_blind_names_and_its_digits_say_so() {
+        assert!(Secret::generate().digits().parse::<Secret>().unwrap().has_blind_names());
+        assert!(!Secret::from_bytes([7; 32]).has_blind_names());
+    }
 
     #[test]
     fn a_secrets_file_may_have_comments() {

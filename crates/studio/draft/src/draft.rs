@@ -16,7 +16,8 @@ use ridgeline_proof::{Hash, Name, NameError, PayloadHash};
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
     Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
-    ancestors_name, block_name, delta_name, parts_mark_name, placed, secret_mark_name,
+    ancestors_name, blind_name, block_name, delta_name, parts_mark_name, placed, reclaimed,
+    reclaimed_name, secret_mark_name,
 };
 use tempfile::{NamedTempFile, TempDir};
 
@@ -148,6 +149,8 @@ struct Scanned {
     manifest: Manifest,
     /// Each file's own name, unless the release is secret.
     names: Vec<Name>,
+    /// The entries that it takes back from players.
+    reclaimed: Vec<u32>,
     /// By their files' digests.
     segments: HashMap<Hash, Segments>,
     /// The previous release, if it has the same secret.
@@ -200,18 +203,8 @@ impl Draft {
     /// Adds the list by which players find a chain of deltas: the releases before this one, latest
     /// first.
     pub fn add_ancestors(&mut self, names: &[Name]) -> Result<(), DraftError> {
-        self.add_ancestors_with_marks(names, &[])
-    }
-
-    /// The same, and vouches for the earlier releases that have these `marks`.
-    pub fn add_ancestors_with_marks(
-        &mut self,
-        names: &[Name],
-        marks: &[ancestors::Mark],
-    ) -> Result<(), DraftError> {
         let name = own(ancestors_name(&self.scanned.name))?;
-        self.parts
-            .push(Part { name, bytes: Bytes::Memory(ancestors::encode_with_marks(names, marks)) });
+        self.parts.push(Part { name, bytes: Bytes::Memory(ancestors::encode(names)) });
         Ok(())
     }
 
@@ -254,7 +247,19 @@ impl Scanned {
         let manifest = manifest.with_parts(listing.outline().parts().cloned())?;
         let alike = previous.filter(|it| it.secret() == options.secret.as_ref());
         let (folder, has_blocks) = (listing.folder().to_owned(), AtomicBool::new(false));
-        Ok(Self { name, folder, manifest, names, segments, alike, options, scratch, has_blocks })
+        let reclaimed = listing.reclaimed().to_vec();
+        Ok(Self {
+            name,
+            folder,
+            manifest,
+            names,
+            reclaimed,
+            segments,
+            alike,
+            options,
+            scratch,
+            has_blocks,
+        })
     }
 
     /// Makes all but the deltas from `bases`, and for each of those an index without patches.
@@ -287,6 +292,10 @@ impl Scanned {
             let bytes = Bytes::Memory(Hash::of(&published_manifest).0.to_vec());
             parts.push(Part { name: own(parts_mark_name(&self.name))?, bytes });
         }
+        if !self.reclaimed.is_empty() {
+            let list = reclaimed::encode(Hash::of(&published_manifest), &self.reclaimed, secret);
+            parts.push(Part { name: own(reclaimed_name(&self.name))?, bytes: Bytes::Memory(list) });
+        }
         let (from_nothing, compressed, rest) = from_nothing?;
         let mut manifest_bytes = published_manifest.len() as u64;
         if secret.is_some() || compressed + MANIFEST_SAVING_BYTES_MIN <= manifest_bytes {
@@ -302,7 +311,7 @@ impl Scanned {
         ))
     }
 
-    /// The files, the blocks, and a secret release's mark.
+    /// The files, the blocks, and a secret release's marks.
     fn parts(&self, blocks: &[blocks::Made]) -> Result<Vec<Part>, DraftError> {
         let alike = self.alike.as_ref();
         let earlier = alike.into_iter().flat_map(|it| it.manifest().files());
@@ -324,9 +333,13 @@ impl Scanned {
             };
             parts.push(Part { name: own(block_name(&self.name, number))?, bytes });
         }
-        if self.options.secret.is_some() {
-            let name = own(secret_mark_name(&self.name))?;
-            parts.push(Part { name, bytes: Bytes::Memory(Vec::new()) });
+        if let Some(secret) = &self.options.secret {
+            let empty = |name| Part { name, bytes: Bytes::Memory(Vec::new()) };
+            parts.push(empty(own(secret_mark_name(&self.name))?));
+            // A name with no folder cannot be taken for a path in another release.
+            if secret.has_blind_names() && self.name.folders().next().is_some() {
+                parts.push(empty(own(blind_name(&self.name, secret))?));
+            }
         }
         Ok(parts)
     }

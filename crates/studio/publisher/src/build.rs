@@ -89,8 +89,8 @@ impl Build {
 
     /// Divides the release as the TOML text of a file of parts says.
     pub fn with_parts(self, text: &str) -> Result<Self, PartsError> {
-        let parts = parts::divide(self.listing.outline(), text)?;
-        Ok(Self { listing: self.listing.with_parts(parts)?, ..self })
+        let (parts, reclaimed) = parts::divide(self.listing.outline(), text)?;
+        Ok(Self { listing: self.listing.with_parts(parts)?.with_reclaimed(reclaimed), ..self })
     }
 
     /// What is to be published.

@@ -5,11 +5,31 @@ use std::collections::HashSet;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Binding, Label, Name};
 use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span, Statement};
-use ridgeline_release::game_name;
+use ridgeline_release::{assumed_game_name, game_name};
 
 use crate::{Error, Publisher};
 
 impl Publisher {
+    /// Whether the label that `release` [inherits](Self::inherited_game) is only assumed. It is unless it was given
+    /// to an earlier run, or comes down the channel from a release that was given it. The channel was at `previous`.
+    pub async fn is_game_assumed(
+        &self,
+        release: &Name,
+        previous: Option<&Name>,
+    ) -> Result<bool, Error> {
+        for source in [release].into_iter().chain(previous) {
+            let (Ok(label), Ok(mark)) = (game_name(source), assumed_game_name(source)) else {
+                continue;
+            };
+            match self.registry().look_up(&[label, mark]).await?[..] {
+                [NameState::Unknown, _] => {}
+                [_, NameState::Unknown] => return Ok(false),
+                _ => return Ok(true),
+            }
+        }
+        Ok(true)
+    }
+
     /// The game of `release` if its publisher names none: that of an earlier run, or for a new
     /// release that of the first of `bases` that has one which cannot be a thief's.
     pub async fn inherited_game(

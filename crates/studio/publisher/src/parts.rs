@@ -25,8 +25,10 @@ pub enum PartsError {
     Empty(Label),
     #[error("{0} is no system; the systems are {all}", all = SYSTEMS.join(", "))]
     System(Label),
-    #[error("it has neither a [part.NAME] nor `once`")]
+    #[error("it has no [part.NAME], `once` or `reclaim`")]
     Nothing,
+    #[error("{0:?} is in both `once` and `reclaim`")]
+    OnceAndReclaimed(String),
     #[error("a release has at most {PARTS_MAX} parts, in {GROUPS_MAX} combinations")]
     TooMany,
     #[error(transparent)]
@@ -38,6 +40,8 @@ pub enum PartsError {
 struct File {
     #[serde(default)]
     once: Vec<String>,
+    #[serde(default)]
+    reclaim: Vec<String>,
     #[serde(default)]
     part: BTreeMap<Label, Table>,
 }
@@ -61,9 +65,10 @@ enum Systems {
     Several(Vec<Label>),
 }
 
-pub(crate) fn divide(outline: &Manifest, text: &str) -> Result<Parts, PartsError> {
+/// The parts, and the entries that the release reclaims.
+pub(crate) fn divide(outline: &Manifest, text: &str) -> Result<(Parts, Vec<u32>), PartsError> {
     let file: File = toml::from_str(text)?;
-    if file.part.is_empty() && file.once.is_empty() {
+    if file.part.is_empty() && file.once.is_empty() && file.reclaim.is_empty() {
         return Err(PartsError::Nothing);
     }
     if file.part.len() > PARTS_MAX {
@@ -87,6 +92,16 @@ pub(crate) fn divide(outline: &Manifest, text: &str) -> Result<Parts, PartsError
     for entry in tree.matching(&file.once)? {
         groups[entry].is_once = outline.entries()[entry].node.content().is_some();
     }
+    let mut reclaimed = Vec::new();
+    for number in tree.matching(&file.reclaim)? {
+        let entry = &outline.entries()[number];
+        if groups[number].is_once {
+            return Err(PartsError::OnceAndReclaimed(entry.path.clone()));
+        }
+        if entry.node.content().is_some() {
+            reclaimed.push(number as u32);
+        }
+    }
     let mut numbers = HashMap::new();
     for group in groups {
         let number = numbers.entry(group).or_insert_with_key(|group| {
@@ -98,7 +113,7 @@ pub(crate) fn divide(outline: &Manifest, text: &str) -> Result<Parts, PartsError
         }
         parts.of_entries.push(*number as u16);
     }
-    Ok(parts)
+    Ok((parts, reclaimed))
 }
 
 fn describe(name: &Label, table: &Table) -> Result<OptionalPart, PartsError> {

@@ -26,8 +26,13 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "delta-head", samples: delta_heads, feed: delta_head },
     Decoder {
         name: "ancestors",
-        samples: || vec![ancestors::encode_with_marks(&[name(), name()], &[[7; 16]])],
+        samples: || vec![ancestors::encode(&[name(), name()])],
         feed: ancestors,
+    },
+    Decoder {
+        name: "reclaimed",
+        samples: || vec![ridgeline_release::reclaimed::encode(Hash::ZERO, &[3, 70_000], None)],
+        feed: |bytes| ridgeline_release::reclaimed::decode(bytes, Hash::ZERO, None).is_some(),
     },
     Decoder { name: "preload-record", samples: preload_records, feed: preload_record },
     Decoder { name: "preload-note", samples: preload_notes, feed: preload_note },
@@ -166,7 +171,6 @@ fn delta_head(bytes: &[u8]) -> bool {
 
 fn ancestors(bytes: &[u8]) -> bool {
     let names = ancestors::decode(bytes);
-    assert!(size_of_val(ancestors::marks(bytes)) <= bytes.len());
     names
         .inspect(|it| assert_eq!(ancestors::decode(&ancestors::encode(it)).as_ref(), Some(it)))
         .is_some()

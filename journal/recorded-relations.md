@@ -1,0 +1,47 @@
+# The publisher says how releases are related
+
+## The problem
+
+An install worked out two things from lists of ancestors, which exist to find deltas.
+
+- **Whether an update is a rollback,** so that a changed `once` file should stay. A release that is promoted without a delta has no list, and
+  lists are retired with their releases. Seven tests were expected to fail, and each fix had added a rule.
+- **Whether two releases are one game.** A sequel has a delta from its predecessor, for their engine, and so inherited its label. An update in the
+  wrong folder then deleted the first game.
+
+## Files that are shipped once
+
+| Option | Result |
+|---|---|
+| Order releases by the time of their publish | A beta that is staged early and launched late looks like a rollback |
+| The publisher compares with its base, and successors inherit the list | Still a guess. With marks in releases 1 and 3, a rollback to 2 would reclaim the file. It also needs a readable base |
+| **`reclaim` in the file of parts** | Chosen. The order of releases plays no part, and the default loses nothing |
+
+The list is a file beside the manifest, since older launchers refuse a manifest with more in it. It is looked up only by an install that has a marked
+file which the release ships as any other. An edge that denies it only leaves the player's file in place.
+
+The install now keeps a mark for each path, and not one for all. With one, a later honest release that marked any file would have made a thief's mark its own.
+
+**Vouching went too.** A release used to list up to 512 earlier ones as the studio's own, if this machine's signing record had them. That failed after a rollback,
+a publish with no delta, or on a second build machine. The price is that revoking a key gives today's defaults to players whose unchanged file came from a retired release.
+They have nothing of their own in such a file, and a copy is kept.
+
+## Which game
+
+| Option | Result |
+|---|---|
+| Refuse `--delta-from` without `--game` | Breaks the documented steps of a rollout and of a launch |
+| Inherit no label from a delta's base | A studio that only rolls out would lose its label, and with it the registry's guard against a mistyped `channel set` |
+| **Inherit it, and record that it is only assumed** | Chosen. An assumed label still keeps other games out, and no longer allows a deletion |
+
+A shared ancestor proves nothing any more either. So the first switch to a beta of a game with no label keeps copies of what it replaces.
+A sequel that 0.5.0 published has no such record, and still passes for its predecessor.
+
+## A path that is typed after a secret release
+
+[secrecy.md](secrecy.md) shows that no question can fetch a public file and hide a secret path. `get --secret` now gives up the first. It asks for
+`NAME/.ridgeline/known-TAG`, where the tag is a hash of the name under the secret, and for the name itself only if that exists. A name with no folder cannot be a path, and is asked for at once.
+
+- A wrong secret, an absent release and a public name now look alike there, and all exit 1.
+- Stored releases have no such file. So a new secret's last four bytes are a hash of the rest, and only such a secret relies on it.
+- The calls of Rust and C stay as they were. A launcher with a secret must read public files, and no working launcher can use the joined form.
