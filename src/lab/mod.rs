@@ -32,6 +32,8 @@ pub enum Command {
     Link(link::Args),
     /// Measure Ridgeline beside nginx, Varnish and iroh-blobs
     Peers(Box<peers::Args>),
+    /// Measure a launch: a crowd of launchers takes a new patch over capped links. Needs root
+    Launch(Box<ridgeline_launch::Args>),
     /// Measure an overlay of hundreds of relays on this machine
     Scale(local::Args),
     /// Have players download from an overlay that is already running
@@ -56,6 +58,7 @@ impl Command {
             Self::Bench(args) => report(main_job::run(&args, &context.steps()?)),
             Self::Rows(args) => hold_to_floors(&args, context),
             Self::Overload(args) => report(overload::run(&args, &context.steps()?)),
+            Self::Launch(args) => launch(&args),
             Self::Scale(args) => report(local::run(&args, &context.steps()?)),
             Self::Load(args) => report(deployed::run(&args, context.config()?)),
             Self::Link(args) => report(link::run(&args, &context.steps()?)),
@@ -67,6 +70,12 @@ impl Command {
             Self::Relay(args) => report(relays::run(&args, &context.steps()?)),
         }
     }
+}
+
+/// Of several machines, only the first has figures to print.
+fn launch(args: &ridgeline_launch::Args) -> anyhow::Result<Report> {
+    let table = ridgeline_launch::run(args)?;
+    Ok(table.map_or_else(Report::silent, |table| Report::new(&table, &table)))
 }
 
 fn hold_to_floors(args: &rows::Args, context: &Context) -> anyhow::Result<Report> {

@@ -8,7 +8,7 @@
 mod aims;
 mod caching;
 mod clients;
-mod content;
+pub mod content;
 mod deployed;
 mod faults;
 mod forging;

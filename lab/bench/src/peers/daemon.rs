@@ -27,9 +27,12 @@ pub(super) fn find(program: &str) -> Result<PathBuf> {
 
 /// Where a server runs.
 #[derive(Clone, Debug)]
-pub(super) struct Place {
+pub struct Place {
+    /// With none, it may use all.
     pub cores: Vec<usize>,
+    /// Its processes or threads that serve.
     pub workers: usize,
+    /// Where it listens.
     pub address: SocketAddr,
     /// Words to put before its command.
     pub wrapper: Vec<String>,
@@ -57,7 +60,7 @@ impl Place {
 }
 
 /// Dropping it stops the server and deletes its folder.
-pub(super) struct Daemon {
+pub struct Daemon {
     child: Child,
     folder: TempDir,
 }

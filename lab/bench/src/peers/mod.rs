@@ -17,7 +17,9 @@ use anyhow::{Result, bail, ensure};
 use ridgeline_traffic::options::{Steps, or_all, within};
 use ridgeline_traffic::rig;
 
+pub use self::daemon::{Daemon, Place};
 pub(crate) use self::defended::{Defended, Traffic};
+pub use self::nginx::start_in as start_nginx;
 pub use self::results::Results;
 use self::round::Round;
 use self::work::{Server, Work};

@@ -1,6 +1,7 @@
 //! nginx as game caches run it, and as the origin behind every HTTP cache.
 
 use std::net::SocketAddr;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
@@ -93,6 +94,11 @@ pub(super) fn drop_udp(rig: &Rig) -> Result<()> {
 }
 
 pub(super) fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon, SocketAddr)> {
+    start_in(stage.scratch(), place, site)
+}
+
+/// Starts nginx in a new folder in `scratch`, with `site` in its `http` block.
+pub fn start_in(scratch: &Path, place: &Place, site: &str) -> Result<(Daemon, SocketAddr)> {
     // Workers that became `nobody` could not enter the scratch folder.
     let user = if rustix::process::geteuid().is_root() { "user root;" } else { "" };
     let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
@@ -111,7 +117,7 @@ pub(super) fn start(stage: &Stage, place: &Place, site: &str) -> Result<(Daemon,
             {site}
         }}"
     );
-    let folder = daemon::folder_in(stage.scratch())?;
+    let folder = daemon::folder_in(scratch)?;
     std::fs::write(folder.path().join("nginx.conf"), settings)?;
     let mut command = Command::new(daemon::find("nginx")?);
     command.arg("-p").arg(folder.path()).args(["-c", "nginx.conf", "-e", "stderr"]);

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-pub(super) struct Calendar<T> {
+/// Items, by the tick in which they fall due.
+pub struct Calendar<T> {
     tick: Duration,
     /// When the first of `ticks` ends.
     next: Time,
@@ -13,6 +14,7 @@ pub(super) struct Calendar<T> {
 }
 
 impl<T> Calendar<T> {
+    /// An empty one, whose first tick begins `now`.
     pub fn new(now: Time, tick: Duration) -> Self {
         Self { tick, next: now + tick, ticks: VecDeque::from([Vec::new()]) }
     }
@@ -22,6 +24,7 @@ impl<T> Calendar<T> {
         self.next
     }
 
+    /// An item that is overdue comes with the next tick.
     pub fn add(&mut self, due: Time, item: T) {
         let ahead = (due - self.next).as_nanos() as u64;
         let place = ahead.div_ceil(self.tick.as_nanos() as u64) as usize;

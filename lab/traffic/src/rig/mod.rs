@@ -33,11 +33,13 @@ use std::{fs, io};
 use anyhow::{Result, ensure};
 use parking_lot::Mutex;
 
+pub use self::calendar::Calendar;
 pub use self::last_mile::{Carried, LastMile};
 pub use self::lean::{Doors, Edge, Mixed};
 pub use self::lines::{Lines, OtherLines};
-pub(crate) use self::namespace::Namespace;
 use self::namespace::core_mask;
+pub use self::namespace::{Namespace, Sent};
+pub use self::segments::Send as LargeSend;
 pub use self::steering::Rule;
 use crate::attack::inject::Redirect;
 use crate::cores::{Layout, Needs};

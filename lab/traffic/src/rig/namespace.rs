@@ -13,12 +13,14 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 
 /// A handle that keeps a network namespace alive.
 #[derive(Debug)]
-pub(crate) struct Namespace(File);
+pub struct Namespace(File);
 
 /// Running totals of what interfaces were given to send.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Sent {
+pub struct Sent {
+    /// Those that went.
     pub packets: u64,
+    /// Those that found a queue full.
     pub dropped: u64,
 }
 

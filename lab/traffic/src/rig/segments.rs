@@ -22,7 +22,7 @@ const FIN_AND_PUSH: u8 = 0x09;
 
 /// What was read from the device.
 #[derive(Debug)]
-pub(super) struct Send<'a> {
+pub struct Send<'a> {
     bytes: &'a [u8],
     /// Where the content starts. For a send that is one packet, it counts as all headers.
     content: usize,
@@ -44,6 +44,7 @@ impl<'a> Send<'a> {
         Some(Self { bytes, content, segment_bytes })
     }
 
+    /// The address that it is for.
     pub fn destination(&self) -> u32 {
         self.word(IP + 16)
     }
@@ -61,6 +62,7 @@ impl<'a> Send<'a> {
         }
     }
 
+    /// How many packets it makes.
     pub fn packets(&self) -> usize {
         (self.bytes.len() - self.content).div_ceil(self.segment_bytes).max(1)
     }
