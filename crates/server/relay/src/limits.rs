@@ -31,6 +31,15 @@ pub const LARGE_BYTES_MIN: usize = 64 << 10;
 /// New runs may take one part in this many of a cache that is full of popular ones.
 pub const PROBATION_PARTS: usize = 10;
 
+/// While their readers have yet to take them, they may take this many times the room of the others.
+pub const OWED_TIMES_MAIN: usize = 2;
+
+/// How long that lasts for one piece: two of the shortest misses at half a megabit a second.
+pub const OWED_FOR: Duration = Duration::from_secs(4);
+
+/// The oldest new blocks that are looked at for one that nobody is owed, before a popular one goes.
+pub const OWED_TRIES: usize = 64;
+
 /// The reads that are counted for one run. Past it, readers no longer write to its counter.
 pub const READS_MAX: u8 = 15;
 

@@ -345,6 +345,7 @@ impl Reading {
         for claim in claims {
             if let Some(reader) = self.reader.upgrade().filter(|_| !claim.is_shared()) {
                 reader.missed_bytes.update(|bytes| bytes + claim.bytes_left() as u64);
+                run.note_owed();
             }
             self.worker.fill(now, claim);
         }

@@ -4,6 +4,9 @@
 //! never fragments. A new one is on probation. It joins the main queue only if it has been read more
 //! often than the *bar*, which rises until what is above it fits. So a sweep of cold names displaces
 //! only other newcomers. All counts are halved now and then, so that old favourites make way.
+//!
+//! Probation has a tenth of the cache, and grows to two thirds while it holds what was read ahead and
+//! has yet to be sent. Otherwise slow readers' pieces would leave before their use, and be read twice.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
@@ -22,8 +25,8 @@ use super::run::{Extent, Run};
 use crate::id::RunId;
 use crate::limits::{
     AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
-    FRAMED_PARTS, FULL_PAUSE, MOVED_BYTES_MAX, PAGE_BYTES, PROBATION_PARTS, READS_MAX,
-    RUN_OVERHEAD_BYTES,
+    FRAMED_PARTS, FULL_PAUSE, MOVED_BYTES_MAX, OWED_TIMES_MAIN, OWED_TRIES, PAGE_BYTES,
+    PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -322,9 +325,12 @@ impl Blocks {
             self.spare_a_touch(search);
         }
         while self.pool.in_use() >= self.limit() && search.now >= self.full_until {
-            let is_long = self.len(Queue::Probation) * PROBATION_PARTS > self.queued.len();
-            let evicted = (is_long && self.evict(search, Queue::Probation))
-                || (!self.newcomers_take_half() && self.evict_least_read(search))
+            let new = self.len(Queue::Probation);
+            let is_long = new * PROBATION_PARTS > self.queued.len();
+            let is_spent = |queued: &Queued| !queued.is_owed(search.now);
+            let evicted = (is_long
+                && self.evict_if(search, Queue::Probation, new.min(OWED_TRIES), is_spent))
+                || (self.newcomers_may_grow() && self.evict_least_read(search))
                 || self.evict(search, Queue::Probation);
             if !evicted {
                 self.full_until = search.now + FULL_PAUSE;
@@ -337,18 +343,20 @@ impl Blocks {
     fn spare_a_touch(&mut self, search: Search) {
         let new = self.len(Queue::Probation);
         if new >= EARLY_EVICTION_BLOCKS_MIN && self.pool.should_not_grow() {
-            let is_stored = |queued: &Queued| queued.runs.iter().all(|run| run.is_on_disk());
+            let is_stored = |queued: &Queued| {
+                !queued.is_owed(search.now) && queued.runs.iter().all(|run| run.is_on_disk())
+            };
             self.evict_if(search, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored);
         }
     }
 
-    /// Fetches that wait for a slow parent may take half of what slow readers leave, no more.
-    fn newcomers_take_half(&self) -> bool {
+    /// What is being fetched or is owed may take two thirds of the blocks that are not on loan.
+    fn newcomers_may_grow(&self) -> bool {
         let free = |queue: Queue| {
             let blocks = self.queues[queue as usize].iter();
             blocks.filter(|at| !self.queued[at].block.is_on_loan()).count()
         };
-        free(Queue::Probation) > free(Queue::Main)
+        free(Queue::Probation) <= OWED_TIMES_MAIN * free(Queue::Main)
     }
 
     /// Raises the bar until a block of the main queue falls under it. If none does even then, the
@@ -441,6 +449,10 @@ impl Blocks {
 }
 
 impl Queued {
+    fn is_owed(&self, now: Time) -> bool {
+        self.runs.iter().any(|run| run.is_owed(now))
+    }
+
     /// Whether evicting it would free nothing, or take a long copy.
     fn is_in_use(&self, now: Time) -> bool {
         // The index and this list hold a reference each. A claim or the disk's writer holds more.

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
 use std::sync::{Arc, OnceLock};
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
@@ -17,7 +18,7 @@ use ridgeline_wire::Refusal;
 use super::passing::Buffer;
 use super::pool::{Block, Loan};
 use super::sync::{AtomicU64, Mutex};
-use crate::limits::{COPY_BYTES_MAX, KEEP_FOR_READER, READS_MAX};
+use crate::limits::{COPY_BYTES_MAX, KEEP_FOR_READER, OWED_FOR, READS_MAX};
 
 /// Where a run's payloads are.
 #[derive(Clone)]
@@ -50,6 +51,8 @@ pub struct Run {
     /// Counts the wake-ups, so that a reader knows whether its waker is still listed.
     changes: AtomicU64,
     filled_at: AtomicU64,
+    /// Whether it was filled for a reader, and nobody has taken its last segment yet.
+    owed: AtomicBool,
     on_disk: AtomicBool,
     discarded: AtomicBool,
     claims: Mutex<Claims>,
@@ -109,6 +112,7 @@ impl Run {
             reads: 0.into(),
             changes: 0.into(),
             filled_at: 0.into(),
+            owed: false.into(),
             on_disk: false.into(),
             discarded: false.into(),
             claims: Mutex::default(),
@@ -220,6 +224,9 @@ impl Run {
     /// Notes that these segments have been taken, and says how many were fetched for that: those
     /// that came from a parent, and that nobody had taken before.
     pub(crate) fn note_taken(&self, indexes: &Range<u32>) -> u32 {
+        if indexes.end == self.room.end && self.owed.load(Relaxed) {
+            self.owed.store(false, Relaxed);
+        }
         if self.fetched.load(Relaxed) & bits(indexes) == 0 {
             return 0;
         }
@@ -278,6 +285,21 @@ impl Run {
         self.discarded.load(Acquire)
     }
 
+    /// Notes that it is being filled for a reader who will take it in its own time.
+    pub(crate) fn note_owed(&self) {
+        self.owed.store(true, Relaxed);
+    }
+
+    /// Whether that reader can still be expected.
+    pub(super) fn is_owed(&self, now: Time) -> bool {
+        self.owed.load(Relaxed) && self.age(now) < OWED_FOR
+    }
+
+    /// The time since it was last filled.
+    fn age(&self, now: Time) -> Duration {
+        now - Time::from_nanos(self.filled_at.load(Relaxed))
+    }
+
     pub(crate) fn note_on_disk(&self) {
         self.on_disk.store(true, Relaxed);
     }
@@ -312,8 +334,7 @@ impl Run {
     /// Readers hold weak references. They keep a run only for a while, so that those who stall
     /// cannot hold the cache.
     pub(super) fn is_awaited(self: &Arc<Self>, now: Time) -> bool {
-        Arc::weak_count(self) > 0
-            && now - Time::from_nanos(self.filled_at.load(Relaxed)) < KEEP_FOR_READER
+        Arc::weak_count(self) > 0 && self.age(now) < KEEP_FOR_READER
     }
 
     /// The same run in `extent`. The caller has made that for it alone, or has copied its twin there.
@@ -333,6 +354,7 @@ impl Run {
         }
         (moved.verified, moved.fetched) = (verified.into(), self.fetched.load(Relaxed).into());
         moved.filled_at = self.filled_at.load(Relaxed).into();
+        moved.owed = self.owed.load(Relaxed).into();
         (moved.read, moved.on_disk) = (self.read.load(Relaxed).into(), self.is_on_disk().into());
         moved
     }

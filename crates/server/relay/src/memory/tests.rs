@@ -75,6 +75,44 @@ fn a_long_sweep_does_not_make_the_cache_forget_what_players_have_read() {
     assert!(first + second == 0 && third >= 3, "{first}, {second} and {third} hits");
 }
 
+/// A cache of 64 MiB that is full of these popular files.
+fn cache_of_favourites() -> (Cache, Vec<Sample>) {
+    let (cache, popular) = (cache(64), samples(0..60, MIB));
+    for _ in 0..3 {
+        popular.iter().for_each(|sample| _ = read(&cache, sample));
+    }
+    (cache, popular)
+}
+
+#[test]
+fn what_is_read_ahead_stays_until_it_is_taken() {
+    let (cache, _) = cache_of_favourites();
+    // Each is taken when 24 more have been read ahead, which is four times the least probation.
+    let (files, lead) = (samples(100..200, MIB), 24);
+    for (at, sample) in files.iter().enumerate() {
+        sample.fill(&cache, 0..64).note_owed();
+        if let Some(due) = at.checked_sub(lead) {
+            cache.get(&files[due].file, 0).expect("it has left unread").note_taken(&(0..64));
+        }
+    }
+}
+
+#[test]
+fn readers_who_never_take_what_was_read_ahead_leave_a_third_to_others_and_nothing_for_long() {
+    let (cache, popular) = cache_of_favourites();
+    samples(100..300, MIB).iter().for_each(|sample| sample.fill(&cache, 0..64).note_owed());
+    let kept = || popular.iter().filter(|sample| cache.get(&sample.file, 0).is_some()).count();
+    assert!(kept() >= 18, "{} MiB", kept());
+
+    let later = Time::ZERO + crate::limits::OWED_FOR;
+    for sample in popular.iter().cycle().take(4 * popular.len()) {
+        let run = cache.get_or_add(later, &sample.file, 0..64).unwrap();
+        sample.complete(&run, 0..64);
+        run.note_read(&(0..64));
+    }
+    assert!(kept() >= 48, "{} MiB", kept());
+}
+
 #[test]
 fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
     let (cache, popular, cold) = (cache(96), samples(0..8, MIB), samples(8..70, MIB));
