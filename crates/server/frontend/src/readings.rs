@@ -1,20 +1,24 @@
 //! What a connection has asked for, read in order and piece by piece, for asks and HTTP alike.
 //!
 //! Hits are opened one at a time. After a miss the pieces behind it are opened too, so that their
-//! round trips overlap, as far as the session's allowance goes. With none, a piece is read only
-//! when the socket has room for it, so it leaves memory as soon as it has come.
+//! round trips overlap, as far as the relay's [`ReadAhead`] allows. With no allowance, a piece is read
+//! only when the socket has room for it, so it leaves memory as soon as it has come.
 
 use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time};
-use ridgeline_relay::{Directory, Fate, Listed, Need, Payload, Reading, Speed};
-use ridgeline_wire::{Refusal, Span};
+use ridgeline_relay::{
+    Allowance, Directory, Fate, Listed, Need, Opened, Outlet, Payload, ReadAhead, Reader, Reading,
+    Speed, Wanted,
+};
+use ridgeline_wire::Refusal;
 
 use crate::connection::Connection;
 use crate::limits::{HITS_TO_END_READ_AHEAD, TURN_BYTES_MAX, TURN_BYTES_MIN};
@@ -56,15 +60,6 @@ pub(crate) enum Part {
 /// The id of an ask, and its next part with whether that is its last. A refusal ends it too.
 pub(crate) type Next = (u32, Result<(Part, bool), Refusal>);
 
-/// What has yet to be opened of an ask.
-struct Queued {
-    id: u32,
-    listed: Listed,
-    indexes: Range<u32>,
-    needs_proof: bool,
-    is_short: bool,
-}
-
 struct Piece {
     id: u32,
     reading: Reading,
@@ -76,7 +71,7 @@ struct Piece {
 
 #[derive(Default)]
 pub(crate) struct Readings {
-    queued: VecDeque<Queued>,
+    queued: ReadAhead,
     open: VecDeque<Piece>,
     /// Asks that have yet to end.
     asks: usize,
@@ -121,14 +116,15 @@ impl Readings {
         let is_short = is_short(&indexes);
         self.edition =
             if self.asks == 0 { listed.edition } else { self.edition.min(listed.edition) };
-        self.queued.push_back(Queued { id, listed, indexes, needs_proof, is_short });
+        self.queued.push(Wanted { id, listed: Rc::new(listed), indexes, needs_proof, is_short });
         self.asks += 1;
     }
 
     pub fn cancel(&mut self, id: u32) {
-        self.queued.retain(|queued| queued.id != id);
+        self.queued.retain(|other| other != id);
         self.open.retain(|piece| piece.id != id);
-        self.asks = self.queued.len() + self.open.iter().filter(|piece| piece.is_last).count();
+        self.asks =
+            self.queued.wanted().len() + self.open.iter().filter(|piece| piece.is_last).count();
     }
 
     /// The next part that has arrived of the oldest ask that has one. A payload is about `bytes_max`
@@ -180,7 +176,8 @@ impl Readings {
     /// Gives an ask that may not go on, since its name is withdrawn or may have been.
     fn check_names(&mut self, now: Time, directory: &dyn Directory) -> Result<(), (u32, Refusal)> {
         let open = self.open.iter().map(|it| (it.id, it.reading.file()));
-        let mut asks = open.chain(self.queued.iter().map(|it| (it.id, &it.listed.file))).peekable();
+        let mut asks =
+            open.chain(self.queued.wanted().iter().map(|it| (it.id, &it.listed.file))).peekable();
         let Some(&(first, _)) = asks.peek() else { return Ok(()) };
         let edition = directory.edition(now).map_err(|why| (first, why))?;
         if edition == self.edition {
@@ -214,20 +211,24 @@ impl Readings {
         to: &Connection,
     ) -> Result<(), (u32, Refusal)> {
         self.awaits_room = false;
-        if self.queued.is_empty() || !self.may_open() || self.has_enough_ready() {
+        if self.queued.wanted().is_empty() || !self.may_open() || self.has_enough_ready() {
             return Ok(());
         }
         let mut open: usize = self.open.iter().map(|it| weight(it.reading.bytes_left())).sum();
-        while let Some(queued) = self.queued.front().filter(|_| self.may_open()) {
-            let reading = match queued.poll_open(cx, now, to, open) {
-                Poll::Ready(reading) => reading.map_err(|why| (queued.id, why))?,
-                Poll::Pending => {
-                    self.awaits_room = true;
-                    break;
-                }
+        while let Some(wanted) = self.queued.wanted().front().filter(|_| self.may_open()) {
+            // The ask may have waited here for some time.
+            to.may_have(now, &wanted.listed.file).map_err(|why| (wanted.id, why))?;
+            let is_full = open == 0 && to.sender.is_slow() && poll_room(cx, to, 0).is_pending();
+            let opened = match is_full {
+                true => Poll::Pending,
+                false => self.queued.poll_open(now, &mut Socket { cx, to }, open)?,
             };
-            open += weight(reading.bytes_left());
-            self.add(reading);
+            let Poll::Ready(opened) = opened else {
+                self.awaits_room = true;
+                break;
+            };
+            open += weight(opened.reading.bytes_left());
+            self.add(opened);
         }
         Ok(())
     }
@@ -242,62 +243,40 @@ impl Readings {
         ready.map(|piece| weight(piece.reading.bytes_left())).sum::<usize>() >= TURN_BYTES_MAX
     }
 
-    /// Takes `reading` off the front of the oldest queued ask.
-    fn add(&mut self, reading: Reading) {
+    fn add(&mut self, Opened { id, listed, reading, needs_proof, is_last }: Opened) {
+        reading.note_use(&listed);
         let is_here = reading.was_hit() || (!reading.is_done() && reading.has_arrived());
         self.hits_to_go =
             if is_here { self.hits_to_go.saturating_sub(1) } else { HITS_TO_END_READ_AHEAD };
-        let queued = &mut self.queued[0];
-        queued.indexes.start = reading.end();
-        let (id, is_last) = (queued.id, queued.indexes.is_empty());
-        let needs_proof = std::mem::take(&mut queued.needs_proof);
         self.open.push_back(Piece { id, reading, needs_proof, is_last, has_begun: false });
-        self.queued.pop_front_if(|_| is_last);
     }
 }
 
-impl Queued {
-    /// Opens its next piece, unless the `open` bytes before it are all that the peer may have.
-    fn poll_open(
-        &self,
-        cx: &mut Context,
-        now: Time,
-        to: &Connection,
-        open: usize,
-    ) -> Poll<Result<Reading, Refusal>> {
-        let (reader, span) = (&to.reader, Span::starting(self.indexes.clone()));
-        // The ask may have waited here for some time.
-        to.may_have(now, &self.listed.file)?;
-        if open == 0 && to.sender.is_slow() {
-            ready!(poll_room(cx, to, open));
-        }
-        if let Some(reading) =
-            (open == 0).then(|| reader.read_here(now, &self.listed, span)).flatten()
-        {
-            return Poll::Ready(Ok(reading));
-        }
-        let (allowance, owed) = (to.allowance(now), open + to.intake.unwritten(to.written()));
-        // A run's worth of small files is opened whatever the player's rate.
-        let short_max = if to.asker.is_debtor() { SEGMENT_BYTES } else { RUN_BYTES };
-        let is_due = self.is_short && open < short_max;
-        let miss = if is_due {
-            (RUN_BYTES, Need::Later)
-        } else if owed < allowance.ahead {
-            (allowance.piece, Need::Later)
-        } else if open > 0 && allowance.ahead > 0 {
-            return Poll::Pending;
-        } else {
-            (allowance.piece.max(ready!(poll_room(cx, to, open))), Need::Now)
-        };
-        let here = (open > 0).then(|| reader.read_here(now, &self.listed, span)).flatten();
-        if let Some(reading) = here {
-            return Poll::Ready(Ok(reading));
-        }
-        let reading = reader.read(now, &self.listed, span, miss)?;
-        if allowance.is_on_trust && !is_due {
-            reader.note_trusted(now, reading.bytes_left());
-        }
-        Poll::Ready(Ok(reading))
+/// A connection, as the read-ahead sees it.
+struct Socket<'a, 'b> {
+    cx: &'a mut Context<'b>,
+    to: &'a Connection,
+}
+
+impl Outlet for Socket<'_, '_> {
+    fn reader(&self) -> &Rc<Reader> {
+        &self.to.reader
+    }
+
+    fn allowance(&self, now: Time) -> Allowance {
+        self.to.allowance(now)
+    }
+
+    fn is_debtor(&self) -> bool {
+        self.to.asker.is_debtor()
+    }
+
+    fn unsent(&self) -> usize {
+        self.to.intake.unwritten(self.to.written())
+    }
+
+    fn poll_room(&mut self, _: Time, open: usize) -> Poll<(usize, Need)> {
+        poll_room(self.cx, self.to, open).map(|room| (room, Need::Now))
     }
 }
 

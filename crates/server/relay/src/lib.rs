@@ -4,7 +4,8 @@
 //! its [`Directory`] for keys, members and names. It trusts no parent and no disk: bytes become a
 //! [`Payload`] only by a check against a verified root.
 //!
-//! A [`Reading`] goes only as far down this list as it must, and stays on its [`Worker`]'s thread
+//! Every transport reads through a [`ReadAhead`], which opens [`Reading`]s.
+//! A reading goes only as far down this list as it must, and stays on its [`Worker`]'s thread
 //! unless it has to wait for a disk:
 //!
 //! | Module | Gives |
@@ -15,8 +16,8 @@
 //! | `disk_reads`, `store`, `disk` | the run from the disk cache or the origin's store |
 //! | [`fetch`], `link` | the run from a parent |
 
+mod ahead;
 mod credential;
-mod cursor;
 mod directory;
 mod disk;
 mod disk_reads;
@@ -25,6 +26,7 @@ mod id;
 pub mod limits;
 mod link;
 mod memory;
+mod memory_line;
 mod metrics;
 mod neighbours;
 mod nudges;
@@ -41,8 +43,8 @@ mod testing;
 mod upstream;
 mod worker;
 
+pub use ahead::{Opened, Outlet, ReadAhead, Wanted};
 pub use credential::credential;
-pub use cursor::Cursor;
 pub use directory::{Directory, Fate, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;

@@ -40,6 +40,9 @@ pub const OWED_FOR: Duration = Duration::from_secs(4);
 /// The oldest new blocks that are looked at for one that nobody is owed, before a popular one goes.
 pub const OWED_TRIES: usize = 64;
 
+/// Fetches for debtors may keep one part in this many of the cache's blocks waiting.
+pub const RATIONED_PARTS: usize = 16;
+
 /// The reads that are counted for one run. Past it, readers no longer write to its counter.
 pub const READS_MAX: u8 = 15;
 

@@ -21,6 +21,8 @@ metrics! {
         fetched_bytes: HotCounter,
         /// Misses that found all of the memory cache in use.
         memory_waits: Counter,
+        /// Bytes of pieces that were read ahead, and left the memory cache before they had been sent.
+        evicted_unsent_bytes: Counter,
         /// Reads of the catalogue on disk.
         lookups: Counter,
         /// Stretches of runs that had to be read from the disk or fetched.

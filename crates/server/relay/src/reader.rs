@@ -7,6 +7,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::{ProvenRun, Time};
@@ -36,14 +37,16 @@ pub struct Reader {
     pub(crate) worker: Rc<Worker>,
     /// The work that was started for it, whether or not it was delivered.
     pub(crate) missed_bytes: Cell<u64>,
+    /// Whether it was a debtor at its latest miss.
+    pub(crate) is_rationed: Cell<bool>,
     /// The proof of its latest passing piece, which will also do for the next.
     pub(crate) proof: Cell<Option<(RunId, ProvenRun)>>,
     guesses: RefCell<Vec<AbortHandle>>,
     pace: Cell<Pace>,
     /// What was missed for it on trust, until it has shown that it is fast.
     trusted: Cell<usize>,
-    /// The most that is read ahead of it on trust.
-    trusted_max: Cell<usize>,
+    /// The bytes a second that it has asked to be sent at most.
+    stated_rate: Cell<f64>,
 }
 
 impl Reader {
@@ -53,11 +56,12 @@ impl Reader {
         Rc::new(Self {
             worker,
             missed_bytes,
+            is_rationed: false.into(),
             proof,
             guesses,
             pace,
             trusted,
-            trusted_max: TRUSTED_BYTES.into(),
+            stated_rate: f64::INFINITY.into(),
         })
     }
 
@@ -77,7 +81,23 @@ impl Reader {
 
     /// Notes that it has asked to be sent no more than this many bytes a second.
     pub fn note_stated_rate(&self, rate: f64) {
-        self.trusted_max.set(TRUSTED_BYTES.min((rate * TRUSTED_TIME.as_secs_f64()) as usize));
+        self.stated_rate.set(rate);
+    }
+
+    /// The least that is read ahead of a reader with no socket to hold its next bytes, and the least
+    /// that one of its misses should be. Both shrink with the memory, so that they are sent before they
+    /// are evicted.
+    pub fn paced_least(&self, now: Time) -> Allowance {
+        let ahead = self.stated_bytes_in(self.worker.relay.cache.read_ahead_time(now));
+        Allowance {
+            ahead: ahead.min(SLOW_PAYLOAD_BYTES),
+            piece: ahead.saturating_mul(2).min(SLOW_PAYLOAD_BYTES),
+            is_on_trust: false,
+        }
+    }
+
+    fn stated_bytes_in(&self, time: Duration) -> usize {
+        (self.stated_rate.get() * time.as_secs_f64().max(f64::EPSILON)) as usize
     }
 
     /// What may be missed for it. A new reader's rate is not known, so it gets a flying start, for as
@@ -85,7 +105,7 @@ impl Reader {
     pub fn allowance(&self, now: Time) -> Allowance {
         let (cache, pace) = (&self.worker.relay.cache, self.pace.get());
         let earned = pace.allowance(now, cache.read_ahead_time(now).as_secs_f64());
-        let ahead = self.trusted_max.get();
+        let ahead = self.stated_bytes_in(TRUSTED_TIME).min(TRUSTED_BYTES);
         if earned.ahead < ahead
             && pace.is_new(now)
             && self.worker.backlog().is_zero()
@@ -110,7 +130,7 @@ impl Reader {
     }
 
     /// Notes a miss that an allowance on trust has paid for.
-    pub fn note_trusted(&self, now: Time, bytes: usize) {
+    pub(crate) fn note_trusted(&self, now: Time, bytes: usize) {
         self.trusted.update(|trusted| trusted + bytes);
         self.worker.relay.cache.note_trusted(now, bytes as f64);
     }
@@ -167,8 +187,6 @@ impl Pace {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     /// The allowance for a quarter of a second, after `tenths` of a second at `rate`.

@@ -1,8 +1,8 @@
 //! One thread's part of the relay. A miss stays on the thread that met it, from ask to answer.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{HashMap, VecDeque};
-use std::rc::{Rc, Weak};
+use std::collections::HashMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
@@ -19,20 +19,20 @@ use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
 };
 use crate::link::ParentLink;
+use crate::memory::Standing;
+use crate::memory_line::{MemoryLine, Place};
 use crate::{Claim, Relay, RunRoots, Unverified};
-
-/// A reader that waits for memory.
-pub(crate) type Queued = Cell<Option<Waker>>;
 
 /// Reads runs for the tasks of one thread, with its own connections to parents.
 pub struct Worker {
     pub(crate) relay: Arc<Relay>,
     pub(crate) fetcher: RefCell<Fetcher>,
     links: RefCell<HashMap<ParentId, Rc<ParentLink>>>,
-    waiting_for_memory: RefCell<VecDeque<Weak<Queued>>>,
+    /// One for each [`Standing`].
+    memory_lines: [MemoryLine; 2],
     /// Held by the first in line for the ration of signature checks.
     signature_line: Mutex<()>,
-    /// Since when some reader has always been waiting for memory.
+    /// Since when some reader in good standing has always been waiting for memory.
     short_of_memory_since: Cell<Option<Time>>,
     /// Reads of the disk cache that were given up, and have not ended.
     pub(crate) hung_reads: Cell<usize>,
@@ -56,7 +56,7 @@ impl Worker {
             watches_foreign: Cell::default(),
             relay,
             links: RefCell::default(),
-            waiting_for_memory: RefCell::default(),
+            memory_lines: Default::default(),
             signature_line: Mutex::default(),
             short_of_memory_since: Cell::default(),
             hung_reads: Cell::default(),
@@ -99,18 +99,19 @@ impl Worker {
         }
     }
 
-    /// Puts a reader in line for memory. It is woken in its turn.
-    pub(crate) fn wait_for_memory(&self, reader: &Rc<Queued>, waker: &Waker) {
-        if reader.replace(Some(waker.clone())).is_none() {
-            self.waiting_for_memory.borrow_mut().push_back(Rc::downgrade(reader));
+    /// Puts a reading in line for memory. It is woken in its turn.
+    pub(crate) fn wait_for_memory(&self, standing: Standing, place: &Rc<Place>, waker: &Waker) {
+        if self.memory_line(standing).join(place, waker) {
             self.stirred.notify_one();
         }
     }
 
-    /// Wakes the next `count` readers that wait for memory.
-    pub(crate) fn offer_memory(&self, count: usize) {
-        let line = std::iter::from_fn(|| self.waiting_for_memory.borrow_mut().pop_front());
-        line.filter_map(|reader| reader.upgrade()?.take()).take(count).for_each(Waker::wake);
+    pub(crate) fn memory_line(&self, standing: Standing) -> &MemoryLine {
+        &self.memory_lines[standing as usize]
+    }
+
+    fn is_memory_awaited(&self) -> bool {
+        self.memory_lines.iter().any(|line| !line.is_empty())
     }
 
     /// Changes the fetcher, and carries out what it then asks for.
@@ -228,12 +229,13 @@ impl Worker {
         let mut next_tick = Time::ZERO;
         loop {
             let now = Time::now();
-            let is_short = !self.waiting_for_memory.borrow().is_empty();
+            let is_short = !self.memory_line(Standing::Good).is_empty();
+            let was_awaited = self.is_memory_awaited();
             self.short_of_memory_since.update(|since| since.or(Some(now)).filter(|_| is_short));
             if self.short_of_memory_since.get().is_some_and(|since| now - since > SHED_AFTER) {
                 self.relay.disk.iter().for_each(|disk| disk.shed());
             }
-            self.offer_memory(WAKES_WHEN_FULL);
+            self.memory_lines.iter().for_each(|line| line.wake(WAKES_WHEN_FULL));
             if now >= next_tick {
                 next_tick = now + TICK;
                 self.relay.watch_lag(now);
@@ -242,17 +244,18 @@ impl Worker {
                 self.drive(|fetcher| fetcher.handle_timeout(now));
                 self.links.borrow().values().for_each(|link| link.wake());
                 self.count_parents(now);
+                if self.watches_parents {
+                    self.relay
+                        .metrics
+                        .evicted_unsent_bytes
+                        .inc_by(self.relay.cache.take_unsent_bytes());
+                }
             }
             let is_busy = self.fetcher.borrow().is_busy();
-            if is_short {
+            if was_awaited {
                 sleep(FULL_PAUSE).await;
             } else if is_busy || timeout(IDLE_TICK, self.stirred.notified()).await.is_ok() {
-                sleep(if self.waiting_for_memory.borrow().is_empty() {
-                    TICK / 4
-                } else {
-                    FULL_PAUSE
-                })
-                .await;
+                sleep(if self.is_memory_awaited() { FULL_PAUSE } else { TICK / 4 }).await;
             }
         }
     }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use ridgeline_proof::{NameId, Time};
-use ridgeline_relay::{Cursor, FramedRun, Listed, Lookup};
+use ridgeline_relay::{FramedRun, Listed, Lookup, Reading};
 use ridgeline_wire::datagram::{
     FRAME_HEADER_BYTES, FRAME_PAYLOAD_BYTES, FramesAsk, Intent, Notice, PROOF_FRAMES, RecordAsk,
     encode_counted, encode_frames,
@@ -80,7 +80,7 @@ pub(super) struct OpenAsks {
     misses: Misses,
     /// The file of its latest ask, which the next is likely to name too.
     last_file: Option<Rc<Listed>>,
-    cursor: Option<Cursor>,
+    cursor: Option<Reading>,
     /// When its pacing allows the next burst, by the timetable's clock.
     next_burst_at: Duration,
     /// It has been given content, and so is not turned away under overload.
@@ -341,7 +341,7 @@ impl OpenAsks {
     fn send_queue(&mut self, cx: &Context, to: &mut Answering) -> Pause {
         while let Some(job) = self.queue.front() {
             self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
-            let new = || Cursor::new(to.session.reader.clone(), job.listed.clone(), job.run);
+            let new = || to.session.reader.look_at(&job.listed.file, job.run);
             let ready = job.ready_frames(self.cursor.get_or_insert_with(new));
             if let Some(wait) = self.pacing_wait(to, job, ready.is_some()) {
                 return Pause::Until(to.now + wait);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_relay::{Cursor, Fate, FramedRun, Listed};
+use ridgeline_relay::{Fate, FramedRun, Listed, Reading};
 use ridgeline_wire::datagram::{
     FRAME_PAYLOAD_BYTES, FramesAsk, Label, PROOF_FRAMES, Pacing, RunLayout, SEGMENT_FRAMES,
 };
@@ -81,7 +81,7 @@ impl Job {
     }
 
     /// Its run's ready frames, if they will do.
-    pub fn ready_frames(&self, cursor: &mut Cursor) -> Option<Arc<FramedRun>> {
+    pub fn ready_frames(&self, cursor: &mut Reading) -> Option<Arc<FramedRun>> {
         let will_do = self.label == self.common_label() && !dishonest::alters();
         if will_do { cursor.framed() } else { None }
     }
@@ -91,7 +91,7 @@ impl Job {
     pub fn next_burst(
         &mut self,
         ready: Option<Arc<FramedRun>>,
-        cursor: &mut Cursor,
+        cursor: &mut Reading,
         most: usize,
     ) -> Option<Burst> {
         let paced = if self.pacing.burst == 0 { u16::MAX } else { self.pacing.burst.into() };
@@ -102,19 +102,20 @@ impl Job {
             None => Source::Unframed(Box::new(self.find_unframed(cursor, &mut frames)?)),
         };
         let begun = |frame: u16| frame.saturating_sub(PROOF_FRAMES).div_ceil(SEGMENT_FRAMES);
-        cursor.count((begun(frames.end) - begun(frames.start)).into());
+        cursor.count_sent((begun(frames.end) - begun(frames.start)).into());
         self.frames.start = frames.end;
         Some(Burst { frames, source })
     }
 
     /// Cuts `frames` down to those that memory has, if it has the first.
-    fn find_unframed(&self, cursor: &mut Cursor, frames: &mut Range<u16>) -> Option<Unframed> {
+    fn find_unframed(&self, cursor: &mut Reading, frames: &mut Range<u16>) -> Option<Unframed> {
         let Self { label, layout, .. } = *self;
-        let proof = if self.wants_proof() { Some(cursor.proof()?) } else { None };
+        let proof = if self.wants_proof() { Some(cursor.proof_here()?) } else { None };
         let mut segments = layout.segments_of(frames.clone());
         let mut pieces = Vec::new();
         while !segments.is_empty()
-            && let Some((piece, taken)) = cursor.take(segments.clone(), self.is_repair)
+            && let Some((piece, taken)) =
+                cursor.find(&self.listed, segments.clone(), self.is_repair)
         {
             segments.start = taken.end;
             pieces.push((piece, taken));

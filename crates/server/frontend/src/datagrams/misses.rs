@@ -1,84 +1,112 @@
-//! What is being brought into memory for one session: for its asks that have missed, and ahead of it
-//! for its intents, as far as its allowance goes.
+//! One session's asks that wait for memory, and its use of the relay's [`ReadAhead`] for its intents.
+//!
+//! Bursts are cut from whatever memory has at the time. So a reading is kept here only while it is
+//! being filled, since a fetch ends once nobody waits for it.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, Time};
-use ridgeline_relay::{Listed, Reading};
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_relay::{Allowance, Listed, Need, Outlet, ReadAhead, Reader, Reading, Wanted};
 use ridgeline_wire::{Refusal, Span};
 
 use super::job::Job;
 use crate::limits::MISS_SEGMENTS_MIN;
 use crate::session::Session;
 
-const MISS_BYTES_MIN: usize = MISS_SEGMENTS_MIN as usize * SEGMENT_BYTES;
+/// A session, as the read-ahead sees it.
+struct Paced<'a>(&'a Session);
 
-struct Fetch {
-    reading: Reading,
-    run: u32,
-    /// What it counts for against the allowance. A small file has a cost beside its bytes.
-    weight: usize,
-}
+impl Outlet for Paced<'_> {
+    fn reader(&self) -> &Rc<Reader> {
+        &self.0.reader
+    }
 
-impl Fetch {
-    fn is_of(&self, file: &Arc<BoundFile>, run: u32) -> bool {
-        self.run == run && Arc::ptr_eq(self.reading.file(), file)
+    fn allowance(&self, now: Time) -> Allowance {
+        let allowance = self.0.allowance(now);
+        Allowance { piece: allowance.piece.max(self.0.reader.paced_least(now).piece), ..allowance }
+    }
+
+    fn is_debtor(&self) -> bool {
+        self.0.asker.is_debtor()
+    }
+
+    fn unsent(&self) -> usize {
+        0
+    }
+
+    fn poll_room(&mut self, now: Time, open: usize) -> Poll<(usize, Need)> {
+        let least = self.0.reader.paced_least(now);
+        if open < least.ahead { Poll::Ready((least.piece, Need::Later)) } else { Poll::Pending }
     }
 }
 
-/// Segments of one run that the player has said it will ask for, and that have yet to be looked at.
-struct Intended {
-    number: u32,
-    listed: Rc<Listed>,
-    indexes: Range<u32>,
+/// An ask whose next frame is not in memory.
+struct Waiting {
+    job: Job,
+    /// `None` while the session has too much under way.
+    reading: Option<Reading>,
+    /// What it has set under way, unless it has only joined a fetch.
+    weight: usize,
+}
+
+/// A small file has a cost beside its bytes.
+fn weight(reading: &Reading) -> usize {
+    reading.bytes_left().max(SEGMENT_BYTES)
 }
 
 #[derive(Default)]
 pub(super) struct Misses {
-    /// Asks whose next frame is not in memory, oldest first.
-    waiting: VecDeque<Job>,
-    intents: VecDeque<Intended>,
-    fetches: Vec<Fetch>,
-    /// Bytes fetched for the session, less those that it has been sent since.
-    ahead: usize,
+    /// Oldest first.
+    waiting: VecDeque<Waiting>,
+    intents: ReadAhead,
+    fetches: Vec<Reading>,
+    /// How far the intents have been read past what the session has been sent, hits included.
+    lead: usize,
+    /// The same for what was fetched.
+    fetched_lead: usize,
 }
 
 impl Misses {
     /// The asks and intents that it holds.
     pub fn len(&self) -> usize {
-        self.waiting.len() + self.intents.len()
+        self.waiting.len() + self.intents.wanted().len()
     }
 
     /// Whether bytes have been fetched that the session has yet to be sent.
     pub fn is_ahead(&self) -> bool {
-        self.ahead > 0
+        self.fetched_lead > 0
     }
 
     pub fn waiting_numbers(&self) -> impl Iterator<Item = u32> {
-        self.waiting.iter().map(|job| job.number)
+        self.waiting.iter().map(|waiting| waiting.job.number)
     }
 
     pub fn wait_for(&mut self, job: Job) {
-        self.waiting.push_back(job);
+        self.waiting.push_back(Waiting { job, reading: None, weight: 0 });
     }
 
-    pub fn intend(&mut self, number: u32, listed: Rc<Listed>, span: Span) {
-        self.intents.push_back(Intended { number, listed, indexes: span.indexes() });
+    pub fn intend(&mut self, id: u32, listed: Rc<Listed>, span: Span) {
+        let indexes = span.indexes();
+        self.intents.push(Wanted { id, listed, indexes, needs_proof: false, is_short: false });
     }
 
     /// Keeps the asks and intents whose numbers are to stay.
     pub fn retain(&mut self, stays: impl Fn(u32) -> bool) {
-        self.waiting.retain(|job| stays(job.number));
-        self.intents.retain(|intended| stays(intended.number));
+        for gone in std::mem::take(&mut self.waiting) {
+            match stays(gone.job.number) {
+                true => self.waiting.push_back(gone),
+                false => drop(self.release(gone)),
+            }
+        }
+        self.intents.retain(stays);
     }
 
     pub fn note_sent(&mut self, bytes: usize) {
-        self.ahead = self.ahead.saturating_sub(bytes);
+        self.lead = self.lead.saturating_sub(bytes);
+        self.fetched_lead = self.fetched_lead.saturating_sub(bytes);
     }
 
     /// Moves the fetches on, and starts further ones. `done` gets each ask that can go on, or never will.
@@ -89,27 +117,23 @@ impl Misses {
         mut done: impl FnMut(Job, Result<(), Refusal>),
     ) {
         while self.len() + self.fetches.len() > 0 {
-            let mut failed = Vec::new();
-            self.fetches.retain_mut(|fetch| match fetch.reading.poll_arrived(cx, now) {
-                Poll::Pending => true,
-                Poll::Ready(outcome) => {
-                    let file = fetch.reading.file();
-                    failed.extend(outcome.err().map(|why| (file.clone(), fetch.run, why)));
-                    false
-                }
-            });
+            // If a fetch fails, the ask that follows is told why.
+            self.fetches.retain_mut(|reading| reading.poll_arrived(cx, now).is_pending());
             let polled = self.fetches.len();
+            let mut under_way = self.under_way();
             for _ in 0..self.waiting.len() {
-                let job = self.waiting.pop_front().expect("there are so many");
-                let failure = failed.iter().find_map(|(file, run, why)| {
-                    (*run == job.run && Arc::ptr_eq(file, &job.listed.file)).then_some(*why)
-                });
-                match failure.map_or_else(|| self.fetch_for(now, session, &job), Err) {
-                    Ok(()) if !is_here(session, &job) => self.waiting.push_back(job),
-                    outcome => done(job, outcome),
+                let mut waiting = self.waiting.pop_front().expect("there are so many");
+                let outcome = self.poll_waiting(cx, (now, session), &mut waiting, &mut under_way);
+                let Poll::Ready(outcome) = outcome else {
+                    self.waiting.push_back(waiting);
+                    continue;
+                };
+                if outcome.is_err() || waiting.reading.as_ref().is_some_and(Reading::has_arrived) {
+                    under_way -= std::mem::take(&mut waiting.weight);
                 }
+                done(self.release(waiting), outcome);
             }
-            self.fetch_intended(now, session);
+            self.open_intended(now, session, under_way);
             // A new fetch must be polled before it can wake the session.
             if self.fetches.len() == polled {
                 return;
@@ -117,107 +141,75 @@ impl Misses {
         }
     }
 
-    /// Starts on what `job` lacks, unless the session has enough under way.
-    fn fetch_for(&mut self, now: Time, session: &Session, job: &Job) -> Result<(), Refusal> {
-        let file = &job.listed.file;
-        let mut wanted = job.span().indexes();
-        while self.may_fetch_more(now, session) {
-            let first = match self.first_unfetched(session, file, wanted.clone()) {
-                Some(first) => first,
-                None if is_here(session, job) => break,
-                None if self.fetches.iter().any(|fetch| fetch.is_of(file, job.run)) => break,
-                // The cache keeps a proof only beside some of its run.
-                None => job.span().indexes().start,
-            };
-            let end = wanted.end.max(first + 1);
-            let is_intended = |intended: &&Intended| {
-                Arc::ptr_eq(&intended.listed.file, file) && intended.indexes.contains(&first)
-            };
-            let end = match self.intents.iter().find(is_intended) {
-                Some(intended) => intended.indexes.end.max(end),
-                None => end.next_multiple_of(MISS_SEGMENTS_MIN),
-            };
-            wanted.start = self.begin(now, session, &job.listed, first..end)?;
-        }
-        Ok(())
+    fn under_way(&self) -> usize {
+        let for_asks = self.waiting.iter().map(|waiting| waiting.weight);
+        self.fetches.iter().map(weight).chain(for_asks).sum()
     }
 
-    /// A run's worth of asks is fetched whatever the player's rate.
-    fn may_fetch_more(&self, now: Time, session: &Session) -> bool {
-        let open: usize = self.fetches.iter().map(|fetch| fetch.weight).sum();
-        let least = if session.asker.is_debtor() { 1 } else { RUN_BYTES };
-        open < least || open < session.allowance(now).ahead
+    /// Gives an ask back. A piece that was begun for it is fetched to its end.
+    fn release(&mut self, Waiting { job, reading, weight }: Waiting) -> Job {
+        self.fetches.extend(reading.filter(|_| weight > 0));
+        job
     }
 
-    fn fetch_intended(&mut self, now: Time, session: &Session) {
-        while let Some(Intended { listed, indexes, .. }) = self.intents.front() {
-            let is_far_ahead =
-                self.ahead >= MISS_BYTES_MIN && self.ahead >= session.allowance(now).ahead;
-            if is_far_ahead || session.asker.is_debtor() || !self.may_fetch_more(now, session) {
-                return;
-            }
-            let listed = listed.clone();
-            let end = indexes.end;
-            let is_framed = session.reader.has_framed(&listed.file, indexes.start / RUN_SEGMENTS);
-            let next = match self.first_unfetched(session, &listed.file, indexes.clone()) {
-                // If it cannot be fetched, the ask that follows is told why.
-                Some(first) if !is_framed => {
-                    self.begin(now, session, &listed, first..end).unwrap_or(end)
-                }
-                _ => end,
-            };
-            self.intents[0].indexes.start = next;
-            self.intents.pop_front_if(|intended| intended.indexes.is_empty());
-        }
-    }
-
-    /// The first of `indexes` that is neither in memory nor being fetched for this session.
-    fn first_unfetched(
-        &self,
-        session: &Session,
-        file: &Arc<BoundFile>,
-        mut indexes: Range<u32>,
-    ) -> Option<u32> {
-        loop {
-            let first = session.reader.first_missing(file, indexes.clone())?;
-            let has_it = |fetch: &&Fetch| {
-                fetch.is_of(file, first / RUN_SEGMENTS) && fetch.reading.rest().contains(&first)
-            };
-            match self.fetches.iter().find(has_it) {
-                Some(fetch) => indexes.start = fetch.reading.end(),
-                None => return Some(first),
-            }
-        }
-    }
-
-    /// Starts on a piece at the front of `indexes`, and gives its end.
-    fn begin(
+    fn poll_waiting(
         &mut self,
-        now: Time,
-        session: &Session,
-        listed: &Listed,
-        indexes: Range<u32>,
-    ) -> Result<u32, Refusal> {
-        let allowance = session.allowance(now);
-        let piece = allowance.piece.max(MISS_BYTES_MIN);
-        let span = Span::starting(indexes);
-        let reading = session.reader.fetch(now, listed, span, piece)?;
-        let end = reading.end();
-        if allowance.is_on_trust {
-            session.reader.note_trusted(now, reading.bytes_left());
+        cx: &Context,
+        (now, session): (Time, &Session),
+        Waiting { job, reading, weight: own }: &mut Waiting,
+        under_way: &mut usize,
+    ) -> Poll<Result<(), Refusal>> {
+        // The cache keeps a proof only beside some of its run.
+        let mut indexes = job.span().indexes();
+        indexes.end = indexes.end.max(indexes.start + 1);
+        if reading.is_none() {
+            let span = Span::starting(indexes.clone());
+            *reading = session.reader.read_here(now, &job.listed.file, span);
         }
-        self.ahead += reading.bytes_left();
-        let weight = reading.bytes_left().max(SEGMENT_BYTES);
-        self.fetches.push(Fetch { reading, run: span.run(), weight });
-        Ok(end)
+        let reading = match reading {
+            Some(reading) => reading,
+            None if !may_miss(now, session, *under_way) => return Poll::Pending,
+            None => {
+                let has_fallen_behind = self.intents.has(&job.listed.file, indexes.start);
+                let ask = (&*job.listed, indexes);
+                let least = if job.is_repair { 1 } else { MISS_SEGMENTS_MIN };
+                let opened = self.intents.open_due(now, &Paced(session), ask, least)?;
+                *own = weight(&opened);
+                *under_way += *own;
+                if has_fallen_behind {
+                    // The player has passed over what was counted, or cancelled it.
+                    self.lead = *under_way;
+                }
+                self.fetched_lead += opened.bytes_left();
+                reading.insert(opened)
+            }
+        };
+        match job.wants_proof() {
+            true => reading.poll_proof(cx, now).map_ok(drop),
+            false => reading.poll_next_segment(cx, now),
+        }
+    }
+
+    /// Opens as much of the intents as the session may have.
+    fn open_intended(&mut self, now: Time, session: &Session, mut under_way: usize) {
+        while !self.intents.wanted().is_empty() && !session.asker.is_debtor() {
+            self.lead += self.intents.skip_ready(&session.reader);
+            match self.intents.poll_open(now, &mut Paced(session), self.lead.max(under_way)) {
+                Poll::Pending => return,
+                Poll::Ready(Err(_)) => {}
+                Poll::Ready(Ok(opened)) => {
+                    under_way += weight(&opened.reading);
+                    self.lead += opened.reading.bytes_left();
+                    self.fetched_lead += opened.reading.bytes_left();
+                    self.fetches.push(opened.reading);
+                }
+            }
+        }
     }
 }
 
-/// Whether memory has the job's next frame.
-fn is_here(session: &Session, job: &Job) -> bool {
-    let first = job.span().indexes().start;
-    match job.wants_proof() {
-        true => session.reader.proof(&job.listed.file, job.run).is_some(),
-        false => session.reader.first_missing(&job.listed.file, first..first + 1).is_none(),
-    }
+/// A run's worth of asks is fetched whatever the player's rate.
+fn may_miss(now: Time, session: &Session, under_way: usize) -> bool {
+    let least = if session.asker.is_debtor() { 1 } else { RUN_BYTES };
+    under_way < least || under_way < session.allowance(now).ahead
 }

@@ -106,7 +106,7 @@ pub const TIMETABLE_FRAMES_MAX: usize = 256;
 /// sessions, and need a turn when they are due.
 pub const TIMETABLE_SLOT_COST_MAX: Duration = Duration::from_micros(900);
 
-/// A miss fetches at least this many segments, so that a slow reader's fetches stay few.
+/// A miss that no intent covers may go on to a multiple of this many segments, so that fetches stay few.
 pub const MISS_SEGMENTS_MIN: u32 = 8;
 
 /// The stretches of frames that a session remembers having sent. A repair of an older one counts again

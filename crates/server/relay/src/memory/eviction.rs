@@ -7,6 +7,9 @@
 //!
 //! Probation has a tenth of the cache, and grows to two thirds while it holds what was read ahead and
 //! has yet to be sent. Otherwise slow readers' pieces would leave before their use, and be read twice.
+//!
+//! A piece that is being filled keeps its whole block. So debtors' pieces lie together, in blocks of
+//! which only a few may be waiting at once.
 
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
@@ -26,7 +29,7 @@ use crate::id::RunId;
 use crate::limits::{
     AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
     FRAMED_PARTS, FULL_PAUSE, MOVED_BYTES_MAX, OWED_TIMES_MAIN, OWED_TRIES, PAGE_BYTES,
-    PROBATION_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
+    PROBATION_PARTS, RATIONED_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -35,10 +38,34 @@ enum Queue {
     Main,
 }
 
+/// On whose behalf room is sought.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Standing {
+    Good,
+    /// A debtor's.
+    Rationed,
+}
+
+/// Which of the open blocks a run goes into.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Lane {
+    Probation,
+    Main,
+    /// On probation too.
+    Rationed,
+}
+
+impl Lane {
+    fn queue(self) -> Queue {
+        if self == Self::Main { Queue::Main } else { Queue::Probation }
+    }
+}
+
 /// A block that is in one of the queues.
 struct Queued {
     block: Arc<Block>,
     used: usize,
+    lane: Lane,
     runs: Vec<Arc<Run>>,
 }
 
@@ -68,6 +95,7 @@ pub(super) struct Newcomer<'a> {
     pub indexes: Range<u32>,
     /// Names the run's bytes, if it is large.
     pub content: Option<u64>,
+    pub standing: Standing,
 }
 
 /// One search for room.
@@ -87,8 +115,10 @@ pub(super) struct Blocks {
     framed_bytes: usize,
     queued: HashMap<usize, Queued, RandomState>,
     queues: [VecDeque<usize>; 2],
-    /// The blocks being filled: for each queue, one with small runs and one with large.
-    open: [[Option<usize>; 2]; 2],
+    /// The blocks being filled: for each lane, one with small runs and one with large.
+    open: [[Option<usize>; 2]; 3],
+    /// The blocks of the rationed lane that may still be waiting for a fetch.
+    rationed: Vec<usize>,
     /// By content, a large run whose bytes another name can use.
     twins: HashMap<u64, RunId, RandomState>,
     history: Arc<History>,
@@ -96,6 +126,8 @@ pub(super) struct Blocks {
     /// Names that are retired, and since when.
     pub kept_out: HashMap<NameId, Time, RandomState>,
     full_until: Time,
+    /// The length of the pieces that were evicted while they were owed, since it was last taken.
+    pub unsent_bytes: u64,
 }
 
 fn overhead(run: &Run) -> usize {
@@ -114,17 +146,20 @@ impl Blocks {
             queued: HashMap::default(),
             queues: Default::default(),
             open: Default::default(),
+            rationed: Vec::new(),
             twins: HashMap::default(),
             history,
             revoked: HashSet::new(),
             kept_out: HashMap::default(),
             full_until: Time::ZERO,
+            unsent_bytes: 0,
         }
     }
 
     /// Gives room to the front of the newcomer's segments: as far as the next piece that is here.
     pub fn add(&mut self, search: Search, newcomer: Newcomer) -> Result<Arc<Run>, Refusal> {
-        let (Newcomer { id, file, mut indexes, content }, index) = (newcomer, search.index);
+        let Newcomer { id, file, mut indexes, content, standing } = newcomer;
+        let index = search.index;
         if self.revoked.contains(&file.key) {
             return Err(Refusal::Revoked);
         }
@@ -143,11 +178,18 @@ impl Blocks {
             Some(extent) => extent,
             None => {
                 let is_known = reads >= self.bar() || lab::switch("no-scan-resistance");
-                let queue = if is_known { Queue::Main } else { Queue::Probation };
+                let lane = match standing {
+                    Standing::Rationed => Lane::Rationed,
+                    Standing::Good if is_known => Lane::Main,
+                    Standing::Good => Lane::Probation,
+                };
                 let shape = Shape::new(length, content.is_some());
-                let extent = self.extent(queue, shape, 0).or_else(|| {
-                    self.make_room(search, queue);
-                    self.extent(queue, shape, self.limit())
+                let extent = self.extent(lane, shape, 0).or_else(|| {
+                    if lane == Lane::Rationed && self.is_ration_used_up() {
+                        return None;
+                    }
+                    self.make_room(search, lane.queue());
+                    self.extent(lane, shape, self.limit())
                 });
                 let extent = extent.ok_or(Refusal::Busy)?;
                 self.twins
@@ -281,19 +323,38 @@ impl Blocks {
     }
 
     /// Room in an open block, or else in a new one if that leaves at most `limit` in use.
-    fn extent(&mut self, queue: Queue, shape: Shape, limit: usize) -> Option<Extent> {
+    fn extent(&mut self, lane: Lane, shape: Shape, limit: usize) -> Option<Extent> {
         let Shape { room, is_large } = shape;
-        let open = &mut self.open[queue as usize][usize::from(is_large)];
+        let open = &mut self.open[lane as usize][usize::from(is_large)];
         let fits = |at: &Queued| at.used + room <= BLOCK_BYTES && at.runs.len() < BLOCK_RUNS_MAX;
         if !open.is_some_and(|number| fits(&self.queued[&number])) {
             let block = (limit > 0).then(|| self.pool.take(limit))??;
             *open = Some(block.number);
-            self.queues[queue as usize].push_back(block.number);
-            self.queued.insert(block.number, Queued { block, used: 0, runs: Vec::new() });
+            self.queues[lane.queue() as usize].push_back(block.number);
+            if lane == Lane::Rationed {
+                self.rationed.push(block.number);
+            }
+            self.queued.insert(block.number, Queued { block, used: 0, lane, runs: Vec::new() });
         }
         let queued = self.queued.get_mut(&(*open)?)?;
         queued.used += room;
         Some(Extent { block: queued.block.clone(), offset: queued.used - room, shared: false })
+    }
+
+    /// Whether debtors' fetches keep as many blocks as they may.
+    fn is_ration_used_up(&mut self) -> bool {
+        let most = self.limit().div_ceil(RATIONED_PARTS);
+        if self.rationed.len() >= most {
+            self.rationed.sort_unstable();
+            self.rationed.dedup();
+            self.rationed.retain(|number| {
+                let queued = self.queued.get(number).filter(|it| it.lane == Lane::Rationed);
+                let is_open = self.open[Lane::Rationed as usize].contains(&Some(*number));
+                queued.is_some_and(|queued| is_open || queued.runs.iter().any(is_held))
+            });
+        }
+        let is_waiting = |number: &&usize| self.queued[*number].runs.iter().any(is_held);
+        self.rationed.len() >= most && self.rationed.iter().filter(is_waiting).count() >= most
     }
 
     fn list(&mut self, index: &Index, id: RunId, run: Run) -> Arc<Run> {
@@ -430,11 +491,14 @@ impl Blocks {
             let id = self.unlist(index, &run);
             let old = run.extent.as_ref().expect("it was in a block");
             // A run that shares memory is either whole, or of no use without its twin.
-            let queue = search.place_for(&run).filter(|_| run.is_whole() || !old.shared);
+            let lane = search.place_for(&run).filter(|_| run.is_whole() || !old.shared);
             let twin = moved.get(&old.offset).map(|at| Extent { shared: true, ..at.clone() });
             let shape = Shape::of(&run);
-            let place = |queue| twin.or_else(|| self.extent(queue, shape, self.limit() + 1));
-            let Some(extent) = queue.and_then(place) else {
+            let place = |lane| twin.or_else(|| self.extent(lane, shape, self.limit() + 1));
+            let Some(extent) = lane.and_then(place) else {
+                if run.is_owed(search.now) {
+                    self.unsent_bytes += run.length() as u64;
+                }
                 let key = self.history.key(&id, run.room().start);
                 self.history.remember(key, run.reads.load(Relaxed));
                 continue;
@@ -448,6 +512,11 @@ impl Blocks {
     }
 }
 
+/// The index and a block's list hold a reference each. A claim or the disk's writer holds more.
+fn is_held(run: &Arc<Run>) -> bool {
+    Arc::strong_count(run) > 2
+}
+
 impl Queued {
     fn is_owed(&self, now: Time) -> bool {
         self.runs.iter().any(|run| run.is_owed(now))
@@ -455,9 +524,8 @@ impl Queued {
 
     /// Whether evicting it would free nothing, or take a long copy.
     fn is_in_use(&self, now: Time) -> bool {
-        // The index and this list hold a reference each. A claim or the disk's writer holds more.
         let in_use = |run: &Arc<Run>| {
-            Arc::strong_count(run) > 2 || (run.length() >= MOVED_BYTES_MAX && run.is_awaited(now))
+            is_held(run) || (run.length() >= MOVED_BYTES_MAX && run.is_awaited(now))
         };
         self.block.is_on_loan() || self.runs.iter().any(in_use)
     }
@@ -465,10 +533,10 @@ impl Queued {
 
 impl Search<'_> {
     /// Where a run goes when its block does, if it is to stay.
-    fn place_for(&self, run: &Arc<Run>) -> Option<Queue> {
+    fn place_for(&self, run: &Arc<Run>) -> Option<Lane> {
         match run.is_popular() {
-            true => Some(Queue::Main),
-            false => run.is_awaited(self.now).then_some(Queue::Probation),
+            true => Some(Lane::Main),
+            false => run.is_awaited(self.now).then_some(Lane::Probation),
         }
     }
 }

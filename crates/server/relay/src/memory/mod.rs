@@ -36,6 +36,7 @@ use ridgeline_proof::limits::RUN_SEGMENTS;
 use ridgeline_proof::{BoundFile, KeyId, NameId, ProvenRun, Time, payload_bytes};
 use ridgeline_wire::Refusal;
 
+pub(crate) use self::eviction::Standing;
 use self::eviction::{Blocks, Newcomer, Search};
 pub use self::framed::FramedRun;
 use self::framed::FramedRuns;
@@ -142,6 +143,11 @@ impl Cache {
         self.blocks.lock().framed_bytes()
     }
 
+    /// The length of the pieces that have left before their readers took them, since the last call.
+    pub(crate) fn take_unsent_bytes(&self) -> u64 {
+        std::mem::take(&mut self.blocks.lock().unsent_bytes)
+    }
+
     /// What has room for the first of `indexes`, which are within one run. If nothing has, a new and
     /// empty piece for as many of them as have no room yet. `Busy` means that all memory is in use.
     pub fn get_or_add(
@@ -149,6 +155,16 @@ impl Cache {
         now: Time,
         file: &Arc<BoundFile>,
         indexes: Range<u32>,
+    ) -> Result<Arc<Run>, Refusal> {
+        self.get_or_add_for(now, (file, indexes), Standing::Good)
+    }
+
+    /// The same for a reader of this standing. `Busy` may then mean that its part is in use.
+    pub(crate) fn get_or_add_for(
+        &self,
+        now: Time,
+        (file, indexes): (&Arc<BoundFile>, Range<u32>),
+        standing: Standing,
     ) -> Result<Arc<Run>, Refusal> {
         let (first, number) = (indexes.start, indexes.start / RUN_SEGMENTS);
         let id = RunId::of(file, number);
@@ -162,7 +178,7 @@ impl Cache {
             return Ok(run);
         }
         let search = Search { now, index: &self.index };
-        let run = blocks.add(search, Newcomer { id, file, indexes, content })?;
+        let run = blocks.add(search, Newcomer { id, file, indexes, content, standing })?;
         drop(blocks);
         let mut turnover = self.turnover.lock();
         *turnover = turnover.plus(now, run.own_bytes() as f64);
@@ -175,8 +191,8 @@ impl Cache {
     pub(crate) fn get_or_pass(
         &self,
         now: Time,
-        file: &Arc<BoundFile>,
-        mut indexes: Range<u32>,
+        (file, mut indexes): (&Arc<BoundFile>, Range<u32>),
+        standing: Standing,
         proof: Option<ProvenRun>,
     ) -> Result<Arc<Run>, Refusal> {
         let (first, id) = (indexes.start, RunId::of(file, indexes.start / RUN_SEGMENTS));
@@ -186,7 +202,7 @@ impl Cache {
         let key = self.history.key(&id, first);
         let (reads, passing) = (self.history.reads(key), self.passing.get(key, &id, first));
         if passing.is_none() && self.admits(reads) {
-            match self.get_or_add(now, file, indexes.clone()) {
+            match self.get_or_add_for(now, (file, indexes.clone()), standing) {
                 Err(Refusal::Busy) => {}
                 added => return added,
             }

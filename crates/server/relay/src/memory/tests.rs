@@ -233,7 +233,9 @@ fn slow_readers_who_pin_all_they_can_before_the_cache_is_full_keep_nothing_else_
 #[test]
 fn a_slow_readers_miss_passes_by_a_full_cache_until_it_is_read_again() {
     let (cache, sample) = (cache(16), Sample::new(0, 100, MIB));
-    let miss = |indexes| cache.get_or_pass(Time::ZERO, &sample.file, indexes, None).unwrap();
+    let miss = |indexes| {
+        cache.get_or_pass(Time::ZERO, (&sample.file, indexes), Standing::Good, None).unwrap()
+    };
     assert!(!miss(0..8).is_passing());
 
     samples(0..20, MIB).iter().for_each(|sample| _ = read(&cache, sample));
@@ -254,12 +256,35 @@ fn a_slow_readers_miss_never_waits_for_memory_and_is_given_up_with_its_reader() 
     let add = |sample: &Sample| cache.get_or_add(Time::ZERO, &sample.file, 0..64).ok();
     let _held = Vec::from_iter(files.iter().map_while(add).map(|run| run.claim(&(0..64))));
     for _ in 0..3 {
-        let run = cache.get_or_pass(Time::ZERO, &files[19].file, 0..8, None).unwrap();
+        let run =
+            cache.get_or_pass(Time::ZERO, (&files[19].file, 0..8), Standing::Good, None).unwrap();
         let claim = run.claim(&(0..8)).unwrap();
         assert!(claim.is_wanted());
         drop(run);
         assert!(!claim.is_wanted());
     }
+}
+
+/// Between each two runs that others read, a debtor asks for a piece that never comes.
+#[test]
+fn fetches_for_debtors_keep_only_a_sixteenth_of_the_blocks_waiting() {
+    let (cache, cold) = (cache(68), samples(0..300, 2 * LARGE_BYTES_MIN));
+    let sweep = |sample: &Sample| {
+        cache
+            .get_or_add_for(Time::ZERO, (&sample.file, 0..8), Standing::Rationed)
+            .ok()?
+            .claim(&(0..8))
+    };
+    let mut waiting = Vec::new();
+    for (sample, other) in cold.iter().zip(samples(300..400, MIB)) {
+        waiting.extend(sweep(sample));
+        // Reading fails if there is no room at once.
+        read(&cache, &other);
+    }
+    // Sixteen pieces fill a block, and the cache has 32 blocks.
+    assert_eq!(waiting.len(), 2 * 16);
+    waiting.clear();
+    assert_eq!(cold[100..].iter().map_while(sweep).collect::<Vec<_>>().len(), 2 * 16);
 }
 
 #[test]

@@ -1,4 +1,9 @@
-//! Reading part of one run, from memory or as it arrives.
+//! The one cursor: an asker's place in a run, from memory or as it arrives.
+//!
+//! A stream takes its segments in order, and waits for them. A sender of datagrams comes back to a run
+//! dozens of times and in any order, so it only looks at what is here: see `frames`.
+
+mod frames;
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -12,8 +17,9 @@ use ridgeline_wire::{Refusal, Span};
 
 use crate::id::RunId;
 use crate::limits::{LARGE_BYTES_MIN, PASSING_SEGMENTS_MAX, PIECE_SEGMENTS_MIN};
-use crate::worker::Queued;
-use crate::{Listed, Payload, Reader, Run, Speed, Wait, Worker};
+use crate::memory::Standing;
+use crate::memory_line::Place;
+use crate::{FramedRun, Listed, Payload, Reader, Run, Speed, Wait, Worker};
 
 /// One asker's place in a run. Dropping it withdraws the wish, and ends a fetch that nobody else
 /// waits for. It must always be polled by the same task.
@@ -30,7 +36,12 @@ pub struct Reading {
     own: Option<Arc<Run>>,
     /// The run's count of changes when the task's waker was listed with it.
     listed: Option<u64>,
-    queued: Option<Rc<Queued>>,
+    queued: Option<Rc<Place>>,
+    framed: Weak<FramedRun>,
+    /// The calls that are to pass before ready frames are looked for again.
+    next_look: u8,
+    /// Segments that were fetched for it, and have yet to be counted.
+    misses: u32,
     was_hit: bool,
     need: Need,
     is_first: bool,
@@ -48,45 +59,26 @@ pub enum Need {
 impl Reader {
     /// Starts reading the front of `span`, if that is in memory or on its way there. The reading
     /// ends where that piece does.
-    pub fn read_here(self: &Rc<Self>, now: Time, listed: &Listed, span: Span) -> Option<Reading> {
+    pub fn read_here(
+        self: &Rc<Self>,
+        now: Time,
+        file: &Arc<BoundFile>,
+        span: Span,
+    ) -> Option<Reading> {
         let Range { start, end } = span.indexes();
-        let run = self.worker.relay.cache.get(&listed.file, start).filter(|_| start < end)?;
+        let run = self.worker.relay.cache.get(file, start).filter(|_| start < end)?;
         let span = Span::starting(start..end.min(run.room().end));
-        let mut reading = Reading::new(&self.worker, Rc::downgrade(self), &listed.file, span);
+        let mut reading = Reading::new(&self.worker, Rc::downgrade(self), file, span);
         reading.enter(now, &run);
-        Some(self.note_begun(now, listed, reading))
+        if !reading.was_hit {
+            self.fetch_opening(now, file, &reading.rest);
+        }
+        Some(reading)
     }
 
     /// Starts reading about `bytes` at the front of `span`, from the disk or a parent. Pieces end at
     /// multiples of their size, so that different readers' pieces line up.
-    pub fn read(
-        self: &Rc<Self>,
-        now: Time,
-        listed: &Listed,
-        span: Span,
-        miss: (usize, Need),
-    ) -> Result<Reading, Refusal> {
-        let reading = self.begin_piece(now, listed, span, miss)?;
-        Ok(self.note_begun(now, listed, reading))
-    }
-
-    /// Starts bringing such a piece into the cache, for a [`Cursor`](crate::Cursor) to read.
-    pub fn fetch(
-        self: &Rc<Self>,
-        now: Time,
-        listed: &Listed,
-        span: Span,
-        bytes: usize,
-    ) -> Result<Reading, Refusal> {
-        let reading = self.begin_piece(now, listed, span, (bytes, Need::Later))?;
-        if !reading.was_hit && !reading.is_done() {
-            self.fetch_opening(now, &listed.file, &reading.rest);
-            self.fetch_neighbours(listed);
-        }
-        Ok(reading)
-    }
-
-    fn begin_piece(
+    pub(crate) fn read(
         self: &Rc<Self>,
         now: Time,
         listed: &Listed,
@@ -104,18 +96,11 @@ impl Reader {
         if let Some(run) = reading.run.upgrade().filter(|_| !reading.is_done()) {
             reading.rest.end = reading.rest.end.min(run.room().end);
         }
-        Ok(reading)
-    }
-
-    fn note_begun(self: &Rc<Self>, now: Time, listed: &Listed, reading: Reading) -> Reading {
-        let again = reading.run.upgrade().is_some_and(|run| run.note_read(&reading.rest));
-        if !reading.was_hit {
+        if !reading.was_hit && !reading.is_done() {
             self.fetch_opening(now, &listed.file, &reading.rest);
-        }
-        if !again && !reading.is_done() {
             self.fetch_neighbours(listed);
         }
-        reading
+        Ok(reading)
     }
 }
 
@@ -163,10 +148,29 @@ impl Reading {
             own: None,
             listed: None,
             queued: None,
+            framed: Weak::new(),
+            next_look: 0,
+            misses: 0,
             was_hit: true,
             need: Need::Later,
             is_first: false,
         }
+    }
+
+    /// Counts it as a use of its piece, which is how content becomes popular.
+    pub fn note_use(&self, listed: &Listed) {
+        if let Some(run) = self.run.upgrade() {
+            self.note_use_of(&run, &self.rest, listed);
+        }
+    }
+
+    /// Says whether the segments had been used before.
+    fn note_use_of(&self, run: &Run, indexes: &Range<u32>, listed: &Listed) -> bool {
+        let again = run.note_read(indexes);
+        if let Some(reader) = self.reader.upgrade().filter(|_| !again && !indexes.is_empty()) {
+            reader.fetch_neighbours(listed);
+        }
+        again
     }
 
     /// Says that its reader has nothing open before it. Only such a one leaves the cache of its own
@@ -236,13 +240,20 @@ impl Reading {
                 let id = RunId::of(&self.file, self.number);
                 reader.proof.set(run.proof().map(|proof| (id, proof.clone())));
             }
-            let metrics = &self.worker.relay.metrics;
-            metrics.hits.inc_by((segments - fetched).into());
-            if fetched > 0 {
-                metrics.misses.inc_by(fetched.into());
-            }
+            self.misses += fetched;
+            self.count_sent(segments);
             payload
         })
+    }
+
+    /// Counts so many of the segments that it has found as hits or misses.
+    pub fn count_sent(&mut self, segments: u32) {
+        let metrics = &self.worker.relay.metrics;
+        let misses = std::mem::take(&mut self.misses);
+        metrics.hits.inc_by(segments.saturating_sub(misses).into());
+        if misses > 0 {
+            metrics.misses.inc_by(misses.into());
+        }
     }
 
     fn poll<T>(
@@ -259,7 +270,9 @@ impl Reading {
                     continue;
                 }
                 Err(Refusal::Busy) => {
-                    self.worker.wait_for_memory(self.queued.get_or_insert_default(), cx.waker());
+                    let standing = self.standing();
+                    let place = self.queued.get_or_insert_default();
+                    self.worker.wait_for_memory(standing, place, cx.waker());
                     return Poll::Pending;
                 }
                 run => run?,
@@ -287,6 +300,13 @@ impl Reading {
         }
     }
 
+    fn standing(&self) -> Standing {
+        match self.reader.upgrade() {
+            Some(reader) if reader.is_rationed.get() => Standing::Rationed,
+            _ => Standing::Good,
+        }
+    }
+
     /// Whether it had better read a short piece into memory of its own than wait for the cache.
     fn may_pass(&self, now: Time) -> bool {
         let is_slow = |reader: Rc<Reader>| reader.appetite(now).1 == Speed::Slow;
@@ -307,6 +327,7 @@ impl Reading {
     /// Finds the piece with its next segment, or makes room for one, and starts filling it.
     fn open(&mut self, now: Time) -> Result<Arc<Run>, Refusal> {
         let (cache, Range { start, end }) = (&self.worker.relay.cache, self.rest.clone());
+        let standing = self.standing();
         let run = if self.rest.is_empty() {
             let own = || self.own.insert(Run::for_proof(self.file.clone(), self.number)).clone();
             cache.proven(&self.file, self.number).unwrap_or_else(own)
@@ -314,17 +335,19 @@ impl Reading {
             let piece = start..end.min((start + 1).next_multiple_of(PASSING_SEGMENTS_MAX));
             let proof = self.reader.upgrade().and_then(|reader| reader.proof.take());
             let proof = proof.filter(|(id, _)| *id == RunId::of(&self.file, self.number));
-            let run = cache.get_or_pass(now, &self.file, piece, proof.map(|(_, proof)| proof))?;
+            let proof = proof.map(|(_, proof)| proof);
+            let run = cache.get_or_pass(now, (&self.file, piece), standing, proof)?;
             self.own = run.is_passing().then(|| run.clone());
             run
         } else {
-            cache.get_or_add(now, &self.file, start..end).inspect_err(|_| {
+            cache.get_or_add_for(now, (&self.file, start..end), standing).inspect_err(|_| {
                 self.was_hit = false;
-                self.worker.relay.metrics.memory_waits.inc_by(self.queued.is_none().into());
+                let is_news = self.queued.is_none() && standing == Standing::Good;
+                self.worker.relay.metrics.memory_waits.inc_by(is_news.into());
             })?
         };
         if self.queued.take().is_some() {
-            self.worker.offer_memory(1);
+            self.worker.memory_line(standing).wake(1);
         }
         self.enter(now, &run);
         Ok(run)
@@ -345,7 +368,9 @@ impl Reading {
         for claim in claims {
             if let Some(reader) = self.reader.upgrade().filter(|_| !claim.is_shared()) {
                 reader.missed_bytes.update(|bytes| bytes + claim.bytes_left() as u64);
-                run.note_owed();
+                if !reader.is_rationed.get() {
+                    run.note_owed();
+                }
             }
             self.worker.fill(now, claim);
         }
@@ -354,6 +379,13 @@ impl Reading {
     /// Waits until all of it is in memory.
     pub(crate) async fn arrived(mut self) -> Result<(), Refusal> {
         std::future::poll_fn(|cx| self.poll_arrived(cx, Time::now())).await
+    }
+
+    /// Waits for its next segment, and takes nothing.
+    pub fn poll_next_segment(&mut self, cx: &Context, now: Time) -> Poll<Result<(), Refusal>> {
+        let has_it =
+            |run: &Run, rest: &mut Range<u32>| (!run.verified(rest).is_empty()).then_some(());
+        self.poll(cx, now, self.rest.clone(), has_it)
     }
 
     /// Passes over the segments that have arrived, and is ready once all have.
