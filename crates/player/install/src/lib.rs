@@ -17,98 +17,43 @@
 //! keeps what was fetched and finishes the job. Each new file must
 //! match the signed manifest's digest before it replaces anything.
 //!
-//! A `request` locks the folder and finds out which release is meant.
-//! `call` takes the steps, one module each: fetch the `manifest` and check that it is the `bound`
-//! one, find its `scope`, `survey` the folder, decide the `changes`, look for obstacles (`game`, `preflight`), find
-//! what the `local` files can lend to the `stage`, `plan` how to get the rest (from `lenders`, `deltas`
-//! or the `release`'s blocks), `supply` both, `prepare`, then `commit`, by renames or `in_place`.
-//! Every download goes through `fetch`, which knows
-//! the `preload` and the rate limit. `site` is the install's own folder, the `record` says whose each
-//! path is, and `replaced` keeps the files of which that is unknown.
+//! Each layer imports only those above it in this table, and within a layer imports run one way too.
+//!
+//! | Layer | Job |
+//! |---|---|
+//! | `base` | Single files, threads and progress |
+//! | `record` | The install's own folder: whose each path is, kept manifests, and preloads |
+//! | `fetch` | Manifests, deltas and blocks, from the preload or within the rate limit |
+//! | `survey` | What the folder has, what must change, and what is in the way |
+//! | `stage` | New files, built beside the install from what that can lend |
+//! | `plan` | The cheapest way to get the rest, and its download |
+//! | `commit` | Renames and patches in place, and the way back |
+//! | `call` | The order of those steps |
 
-mod bound;
+mod base;
 mod call;
-mod changes;
 mod commit;
-mod deltas;
-mod download;
-mod error;
-mod estimate;
-mod exclusive;
 mod fetch;
-mod finder;
-mod found;
 #[cfg(feature = "testing")]
 pub mod fuzzing;
-mod game;
-mod hotfixed;
-mod in_place;
-mod inode;
-mod install;
-mod installed;
-mod kept;
-mod layers;
-mod lenders;
-mod limits;
-mod links;
-mod local;
-mod lock;
-mod manifest;
-mod marks;
-mod notice;
-mod once;
-mod outcome;
-mod ownership;
-mod parts;
-mod piece;
 mod plan;
-mod preflight;
-mod preload;
-mod preloading;
-mod prepare;
-mod progress;
-mod rate;
 mod record;
-mod release;
-mod replaced;
-mod request;
-mod resemblance;
-mod rollout;
-mod running;
-mod scope;
-mod secret_file;
-mod secrets;
-mod sections;
-mod site;
-mod sorted;
-mod spelling;
 mod stage;
-mod standing;
-mod supply;
 mod survey;
-mod syncing;
-mod threads;
-mod undo;
-mod untouched;
-mod volume;
-mod wanted;
-mod way_back;
-mod window;
-mod work;
 
-pub use error::Error;
-pub use estimate::{DiskCost, Estimate};
-pub use finder::{Address, Finder, Found};
-pub use install::Install;
-pub use installed::{Installed, installed};
-pub use outcome::Outcome;
-pub use ownership::{PathOwner, other_owners};
-pub use parts::{PartInfo, PartList};
+pub use base::error::Error;
+pub use base::ownership::{PathOwner, other_owners};
+pub use base::progress::{Progress, Step};
+pub use call::install::Install;
+pub use commit::replaced::{ReplacedFile, replaced_files, restore};
+pub use fetch::finder::{Address, Finder, Found};
+pub use fetch::rate::RateLimit;
+pub use fetch::release::Release;
+pub use fetch::secret_file::{SecretFile, SecretReader};
+pub use plan::estimate::{DiskCost, Estimate};
+pub use record::installed::{Installed, installed};
+pub use record::parts::{PartInfo, PartList};
 #[doc(hidden)]
-pub use preload::{Blob, Note, RecordHeader, Subject};
-pub use progress::{Progress, Step};
-pub use rate::RateLimit;
-pub use release::Release;
-pub use replaced::{ReplacedFile, replaced_files, restore};
+pub use record::preload::{Blob, Note, RecordHeader, Subject};
 pub use ridgeline_release::{Secret, SecretError};
-pub use secret_file::{SecretFile, SecretReader};
+pub use survey::outcome::Outcome;

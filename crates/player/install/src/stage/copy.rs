@@ -11,12 +11,13 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use ridgeline_release::{Chunk, ChunkId, ChunkReader, Content, placed};
 
-use super::{StagedFile, system};
-use crate::error::{Error, at};
-use crate::limits::{BATCH_BYTES, BLOCK_BYTES, COPIERS_MAX, SECTION_BYTES};
-use crate::progress::Meter;
-use crate::sections::{cut, read_range};
-use crate::threads::in_order;
+use super::file::StagedFile;
+use super::reflink::reflink;
+use crate::base::error::{Error, at};
+use crate::base::limits::{BATCH_BYTES, BLOCK_BYTES, COPIERS_MAX, SECTION_BYTES};
+use crate::base::progress::Meter;
+use crate::base::sections::{cut, read_range};
+use crate::base::threads::in_order;
 
 /// Bytes of another file that go to one place.
 #[derive(Clone, Debug)]
@@ -101,7 +102,7 @@ impl Copies {
             {
                 let shared = extent.part(blocks.clone());
                 let file = staged.open()?;
-                can_share = system::reflink(&source, shared.source(), &file, blocks.start);
+                can_share = reflink(&source, shared.source(), &file, blocks.start);
                 if can_share {
                     meter.add(shared.length()).map_err(at(&staged.path))?;
                     staged.skip(shared.to);

@@ -11,16 +11,16 @@ use rayon::prelude::*;
 use ridgeline_durable::if_present;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use super::Method;
 use super::guard::Guard;
-use crate::error::{Error, at};
-use crate::limits::{
+use crate::base::error::{Error, at};
+use crate::base::files::{begin_sync, open_to_write};
+use crate::base::limits::{
     BATCH_BYTES, LONG_FILE_BYTES, PARTIAL_SECTIONS_MAX, SECTION_BYTES, WRITE_BACK_BYTES,
 };
-use crate::progress::Meter;
-use crate::record::Stamp;
-use crate::sections::{self, SectionHash, read_range, write_at};
-use crate::site::open_to_write;
+use crate::base::progress::Meter;
+use crate::base::sections::{self, SectionHash, read_range, write_at};
+use crate::record::rows::Stamp;
+use crate::survey::method::Method;
 
 /// Bounds the memory of all [`Slot::Partial`].
 static PARTIAL_SECTIONS: Semaphore = Semaphore::const_new(PARTIAL_SECTIONS_MAX);
@@ -130,7 +130,7 @@ impl StagedFile {
         }
         let before = self.written.fetch_add(length, Ordering::Relaxed);
         if before / WRITE_BACK_BYTES != (before + length) / WRITE_BACK_BYTES {
-            super::system::begin_sync(file);
+            begin_sync(file);
         }
         Ok(())
     }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use crate::exclusive::system;
-use crate::inode::{Identity, identity};
-use crate::limits::GUARDED_FILES_MAX;
+use crate::base::exclusive::system;
+use crate::base::inode::{Identity, identity};
+use crate::base::limits::GUARDED_FILES_MAX;
 
 static GUARDED_FILES: Semaphore = Semaphore::const_new(GUARDED_FILES_MAX);
 

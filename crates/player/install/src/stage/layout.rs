@@ -10,16 +10,18 @@ use ridgeline_durable::folder_of;
 use ridgeline_release::{Content, Entry, Node};
 use walkdir::DirEntry;
 
-use super::Trees;
-use super::method::{Method, Room};
-use crate::changes::{Action, Changes, Fate};
-use crate::error::{Error, at};
-use crate::exclusive::{Exclusive, are_openers_seen};
-use crate::found::{Disk, Found};
-use crate::limits::{CLOSING_WAIT_MAX, LONG_FILE_BYTES, OPENERS_CHECKED_EVERY};
-use crate::site::free_space;
-use crate::work::Work;
-use crate::{inode, layers, running};
+use super::trees::Trees;
+use crate::base::error::{Error, at};
+use crate::base::exclusive::{Exclusive, are_openers_seen};
+use crate::base::files::free_space;
+use crate::base::files::is_layered;
+use crate::base::inode;
+use crate::base::limits::{CLOSING_WAIT_MAX, LONG_FILE_BYTES, OPENERS_CHECKED_EVERY};
+use crate::survey::changes::{Action, Changes, Fate};
+use crate::survey::found::{Disk, Found};
+use crate::survey::method::{Method, Room, is_data};
+use crate::survey::running;
+use crate::survey::work::Work;
 
 /// A file to stage.
 #[derive(Clone)]
@@ -143,7 +145,7 @@ impl<'a> Layout<'a> {
             return Some(whole);
         };
         // A container's file system copies a file that is opened for writing.
-        if *fate == Fate::Displace || layers::is_layered(folder_of(&work.site.root.join(path))) {
+        if *fate == Fate::Displace || is_layered(folder_of(&work.site.root.join(path))) {
             return Some(whole);
         }
         let full = work.site.root.join(path);
@@ -231,11 +233,6 @@ impl<'a> Layout<'a> {
             is_in_use: false,
         }
     }
-}
-
-/// A program is never patched in place, since it may be the one that must finish a killed update.
-pub(crate) fn is_data(Entry { path, node }: &Entry) -> bool {
-    matches!(node, Node::File { executable: false, .. }) && !running::is_exe(path)
 }
 
 /// Which sections are staged depends on the method and on both contents, so the name does too.

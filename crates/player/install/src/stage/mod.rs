@@ -8,10 +8,9 @@ mod copy;
 mod file;
 mod guard;
 mod layout;
-mod method;
+mod reflink;
 #[cfg(target_os = "linux")]
 mod snapshots;
-mod system;
 mod trees;
 
 use std::path::PathBuf;
@@ -25,20 +24,19 @@ use ridgeline_release::{Chunk, ChunkReader, Content, Places, placed};
 pub(crate) use self::copy::{Copies, Earlier};
 pub(crate) use self::file::{Sink, StagedFile};
 use self::layout::Job;
-pub(crate) use self::layout::{Layout, is_data};
-pub(crate) use self::method::{Method, Room, dropped, overwritten};
-pub(crate) use self::system::{begin_sync, check_written};
+pub(crate) use self::layout::Layout;
 pub(crate) use self::trees::Trees;
-use crate::error::{Error, at};
-use crate::limits::{CLOCK_TICK, LONG_FILE_BYTES, SECTION_BYTES};
-use crate::local::Local;
-use crate::progress::{Meter, Step};
-use crate::record::Stamp;
-use crate::sections::{self, SectionHash};
-use crate::site::create_anew;
-use crate::syncing::sync_disks_for;
-use crate::wanted::Wanted;
-use crate::work::Work;
+use crate::base::error::{Error, at};
+use crate::base::files::create_anew;
+use crate::base::limits::{CLOCK_TICK, LONG_FILE_BYTES, SECTION_BYTES};
+use crate::base::progress::{Meter, Step};
+use crate::base::sections::{self, SectionHash};
+use crate::fetch::wanted::Wanted;
+use crate::record::rows::Stamp;
+use crate::record::syncing::sync_disks_for;
+use crate::survey::local::Local;
+use crate::survey::method::{Method, overwritten};
+use crate::survey::work::Work;
 
 /// The staged files, in the manifest's order, and what each takes from the install.
 pub(crate) struct Stage {

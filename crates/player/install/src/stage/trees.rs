@@ -7,11 +7,11 @@ use std::path::PathBuf;
 
 use ridgeline_release::{Entry, Manifest, Node};
 
-use crate::changes::Changes;
-use crate::found::Disk;
-use crate::limits::TREE_PATHS_MIN;
-use crate::site::Site;
-use crate::volume::TREE_EXTENSION;
+use crate::base::limits::TREE_PATHS_MIN;
+use crate::base::volume::TREE_EXTENSION;
+use crate::record::site::Site;
+use crate::survey::changes::Changes;
+use crate::survey::found::Disk;
 
 /// Where each tree is staged, by the path of its top folder.
 #[derive(Clone, Debug, Default)]

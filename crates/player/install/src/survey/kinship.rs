@@ -1,0 +1,128 @@
+//! Tells another version of the installed game from another game, which would delete it.
+//!
+//! It goes by what the studio has said: where a channel points, and which game a release names. That one
+//! release has a delta from another says nothing. Where a doubt is left, nothing is deleted without a copy.
+
+use futures_util::future::{try_join, try_join_all};
+use ridgeline_proof::{Hash, Name};
+use ridgeline_release::{assumed_game_name, game_name};
+
+use crate::base::error::Error;
+use crate::fetch::fetcher::{Fetcher, optional};
+use crate::record::game::Game;
+
+/// How a release stands to an install.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Kinship {
+    /// The release's own [`Game::id`].
+    pub id: Option<Hash>,
+    pub relation: Relation,
+}
+
+/// What the studio has said of a release and an install.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Relation {
+    SameGame,
+    OtherGame,
+    /// It must be let in, but may be another game. So it is when a channel that the install follows has gone to
+    /// another label, since it may be coming back from one after a theft.
+    Admitted,
+    /// The studio has not said that they are one game, so [`crate::survey::resemblance`] decides whether it is let in.
+    Unstated,
+}
+
+impl Kinship {
+    pub const SAME: Self = Self { id: None, relation: Relation::SameGame };
+}
+
+impl Game {
+    /// How `release`, which was reached through `channel`, stands to this install of `installed`.
+    pub async fn kinship(
+        &self,
+        fetcher: &Fetcher,
+        installed: Option<&Name>,
+        release: &Name,
+        channel: Option<&Name>,
+    ) -> Result<Kinship, Error> {
+        if installed == Some(release) {
+            return Ok(Kinship::SAME);
+        }
+        let id = id_of(fetcher, release).await?;
+        let is_followed = channel.is_some_and(|channel| self.channels.contains(channel));
+        let relation = match installed {
+            None => Relation::SameGame,
+            Some(installed) if is_followed => self.on_own_channel(fetcher, installed, id).await?,
+            // Anyone can name another publisher's game.
+            Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
+            Some(installed) => self.by_labels(fetcher, [installed, release], id).await?,
+        };
+        Ok(Kinship { id, relation })
+    }
+
+    /// A channel that the install follows may change everything.
+    async fn on_own_channel(
+        &self,
+        fetcher: &Fetcher,
+        installed: &Name,
+        theirs: Option<Hash>,
+    ) -> Result<Relation, Error> {
+        let Some(theirs) = theirs else { return Ok(Relation::SameGame) };
+        let ours = match self.id {
+            None => id_of(fetcher, installed).await?,
+            recorded => recorded,
+        };
+        let is_same = ours.is_none_or(|ours| ours == theirs);
+        Ok(if is_same { Relation::SameGame } else { Relation::Admitted })
+    }
+
+    async fn by_labels(
+        &self,
+        fetcher: &Fetcher,
+        [installed, release]: [&Name; 2],
+        theirs: Option<Hash>,
+    ) -> Result<Relation, Error> {
+        let Some(theirs) = theirs else { return Ok(Relation::Unstated) };
+        let served = id_of(fetcher, installed).await?;
+        if served.or(self.id).is_none() {
+            // The studio may use those channels for another game by now, so their labels prove no kinship.
+            let followed = self.ids_of_channels(fetcher).await?;
+            let is_other = !followed.is_empty() && !followed.contains(&theirs);
+            return Ok(if is_other { Relation::OtherGame } else { Relation::Unstated });
+        }
+        if ![served, self.id].contains(&Some(theirs)) {
+            return Ok(Relation::OtherGame);
+        }
+        let assumed =
+            try_join(is_assumed(fetcher, installed), is_assumed(fetcher, release)).await?;
+        Ok(match assumed {
+            (false, false) if served.is_some() => Relation::SameGame,
+            // Nothing shows any more how the installed release came by its label.
+            (false, false) => Relation::Admitted,
+            _ => Relation::Unstated,
+        })
+    }
+
+    /// The ids of what the followed channels point to now.
+    async fn ids_of_channels(&self, fetcher: &Fetcher) -> Result<Vec<Hash>, Error> {
+        let of_channel = async |channel| match optional(
+            fetcher.client().channel(channel).await.map_err(Error::from),
+        )? {
+            Some(release) => id_of(fetcher, &release).await,
+            None => Ok(None),
+        };
+        let ids = try_join_all(self.channels.iter().map(of_channel)).await?;
+        Ok(ids.into_iter().flatten().collect())
+    }
+}
+
+/// Whether nobody gave `release` its label. A false denial would cost the player a game, so it is confirmed.
+async fn is_assumed(fetcher: &Fetcher, release: &Name) -> Result<bool, Error> {
+    let Ok(name) = assumed_game_name(release) else { return Ok(false) };
+    Ok(optional(fetcher.open(&name).await)?.is_some())
+}
+
+/// The binding has the digest, so none of the file is downloaded.
+async fn id_of(fetcher: &Fetcher, release: &Name) -> Result<Option<Hash>, Error> {
+    let Ok(name) = game_name(release) else { return Ok(None) };
+    Ok(fetcher.open_shortcut(&name).await?.map(|file| file.binding().digest))
+}
