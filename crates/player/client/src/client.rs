@@ -9,12 +9,14 @@ use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Ta
 use ridgeline_wire::{Ask, Span};
 
 use crate::caches::Caches;
-use crate::choice::{Claim, Stripe, Want};
+use crate::choice::{Claim, Want};
 use crate::edges::Edges;
 use crate::effort::Effort;
+use crate::heat::{Gauge, Heat};
 use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
+use crate::link::Asked;
 use crate::reader::Background;
 use crate::ticket::{self, CurrentTicket};
 use crate::timing::Timesheet;
@@ -33,6 +35,7 @@ pub(crate) struct Shared {
     pub caches: Arc<Caches>,
     pub bulletins: Bulletins,
     pub keys: Keys,
+    pub heat: Heat,
     pub withdrawals: Withdrawals,
     /// The last table of members that was proved. Empty until one is needed.
     pub members: tokio::sync::Mutex<Table<Member>>,
@@ -104,6 +107,7 @@ impl Client {
             bulletins: Bulletins::new(config.seating.clone()),
             config,
             keys: Keys::default(),
+            heat: Heat::default(),
             withdrawals: Withdrawals::default(),
             members: tokio::sync::Mutex::default(),
             readers: AtomicUsize::new(0),
@@ -140,7 +144,8 @@ impl Client {
     }
 
     async fn open_with(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
-        effort.want = Want::Record(Some(Stripe::of(&name.id(), 0)));
+        let gauge = Gauge::begin(effort, name).await?;
+        effort.want = Want::Record(Some(self.0.heat.first_stripe(name)));
         let file = loop {
             let (found, ()) = tokio::join!(self.find(effort, name), self.0.caches.search());
             let mut file = found?;
@@ -149,6 +154,7 @@ impl Client {
                 outcome => break outcome.map(|()| file)?,
             }
         };
+        gauge.finish();
         self.0.learn_edges().finish().await;
         Ok(file)
     }
@@ -167,12 +173,17 @@ impl Client {
             return Box::pin(self.open(name)).await?.read(..);
         }
         let effort = &mut Effort::new(&self.0);
-        let stripe = Stripe::of(&name.id(), 0);
-        effort.want = Want::Content(stripe, 0);
-        let link = effort.link().await?;
-        effort.want = Want::Record(Some(stripe));
-        let span = Span::starting(0..HEAD_START_SEGMENTS);
-        let early = link.ask(Ask::Run { name: name.id(), span });
+        let mut gauge = Gauge::begin(effort, name).await?;
+        let early = if gauge.is_urgent() {
+            let head_start = async {
+                gauge.wait().await;
+                self.head_start(name).await
+            };
+            Box::pin(async { tokio::try_join!(head_start, effort.bulletin(Time::ZERO)) }).await?.0
+        } else {
+            self.head_start(name).await?
+        };
+        effort.want = Want::Record(Some(self.0.heat.first_stripe(name)));
         if self.0.keys.is_empty() {
             // The run's proof names the key, so the key's row can travel beside the binding. A false
             // name wastes one ask: the row is used only if the binding names the same key.
@@ -183,6 +194,7 @@ impl Client {
             effort.early = ask.map(|ask| (ask, link.ask(ask)));
         }
         let file = self.find(effort, name).await?;
+        gauge.finish();
         let begun = async {
             let mut reader = Reader::whole(file.clone(), early, effort).await?;
             reader.confirm().await.map(|()| reader)
@@ -193,6 +205,14 @@ impl Client {
             }
             begun => begun,
         }
+    }
+
+    /// Asks for a file's first run, before anything is known of it.
+    async fn head_start(&self, name: &Name) -> Result<Asked, Error> {
+        let mut effort = Effort::new(&self.0);
+        effort.want = Want::Content(self.0.heat.first_stripe(name), 0);
+        let span = Span::starting(0..HEAD_START_SEGMENTS);
+        Ok(effort.link().await?.ask(Ask::Run { name: name.id(), span }))
     }
 
     /// A release is opened only under a full bulletin that was drawn after the call, since any other
@@ -251,7 +271,7 @@ impl Client {
             let proof: RowProof<ChannelRow> = codec::decode(bytes)?;
             Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)
         });
-        let found = found.await;
+        let found = found.await.inspect(|target| self.0.heat.note_channel_target(target));
         self.0.timesheet.lock().note_answer(Time::now());
         self.0.learn_edges().finish().await;
         found

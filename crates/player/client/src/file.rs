@@ -158,6 +158,7 @@ impl File {
         if key.is_revoked() {
             return Err(Fault::Refused(Refusal::Revoked));
         }
+        shared.heat.note_binding(&bound);
         let (shared, bound, is_witnessed) = (shared.clone(), Arc::new(bound), Arc::default());
         Ok(Self {
             shared,

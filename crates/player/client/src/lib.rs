@@ -18,7 +18,7 @@
 //! Calls need a Tokio runtime. To cancel one, drop its future or its [`Reader`].
 //!
 //! `reader`, `save` and `part` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
-//! `choice` decides whom to ask, `effort` and `window` race records and segments among edges,
+//! `heat` and `choice` decide whom to ask, `effort` and `window` race records and segments among edges,
 //! `hearing` tests one edge's word against others, `edges` holds the links, and `link` carries asks.
 
 mod caches;
@@ -30,6 +30,7 @@ mod effort;
 mod error;
 mod file;
 mod hearing;
+mod heat;
 mod inquiry;
 mod keys;
 pub mod limits;

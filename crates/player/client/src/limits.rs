@@ -99,6 +99,16 @@ pub const SILENT_EDGES_ABROAD: u32 = SURVEYED_EDGES as u32;
 /// How long a dark region is passed over, from its latest failure.
 pub const DARK_FOR: Duration = Duration::from_secs(10);
 
+/// Content is hot if an edge has lately been asked about it by so many other players. Each edge of the
+/// region then has about as many, so spreading it costs less than one fetch for every two downloads.
+pub const HOT_DEMAND: u8 = 2;
+
+/// The hot names that a client keeps. Past it, the one that was used longest ago counts as cold again.
+pub const HOT_NAMES_MAX: usize = 32;
+
+/// The edges of one region among which a player chooses, unless some fail.
+pub const HAND_EDGES: usize = 6;
+
 /// The edges that share one stripe, or many small files. So many idle links are kept, too.
 pub const EDGES_AT_ONCE_MAX: usize = 4;
 
@@ -114,10 +124,17 @@ pub const WIDE_STRIPES: u32 = 16;
 /// How often a link is opened for a small file, after the first few.
 pub const SMALL_DIAL_EVERY: Duration = Duration::from_secs(1);
 
-/// How long an edge is passed over after it said "busy".
+/// How long an edge is passed over after it said "busy", unless it asks for longer. Each further time
+/// in a row doubles it.
 pub const BUSY_REST: Duration = Duration::from_secs(1);
 
-/// The same after any other setback. Each further strike doubles it.
+/// The longest such rest, whatever the edge asks for.
+pub const BUSY_REST_MAX: Duration = Duration::from_secs(10);
+
+/// How many such rests in a row an edge keeps its seat in the hand for.
+pub const BUSY_SEAT_REFUSALS: u32 = 3;
+
+/// How long it is passed over after any other setback. Each further strike doubles it.
 pub const REST_FIRST: Duration = Duration::from_secs(2);
 
 /// The wait for a new link to an edge that has just failed, if no other is left. It doubles alike.
@@ -189,13 +206,15 @@ pub const BYTES_BEFORE_RECORD_MAX: usize = 512 << 10;
 /// The round trips that are added to [`SILENCE`] and [`STALL`], for TCP to repair losses in.
 pub const SILENCE_ROUND_TRIPS: u32 = 3;
 
-/// How long a silent link's own edge is spared a second connection, in case it is only overloaded.
-/// Once in [`DETOUR_FOR`], a silent connection is replaced without that wait.
+/// How much longer a connection may be silent if it has never been answered, since its edge may only
+/// be overloaded. Then another is tried beside it.
 pub const RECONNECT_AFTER: Duration = Duration::from_secs(2);
 
-/// The further connections that may be replaced so ahead of their time, if each had been answered. A
-/// player who leaves a wireless network and returns needs one.
-pub const EARLY_RECONNECTS_MAX: u32 = 2;
+/// The connections that a link tries beside silent ones, before each further one doubles its wait.
+pub const RECONNECTS_FREE: u32 = 4;
+
+/// One of those is forgotten in this time.
+pub const RECONNECTS_FADE_EVERY: Duration = Duration::from_secs(10);
 
 /// Links that are opened because others are late, before each further one doubles those waits. It
 /// is enough to leave a dark region, for content and for records.
@@ -225,27 +244,52 @@ pub const RATE_ROUND_TRIPS: u32 = 10;
 /// The share of its capacity from which a line counts as full, and no edge is added.
 pub const LINE_FULL: f64 = 0.75;
 
+/// The same while an edge says that it is full.
+pub const LINE_FULL_IN_A_CROWD: f64 = 0.9;
+
 /// The bytes a second that any line is suspected of carrying, until it has shown otherwise.
 pub const LINE_GUESS: f64 = 1e6;
 
-/// How long a line of unknown capacity is in use before an edge is added to find it. It is also the
-/// pause after one that did not help, which doubles each time.
-pub const WIDEN_FIRST_AFTER: Duration = Duration::from_millis(1500);
+/// How long a line of unknown capacity is in use before an edge is tried to find it. It is also the
+/// pause after a trial, which doubles with each that changes nothing.
+pub const TRIAL_PAUSE_FIRST: Duration = Duration::from_millis(1500);
 
 /// The longest such pause, and how long a line that seems full is in use before that is tested.
-pub const WIDEN_PAUSE_MAX: Duration = Duration::from_secs(60);
+pub const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// How many times faster the download must get for an added edge to be kept.
+/// The longest while edges are the limit. An edge whose players have finished is found within a few.
+pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(6);
+
+/// The samples of the line's rate within which an edge on trial must begin to send.
+pub const TRIAL_START_SAMPLES_MAX: u32 = 5;
+
+/// The samples over which it is then compared with the others.
+pub const TRIAL_SAMPLES: u32 = 2;
+
+/// How many times faster it must be than one of them to take its place.
+pub const MOVE_GAIN: f64 = 1.1;
+
+/// How many times faster an edge far abroad must be than one at home, besides.
+pub const ABROAD_GAIN: f64 = 1.5;
+
+/// How long a player that its region cannot serve waits before it asks an edge abroad whether that is
+/// full too. Each further wait is twice as long, up to [`TRIAL_PAUSE_MAX`].
+pub const SCOUT_PAUSE_FIRST: Duration = Duration::from_secs(2);
+
+/// How long an edge that has lost a trial is passed over for the cold content that it comes first for.
+pub const LOSS_KEPT_FOR: Duration = Duration::from_secs(10);
+
+/// How many times faster the download must get for all edges of a trial to be kept.
 pub const WIDEN_GAIN: f64 = 1.2;
 
-/// The most times that one step doubles the edges over which a crowd spreads.
-pub const DEPTH_STEP_MAX: usize = 4;
-
-/// How long it is then kept. If the line is not full without it, it is added again.
+/// How long they are then kept. If the line is not full without the slowest, there is another trial.
 pub const NARROW_AFTER: Duration = Duration::from_secs(5);
 
 /// How many times sooner another edge must promise segments for them to be asked for twice.
 pub const OUTRUN_GAIN: f64 = 1.5;
+
+/// The same for segments that a full edge has begun.
+pub const OUTRUN_GAIN_IN_A_CROWD: f64 = 4.0;
 
 /// The longest queue that this edge may have, so that a race is soon decided.
 pub const HELPER_QUEUE_MAX: Duration = Duration::from_millis(100);

@@ -70,6 +70,7 @@ pub struct Reader {
     /// In the background, the segments that it has counted against the shared budget.
     in_budget: Option<usize>,
     last_want: Option<Want>,
+    is_hot: bool,
     /// Whether it has ever been fast enough for wide stripes.
     is_fast: bool,
     /// When it released its first bytes, and how many it has released since.
@@ -88,6 +89,7 @@ impl Reader {
         file.shared.readers.fetch_add(1, Ordering::Relaxed);
         let (unasked, window) = (segments_of(&wanted), Window::new(&file.bound));
         Self {
+            is_hot: file.shared.heat.is_hot(&file.bound.name),
             file,
             unasked,
             wanted,
@@ -463,7 +465,8 @@ impl Reader {
     /// The stripe of the next run, and how much of it this reader wants.
     fn want(&mut self, run: u32) -> Want {
         let stripe = if self.is_fast { Stripe::wide } else { Stripe::of };
-        let stripe = stripe(&self.file.bound.name_id(), run);
+        let stripe =
+            if self.is_hot { Stripe::Hot } else { stripe(&self.file.bound.name_id(), run) };
         if let Some(known @ Want::Content(last, _)) = self.last_want
             && last == stripe
         {

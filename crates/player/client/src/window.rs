@@ -158,12 +158,10 @@ impl Window {
             }
             (Some(Winner::Rival), None) => {
                 let is_late = edges.condition(now, &link) != Condition::Fine;
-                let was_sending = reached > rival.began;
                 self.hand_over(place, *rival);
-                if is_late || was_sending {
-                    edges.blame(&link, if is_late { Fault::Withheld } else { Fault::Slow });
-                }
+                // An edge that is only slower is left to the trial that it is in.
                 if is_late {
+                    edges.blame(&link, Fault::Withheld);
                     self.ask_again(now, edges, |pending| pending.is_on(&link));
                 }
             }

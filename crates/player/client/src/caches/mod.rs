@@ -170,6 +170,7 @@ impl Caches {
             after: Duration::ZERO,
         };
         let plan = Plan {
+            spares: None,
             edge: place,
             pause: Duration::ZERO,
             datagram_ports: Vec::new(),

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_wire::Advice;
 
 use super::line::Sample;
 use super::{Choice, Setback};
 use crate::limits::{
-    EDGES_AT_ONCE_MAX, GREETING, RATE_PERIOD, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SILENCE,
-    SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK,
+    EDGES_AT_ONCE_MAX, GREETING, NARROW_AFTER, RATE_PERIOD, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
+    SILENCE, SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK,
 };
 
 /// The state of one link.
@@ -19,12 +20,6 @@ pub struct Traffic {
     pub handshake: Option<Duration>,
     /// Whether the edge has sent anything. A frozen edge's kernel still completes handshakes.
     pub is_greeted: bool,
-    /// Since when it hangs on one TCP connection, which cannot mend itself if its path changes.
-    pub connected_at: Option<Time>,
-    /// Whether another link to its edge has taken its place.
-    pub is_replaced: bool,
-    /// The HTTP requests of its opening that await a response. Each has a time limit of its own.
-    pub requests_open: u32,
     /// The asks that are open, and the bytes of segments that they may still bring.
     pub asks: usize,
     /// See `asks`.
@@ -42,7 +37,7 @@ pub struct Traffic {
     /// How long nothing has come for the ask that is first in line.
     pub stalled: Duration,
     /// What its edge last said of its load.
-    pub advice: ridgeline_wire::Advice,
+    pub advice: Advice,
 }
 
 /// How an edge is treating a link. Worse ones come later.
@@ -70,12 +65,25 @@ pub(super) struct Watched {
     pub promised: u64,
     /// What came while it had a queue, fading.
     sample: Sample,
+    /// The same without fading, since the last trial began to measure.
+    lap: Sample,
+    /// When it was last picked for content.
+    pub served: Option<Time>,
 }
 
 impl Watched {
     pub fn new(edge: usize) -> Self {
-        let (traffic, sample) = Default::default();
-        Self { edge, traffic, condition: Condition::Fine, used: None, promised: 0, sample }
+        let (traffic, sample, lap) = Default::default();
+        Self {
+            edge,
+            traffic,
+            condition: Condition::Fine,
+            used: None,
+            promised: 0,
+            sample,
+            lap,
+            served: None,
+        }
     }
 
     pub fn engage(&mut self, now: Time) {
@@ -102,6 +110,28 @@ impl Watched {
         (self.sample.time >= RATE_PERIOD / 2).then(|| self.sample.rate().max(1.0))
     }
 
+    pub fn is_full(&self) -> bool {
+        self.traffic.advice.is_full
+    }
+
+    pub fn is_greeted(&self) -> bool {
+        self.traffic.is_greeted
+    }
+
+    /// Whether content has come since [`Self::start_lap`].
+    pub fn has_sample(&self) -> bool {
+        self.lap.bytes > 0.0
+    }
+
+    pub fn start_lap(&mut self) {
+        self.lap = Sample::default();
+    }
+
+    /// Bytes a second since then, or before if it has had nothing to bring.
+    pub fn lap_rate(&self) -> f64 {
+        if self.lap.time >= RATE_PERIOD / 2 { self.lap.rate() } else { self.rate().unwrap_or(0.0) }
+    }
+
     /// Whether the edge has begun to send content, and has had more to send ever since `self.traffic`.
     fn flows(&self, next: &Traffic) -> bool {
         let Traffic { queued, received, drains, .. } = self.traffic;
@@ -125,6 +155,7 @@ impl Choice {
                 link.sample.time = link.sample.time.mul_f64(kept);
                 link.sample.bytes *= kept;
                 link.sample.add(arrived);
+                link.lap.add(arrived);
                 flows = true;
             }
             bytes += arrived.bytes;
@@ -142,6 +173,9 @@ impl Choice {
             if has_answered {
                 self.regions.note_answer(region);
             }
+            if traffic.received / SEGMENT_BYTES as u64 > before.received / SEGMENT_BYTES as u64 {
+                self.edges[edge].refusals = 0;
+            }
             if before.received / STRIKES_CLEARED_BY_BYTES
                 < traffic.received / STRIKES_CLEARED_BY_BYTES
             {
@@ -151,13 +185,24 @@ impl Choice {
         }
         self.received += bytes as u64;
         let round_trip = self.regions.home_round_trip().unwrap_or(ROUND_TRIP_GUESS);
-        let round_trip = round_trip.min(ROUND_TRIP_MAX);
+        self.line.round_trip = round_trip.min(ROUND_TRIP_MAX);
         let asking = if was_asking { time.min(TICK) } else { Duration::ZERO };
-        self.line.count(Sample { time: asking, bytes }, round_trip);
+        self.line.count(Sample { time: asking, bytes });
         let capacity = self.line.capacity;
         // With one edge there is nothing to add, and a smaller window would only expose more asks to loss.
         let flows = flows && self.regions.has_several_edges();
-        self.line.flow(now, flows.then_some(Sample { time, bytes }), round_trip);
+        if now - self.flowed > NARROW_AFTER {
+            self.sharing.stand_down();
+        }
+        if flows {
+            self.flowed = now;
+        }
+        if self.line.flow(flows.then_some(Sample { time, bytes })) {
+            self.reconsider(now);
+            if self.is_starved_on_several() {
+                self.line.shorten_read_ahead();
+            }
+        }
         self.has_news |= self.line.capacity != capacity;
         self.shed_links()
     }
@@ -178,27 +223,13 @@ impl Choice {
         }
     }
 
-    /// Whether the link has a connection, and is silent even by the time since that was made.
-    pub fn is_connection_silent(&self, now: Time, edge: usize, link: &Traffic) -> bool {
-        link.connected_at.is_some_and(|connected_at| {
-            let since = Traffic { silent: link.silent.min(now - connected_at), ..*link };
-            self.condition(now, edge, &since) == Condition::Silent
-        })
-    }
-
-    /// The edges whose links have such a connection.
-    pub(super) fn silent_connections(&self, now: Time) -> impl Iterator<Item = usize> {
-        let is_silent = move |it: &&Watched| self.is_connection_silent(now, it.edge, &it.traffic);
-        self.links.iter().filter(is_silent).map(|link| link.edge)
-    }
-
     /// Rests an edge that begins to falter, and ends its rest if it recovers.
     fn judge(&mut self, now: Time, edge: usize, condition: Condition, has_answered: bool) {
         let faltered = self.falters(edge);
         match condition {
             Condition::Silent if !faltered => self.blame(now, edge, Setback::Failed),
             Condition::Stalled if !faltered => self.blame(now, edge, Setback::Unhelpful),
-            Condition::Fine if faltered && has_answered => self.edges[edge].rests_until = now,
+            Condition::Fine if faltered && has_answered => self.edges[edge].end_rest(now),
             Condition::Fine | Condition::Late if faltered => return,
             Condition::Late if self.is_prompt(edge) => {
                 self.regions.note_late(now, self.region(edge))

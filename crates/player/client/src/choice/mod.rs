@@ -1,21 +1,27 @@
 //! Which edge to ask for what. It has no socket and no clock, so crowds of it run in a simulation.
 //!
-//! Content goes to the nearest region, and within it to the edge that every player ranks first for
-//! that [`Stripe`]. One rule covers every kind of trouble: what is late is asked of the next edge
-//! too, and whichever gets ahead keeps it. An edge that fails rests, for longer each time.
+//! A player has a *hand* of six edges in the nearest region, and takes content from the first.
+//! For cold content all players start with the same edge, and for hot content each with its own.
+//!
+//! - While the line has room, the next edge gets a *trial*, and the slower goes to the back.
+//! - What is late is asked of the next edge too, and whichever gets ahead keeps it.
+//! - An edge that is busy or fails rests, for longer each time.
 //!
 //! Its driver calls, in this order:
 //!
 //! 1. [`Choice::observe`] with every open link, often, and closes those that it returns;
-//! 2. [`Choice::survey`], and opens links to the edges that it returns;
+//! 2. [`Choice::survey`] and [`Choice::scout`], and opens links to the edges that they return;
 //! 3. [`Choice::pick`] for a new ask, or [`Choice::relieve`] and [`Choice::outrun`] for one that
 //!    waits, and opens a link to that edge if there is none;
 //! 4. [`Choice::blame`] when an edge refuses, fails or lies.
 
+mod abroad;
+mod hand;
 pub(crate) mod line;
 mod links;
 mod order;
 mod regions;
+mod trial;
 mod witnesses;
 
 use std::cell::RefCell;
@@ -25,6 +31,7 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 
+use self::abroad::Scouting;
 pub use self::line::Capacity;
 use self::line::Line;
 use self::links::Watched;
@@ -32,13 +39,14 @@ pub use self::links::{Condition, Traffic};
 pub use self::order::{Candidate, Stripe};
 use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
+use self::trial::Sharing;
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
-    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, DETOUR_FOR, EARLY_RECONNECTS_MAX,
-    EDGES_AT_ONCE_MAX, HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, NEAR, OUTRUN_GAIN,
-    PATIENCE_DOUBLINGS_MAX, RACE_SEGMENTS, RECONNECT_AFTER, REDIAL_PAUSE, REST_DOUBLINGS_MAX,
-    REST_FIRST, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY, STRIKES_FORGOTTEN,
-    SURVEYED_EDGES, TWICE_FREE_BYTES, TWICE_SHARE_MAX,
+    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, BUSY_REST_MAX, BUSY_SEAT_REFUSALS,
+    EDGES_AT_ONCE_MAX, HAND_EDGES, HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, OUTRUN_GAIN,
+    OUTRUN_GAIN_IN_A_CROWD, PATIENCE_DOUBLINGS_MAX, RACE_SEGMENTS, REDIAL_PAUSE,
+    REST_DOUBLINGS_MAX, REST_FIRST, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY,
+    STRIKES_FORGOTTEN, SURVEYED_EDGES, TWICE_FREE_BYTES, TWICE_SHARE_MAX,
 };
 
 /// What an edge is needed for.
@@ -53,12 +61,33 @@ pub enum Want {
     RecordFrom(usize),
 }
 
+impl Want {
+    /// What edges are ranked for. Records come from the player's own edges, as hot content does.
+    fn stripe(self) -> Stripe {
+        match self {
+            Self::Content(stripe, _) | Self::Record(Some(stripe)) => stripe,
+            Self::Record(None) | Self::RecordFrom(_) => Stripe::Hot,
+        }
+    }
+}
+
+/// Whether all who take some content as cold would open a link to the same edge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Herd {
+    /// No, or the regions are so small that trials soon spread them.
+    Harmless,
+    /// Only for a large file.
+    Later,
+    /// With the first ask.
+    AtOnce,
+}
+
 /// What an edge did in place of answering.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Setback {
-    /// It said that it is busy.
-    Busy,
-    /// It refused or withheld an answer, or another edge outran it.
+    /// It said that it is busy, and perhaps for how long.
+    Busy(Duration),
+    /// It refused or withheld an answer.
     Unhelpful,
     /// It cannot be reached, or its link broke.
     Failed,
@@ -118,24 +147,72 @@ struct Edge {
     struck: Time,
     /// Until then it is asked only if every edge rests.
     rests_until: Time,
+    /// Until then the next edge has its seat in the hand.
+    unseated_until: Time,
+    /// How often in a row it has been busy after a rest.
+    refusals: u32,
+    /// When it last lost a trial.
+    lost: Time,
     /// Until then other edges are preferred for records.
     tardy_until: Time,
-    /// Each replaced link puts this off. See [`RECONNECT_AFTER`] and [`EARLY_RECONNECTS_MAX`].
-    spared_until: Time,
+    /// It has asked not to be dialled before then.
+    closed_until: Time,
 }
 
-type Walk = ((usize, Stripe), Vec<usize>);
+impl Edge {
+    fn new(candidate: Candidate) -> Self {
+        Self {
+            candidate,
+            strikes: 0,
+            struck: Time::ZERO,
+            rests_until: Time::ZERO,
+            unseated_until: Time::ZERO,
+            refusals: 0,
+            lost: Time::ZERO,
+            tardy_until: Time::ZERO,
+            closed_until: Time::ZERO,
+        }
+    }
+
+    fn end_rest(&mut self, now: Time) {
+        (self.rests_until, self.unseated_until) = (now, now);
+    }
+
+    /// Rests it for as long as it asks, and longer each time. One that stays busy loses its seat, or
+    /// six liars could keep a player from all other edges.
+    fn note_busy(&mut self, now: Time, wait: Duration) {
+        // Many asks meet the same refusal at once.
+        if now >= self.rests_until {
+            self.refusals += 1;
+        }
+        let rest = doubled(BUSY_REST, self.refusals.saturating_sub(1), REST_DOUBLINGS_MAX);
+        self.rests_until = self.rests_until.max(now + rest.max(wait).min(BUSY_REST_MAX));
+        self.closed_until = now + wait.min(BUSY_REST_MAX);
+        if self.refusals > BUSY_SEAT_REFUSALS {
+            self.unseated_until = self.rests_until;
+        }
+    }
+}
+
+/// A region and a cold stripe, and the edges that all players ask first.
+type FirstEdges = ((usize, u64), [Option<usize>; 2]);
 
 /// One player's choice of edges. An edge's number is its place in [`Choice::set_edges`].
 #[derive(Debug)]
 pub struct Choice {
     edges: Vec<Edge>,
     regions: Regions,
-    /// The last few orders that were worked out, by region and stripe.
-    walks: RefCell<VecDeque<Walk>>,
+    /// Each region's edges in this player's own order.
+    own_orders: Vec<Vec<usize>>,
+    /// The last few that were worked out.
+    first_edges: RefCell<VecDeque<FirstEdges>>,
     links: Vec<Watched>,
     line: Line,
+    sharing: Sharing,
+    scouting: Scouting,
     observed: Time,
+    /// When content last flowed.
+    flowed: Time,
     /// This player's own, so that a crowd spreads.
     salt: u64,
     /// The edge that records were last asked of.
@@ -155,10 +232,14 @@ impl Choice {
         Self {
             edges: Vec::new(),
             regions: Regions::default(),
-            walks: RefCell::default(),
+            own_orders: Vec::new(),
+            first_edges: RefCell::default(),
             links: Vec::new(),
             line: Line::new(capacity),
+            sharing: Sharing::default(),
+            scouting: Scouting::default(),
             observed: Time::ZERO,
+            flowed: Time::ZERO,
             salt,
             recorder: None,
             small_dials_paid: Time::ZERO,
@@ -172,21 +253,18 @@ impl Choice {
     /// Takes all edges. Those of an earlier call keep their places, and there is at least one.
     pub fn set_edges(&mut self, candidates: &[Candidate]) {
         for (place, &candidate) in candidates.iter().enumerate() {
-            let [struck, rests_until, tardy_until] = [Time::ZERO; 3];
             match self.edges.get_mut(place) {
                 Some(edge) => edge.candidate = candidate,
-                None => self.edges.push(Edge {
-                    candidate,
-                    strikes: 0,
-                    struck,
-                    rests_until,
-                    tardy_until,
-                    spared_until: Time::ZERO,
-                }),
+                None => self.edges.push(Edge::new(candidate)),
             }
         }
-        self.walks.take();
+        self.first_edges.take();
         self.regions.set_edges(candidates.iter().map(|candidate| candidate.region));
+        let own_order = |region| {
+            let edges = self.regions.edges(region).iter();
+            order::ranked(edges.map(|&edge| (edge, candidates[edge])), self.salt)
+        };
+        self.own_orders = (0..self.regions.count()).map(own_order).collect();
     }
 
     /// Starts from a region that is said to be near, and from round trips that hold until `expiry`.
@@ -208,10 +286,10 @@ impl Choice {
     /// How much all readers together should keep asked for.
     pub fn read_ahead(&self) -> ReadAhead {
         ReadAhead {
-            bytes: self.line.window(),
+            bytes: self.line.window(self.sharing.width),
             round_trip: self.regions.home_round_trip().unwrap_or_default(),
-            asks: self.line.width,
-            is_strict: self.line.is_starved() && self.has_budget(),
+            asks: self.sharing.width,
+            is_strict: self.is_starved_on_several() && self.has_budget(),
         }
     }
 
@@ -220,31 +298,48 @@ impl Choice {
         self.regions.round_trip(self.region(edge))
     }
 
-    /// How long a new link to the edge should wait. It stays short, because anyone who can inject a
+    /// How long a new link to the edge should wait. Unless it has asked for more it is short, because anyone who can inject a
     /// TCP segment can make an honest edge seem to fail or lie.
     pub fn redial_pause(&self, now: Time, edge: usize) -> Duration {
-        let Edge { strikes, struck, .. } = self.edges[edge];
+        let Edge { strikes, struck, closed_until, .. } = self.edges[edge];
+        // Up to half as long again, so that a crowd does not return at once.
+        let spread = 1.0 + order::fraction(self.salt ^ now.as_nanos()) / 2.0;
+        let advised = (closed_until - now).mul_f64(spread);
         if strikes == 0 {
-            return Duration::ZERO;
+            return advised;
         }
-        struck + doubled(REDIAL_PAUSE, strikes.saturating_sub(1), REST_DOUBLINGS_MAX) - now
+        advised.max(struck + doubled(REDIAL_PAUSE, strikes - 1, REST_DOUBLINGS_MAX) - now)
     }
 
     /// The edges to open links to in order to measure the regions, if that is due. They are the ones
     /// that would be asked next, so a first start loses no time.
     pub fn survey(&mut self, now: Time, want: Want) -> Vec<usize> {
         let regions = self.regions.begin_survey(now);
-        let stripe = match want {
-            Want::Content(stripe, _) | Want::Record(Some(stripe)) => stripe,
-            _ => Stripe(self.salt),
-        };
         let unlinked = |region| {
-            let order = self.walk(region, stripe).into_iter();
+            let stripe = if self.is_large(region) { Stripe::Hot } else { want.stripe() };
+            let order = self.walk(region, stripe);
             order.filter(|&edge| self.link(edge).is_none()).take(SURVEYED_EDGES)
         };
         let edges: Vec<_> = regions.into_iter().flat_map(unlinked).collect();
         self.links.extend(edges.iter().map(|&edge| Watched::new(edge)));
         edges
+    }
+
+    /// What would follow if a whole crowd took this stripe as cold.
+    pub(crate) fn herd(&self, now: Time, stripe: Stripe) -> Herd {
+        if stripe == Stripe::Hot || !self.regions.real().any(|region| self.is_large(region)) {
+            return Herd::Harmless;
+        }
+        match self.candidates(now, stripe, &[]).first() {
+            Some(&edge) if self.link(edge).is_some() => Herd::Later,
+            Some(&edge) if !self.may_use(edge, self.small_links_max(now)) => Herd::Later,
+            _ => Herd::AtOnce,
+        }
+    }
+
+    /// Whether a player would leave most of a region's edges alone.
+    fn is_large(&self, region: usize) -> bool {
+        self.regions.edges(region).len() > EDGES_AT_ONCE_MAX
     }
 
     /// Whether to put off [`Choice::pick`], until some region has answered the first survey.
@@ -257,13 +352,12 @@ impl Choice {
         let edge = self
             .choose(now, want, avoided)
             .or_else(|| self.choose(now, want, &[]))
-            .or_else(|| self.least_rested(&[]))
+            .or_else(|| self.least_rested(now, want, &[]))
             .expect("there is an edge");
         self.engage(now, want, edge)
     }
 
-    /// Another edge to ask as well, if all that are `trying` are late. It may be one of those, which
-    /// then needs a new link: one can die alone, as when a NAT forgets it.
+    /// Another edge to ask as well, if all that are `trying` are late.
     pub fn relieve(&mut self, now: Time, want: Want, trying: &[(usize, Traffic)]) -> Option<usize> {
         let conditions = trying.iter().map(|(edge, link)| self.condition(now, *edge, link));
         let (best, worst) = (conditions.clone().min()?, conditions.max()?);
@@ -271,38 +365,13 @@ impl Choice {
             return None;
         }
         let first = trying[0].0;
-        let mut tried = Vec::from_iter(trying.iter().map(|(edge, _)| *edge));
-        if best == Condition::Silent {
-            // A new address ends every connection at once, and an ask tries only two at a time.
-            tried.extend(self.silent_connections(now));
-        }
-        let reconnect_after = self.patience(now, RECONNECT_AFTER);
-        let was_answered = |(_, link): &(usize, Traffic)| {
-            link.is_greeted && link.connected_at.is_some_and(|at| now - at > link.silent)
-        };
-        let advance_max = DETOUR_FOR * EARLY_RECONNECTS_MAX;
-        let advance = if trying.iter().all(was_answered) { advance_max } else { Duration::ZERO };
-        let spared_until = self.edges[first].spared_until;
-        let may_hurry = now + advance >= spared_until
-            && trying.iter().all(|(edge, link)| self.is_connection_silent(now, *edge, link));
+        let tried = Vec::from_iter(trying.iter().map(|(edge, _)| *edge));
         let edge = match self.choose(now, want, &tried) {
             Some(edge) if self.region(edge) == self.region(first) => edge,
             Some(edge) => (worst > Condition::Late).then_some(edge)?,
             None if best == Condition::Late => return None,
-            None => self.least_rested(&tried).or_else(|| {
-                // Something on the way may be slow over each request, and a new link would start over.
-                let is_dead = |link: &Traffic| {
-                    let is_due = link.silent >= reconnect_after || may_hurry;
-                    is_due && link.requests_open == 0
-                };
-                trying.iter().all(|(_, link)| is_dead(link)).then_some(first)
-            })?,
+            None => self.least_rested(now, want, &tried).filter(|&edge| !self.falters(edge))?,
         };
-        // Each ask on a dead link comes here, and only the first has it replaced.
-        if edge == first && trying.iter().any(|(tried, link)| *tried == edge && !link.is_replaced) {
-            self.edges[edge].spared_until = spared_until.clamp(now, now + advance_max) + DETOUR_FOR;
-            self.forget_link(edge);
-        }
         if self.link(edge).is_none() {
             let alarms = if best == Condition::Stalled { ALARMS_PER_STALL } else { 1 };
             self.alarms_fade = self.alarms_fade.max(now) + alarms * ALARMS_FADE_EVERY;
@@ -315,16 +384,18 @@ impl Choice {
     /// moves there, and one that has begun is raced.
     pub fn outrun(&mut self, now: Time, want: Want, piece: Piece) -> Option<usize> {
         let Want::Content(stripe, _) = want else { return None };
-        if !self.has_room() || (piece.behind == 0 && !self.has_budget()) {
+        let link = self.link(piece.edge).filter(|_| self.has_room())?;
+        // A slow edge's segments come so seldom that it always seems to have paused.
+        if piece.behind == 0 && !self.has_lost(link) && (link.has_paused() || !self.has_budget()) {
             return None;
         }
-        let link = self.link(piece.edge)?;
-        if piece.behind == 0 && link.has_paused() {
-            return None;
-        }
+        let rate = link.rate()?;
+        // What a race brings twice from a full edge, its other players go without.
+        let is_dear = piece.behind == 0 && link.is_full();
+        let gain = if is_dear { OUTRUN_GAIN_IN_A_CROWD } else { OUTRUN_GAIN };
         // An untried edge starts with what is queued, which can be moved at no cost.
-        let (rate, needs_proof) =
-            (link.rate()?, piece.behind == 0 && link.queued() > piece.left + SEGMENT_BYTES as u64);
+        let has_queue = link.queued() > piece.left + SEGMENT_BYTES as u64;
+        let needs_proof = is_dear || (piece.behind == 0 && has_queue);
         let due = (piece.behind + piece.left) as f64 / rate;
         let helps = |&edge: &usize| {
             let (queued, rate) = self.prospect(edge, rate);
@@ -332,19 +403,11 @@ impl Choice {
             let delay = round_trips * self.round_trip_or_guess(edge).as_secs_f64();
             (!needs_proof || self.link(edge).and_then(Watched::rate).is_some())
                 && queued / rate < HELPER_QUEUE_MAX.as_secs_f64() + delay
-                && OUTRUN_GAIN * (delay + (queued + piece.left as f64) / rate) < due
+                && gain * (delay + (queued + piece.left as f64) / rate) < due
         };
-        let near = 2 * (self.round_trip_or_guess(piece.edge) + NEAR);
-        let mut sharing = self.candidates(now, stripe, &[]);
-        if sharing.len() < self.line.width {
-            let abroad = self.candidates(now, stripe, &sharing).into_iter();
-            sharing
-                .extend(abroad.filter(|&edge| self.round_trip(edge).is_none_or(|it| it <= near)));
-        }
-        let mut sharing = sharing
-            .into_iter()
-            .take(self.line.width)
-            .filter(|&edge| edge != piece.edge && self.may_use(edge, LINKS_MAX));
+        let sharing = self.candidates(now, stripe, &[]).into_iter().take(self.sharing.width);
+        let mut sharing =
+            sharing.filter(|&edge| edge != piece.edge && self.may_use(edge, LINKS_MAX));
         let edge = sharing.find(helps)?;
         self.engage(now, want, edge);
         self.link_mut(edge)?.promised += piece.left;
@@ -353,7 +416,8 @@ impl Choice {
 
     /// Whether [`Choice::outrun`] can give anything.
     pub fn has_room(&self) -> bool {
-        self.line.width > 1 || self.line.depth > 0
+        self.sharing.width > 1
+            || self.links.iter().any(|link| link.queued() > 0 && self.has_lost(link))
     }
 
     /// Counts the segments that both edges of a race sent.
@@ -368,10 +432,7 @@ impl Choice {
         }
         let it = &mut self.edges[edge];
         let strikes = match setback {
-            Setback::Busy => {
-                it.rests_until = it.rests_until.max(now + BUSY_REST);
-                return;
-            }
+            Setback::Busy(wait) => return it.note_busy(now, wait),
             // Many asks meet the same refusal at once.
             Setback::Unhelpful if now < it.rests_until && it.strikes > 0 => return,
             Setback::Unhelpful | Setback::Failed => 1,
@@ -380,6 +441,7 @@ impl Choice {
         let earlier = if now < it.rests_until + STRIKES_FORGOTTEN { it.strikes } else { 0 };
         (it.strikes, it.struck) = (earlier.saturating_add(strikes), now);
         it.rests_until = now + doubled(REST_FIRST, it.strikes - 1, REST_DOUBLINGS_MAX);
+        it.unseated_until = it.rests_until;
     }
 
     /// Takes note that the edge's link is closed.
@@ -413,12 +475,7 @@ impl Choice {
             // A player that takes large files is likely to take another.
             self.small_dials_paid = self.small_dials_paid.min(now);
         }
-        let allowance = SMALL_DIAL_EVERY * EDGES_AT_ONCE_MAX as u32;
-        let links_max = match is_large {
-            true => LINKS_MAX,
-            false if self.small_dials_paid < now + allowance => EDGES_AT_ONCE_MAX,
-            false => 0,
-        };
+        let links_max = if is_large { LINKS_MAX } else { self.small_links_max(now) };
         if !self.may_use(first, links_max) {
             let linked = candidates.into_iter().filter(|&edge| self.is_prompt(edge));
             return linked.min_by_key(|&edge| Some(edge) == self.recorder).or(Some(first));
@@ -430,10 +487,15 @@ impl Choice {
             let link = self.link(edge)?;
             Some((link.queued() + RUN_BYTES as u64) as f64 / link.rate()?)
         };
-        let sharing = candidates.iter().take(self.line.width);
+        let sharing = candidates.iter().take(self.sharing.width);
         let waits = sharing.filter_map(|&edge| Some((wait(edge)?, edge)));
         let soonest = waits.min_by(|one, other| one.0.total_cmp(&other.0));
         Some(wait(first).and(soonest).map_or(first, |(_, edge)| edge))
+    }
+
+    fn small_links_max(&self, now: Time) -> usize {
+        let allowance = SMALL_DIAL_EVERY * EDGES_AT_ONCE_MAX as u32;
+        if self.small_dials_paid < now + allowance { EDGES_AT_ONCE_MAX } else { 0 }
     }
 
     fn choose_for_record(
@@ -443,8 +505,9 @@ impl Choice {
         skipped: &[usize],
     ) -> Option<usize> {
         let server = about.and_then(|stripe| self.candidates(now, stripe, &[]).first().copied());
-        let candidates = self.candidates_at(now, Stripe(self.salt), skipped, 0).into_iter();
-        candidates.min_by_key(|&edge| {
+        let hand = self.nearest_hand(now, Stripe::Hot, skipped);
+        let server_if_hot = hand.first().copied();
+        hand.into_iter().min_by_key(|&edge| {
             let is_late = self.link(edge).is_some() && !self.is_prompt(edge);
             (
                 is_late,
@@ -452,69 +515,33 @@ impl Choice {
                 Some(edge) == server,
                 !self.is_prompt(edge),
                 Some(edge) != self.recorder,
+                Some(edge) == server_if_hot,
             )
         })
     }
 
-    /// The available edges of the best region that has any, in order, and the late ones last.
-    fn candidates(&self, now: Time, stripe: Stripe, skipped: &[usize]) -> Vec<usize> {
-        self.candidates_at(now, stripe, skipped, self.line.depth)
-    }
-
-    /// A player that is still short with several edges, drawn from all of a region, spills into the next.
-    fn candidates_at(
-        &self,
-        now: Time,
-        stripe: Stripe,
-        skipped: &[usize],
-        depth: usize,
-    ) -> Vec<usize> {
-        let mut regions = self.regions.ranked(now);
-        regions.retain(|&region| !self.regions.edges(region).is_empty());
-        let tiers = self.regions.edges(regions[0]).len().ilog2() as usize;
-        let can_spill = regions.get(1).is_some_and(|&it| self.regions.is_usable(now, it));
-        let spilled = depth.checked_sub(tiers).filter(|_| can_spill && self.line.width > 2);
-        if spilled.is_some() {
-            regions.swap(0, 1);
-        }
-        for region in regions {
-            let mut order = self.walk(region, stripe);
-            let passed = spilled.unwrap_or(depth) % order.len();
-            order.rotate_left(passed);
-            order.retain(|edge| self.is_available(now, *edge) && !skipped.contains(edge));
-            order.sort_by_key(|&edge| self.link(edge).is_some() && !self.is_prompt(edge));
-            if !order.is_empty() {
-                return order;
-            }
-        }
-        Vec::new()
-    }
-
-    fn walk(&self, region: usize, stripe: Stripe) -> Vec<usize> {
-        let mut walks = self.walks.borrow_mut();
-        if let Some((_, walk)) = walks.iter().find(|(key, _)| *key == (region, stripe)) {
-            return walk.clone();
-        }
-        let edges = self.regions.edges(region).iter();
-        let walk =
-            order::walk(edges.map(|&edge| (edge, self.edges[edge].candidate)), stripe, self.salt);
-        walks.truncate(EDGES_AT_ONCE_MAX - 1);
-        walks.push_front(((region, stripe), walk.clone()));
-        walk
-    }
-
-    fn least_rested(&self, skipped: &[usize]) -> Option<usize> {
+    /// The edge to ask though all rest. One that is only busy has kept its seat, and comes first.
+    fn least_rested(&self, now: Time, want: Want, skipped: &[usize]) -> Option<usize> {
+        let home =
+            self.regions.ranked(now).into_iter().find(|&it| !self.regions.edges(it).is_empty());
+        let seated = Vec::from_iter(self.seated(now, home?, want.stripe()));
         let edges = (0..self.edges.len()).filter(|edge| !skipped.contains(edge));
-        edges.min_by_key(|&edge| (self.falters(edge), self.edges[edge].rests_until))
+        edges.min_by_key(|&edge| {
+            let is_stranger = seated.len() == HAND_EDGES && !seated.contains(&edge);
+            (self.falters(edge), is_stranger, self.edges[edge].rests_until)
+        })
     }
 
     fn engage(&mut self, now: Time, want: Want, edge: usize) -> usize {
         if self.link(edge).is_none() {
             self.links.push(Watched::new(edge));
         }
-        self.link_mut(edge).expect("it was just added").engage(now);
-        if let Want::Record(_) = want {
-            self.recorder = Some(edge);
+        let link = self.link_mut(edge).expect("it was just added");
+        link.engage(now);
+        match want {
+            Want::Content(..) => link.served = Some(now),
+            Want::Record(_) => self.recorder = Some(edge),
+            Want::RecordFrom(_) => {}
         }
         edge
     }
@@ -523,8 +550,19 @@ impl Choice {
     /// as `usual`, or to fill the line.
     fn prospect(&self, edge: usize, usual: f64) -> (f64, f64) {
         let link = self.link(edge);
-        let rate = link.and_then(Watched::rate).unwrap_or(usual.max(self.line.spare()));
+        let rate = link
+            .and_then(Watched::rate)
+            .unwrap_or(usual.max(self.line.spare(self.sharing.is_on_trial())));
         (link.map_or(0, Watched::queued) as f64, rate)
+    }
+
+    /// Whether it has lost a trial since it was last picked for content.
+    fn has_lost(&self, link: &Watched) -> bool {
+        link.served.is_some_and(|served| served <= self.edges[link.edge].lost)
+    }
+
+    fn is_starved_on_several(&self) -> bool {
+        self.sharing.width > 1 && self.line.is_starved()
     }
 
     fn has_budget(&self) -> bool {
@@ -568,102 +606,5 @@ mod tests {
         let mut choice = Choice::new(0, Capacity::default());
         choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
         assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
-    }
-
-    fn silent_connection(is_greeted: bool) -> Traffic {
-        Traffic {
-            handshake: Some(Duration::ZERO),
-            is_greeted,
-            connected_at: Some(Time::ZERO),
-            silent: Duration::from_millis(500),
-            ..Traffic::default()
-        }
-    }
-
-    /// Whether a connection that has been silent for half a second is replaced, at each of these times.
-    fn replacements<const N: usize>(is_greeted: bool, seconds: [u64; N]) -> [bool; N] {
-        let mut choice = Choice::new(0, Capacity::default());
-        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
-        let link = silent_connection(is_greeted);
-        seconds.map(|second| {
-            let now = Time::ZERO + Duration::from_secs(second);
-            choice.relieve(now, Want::Record(None), &[(0, link)]).is_some()
-        })
-    }
-
-    #[test]
-    fn each_of_two_new_addresses_in_a_minute_costs_half_a_second() {
-        assert_eq!(replacements(true, [10, 100, 130]), [true; 3]);
-    }
-
-    #[test]
-    fn a_dead_connection_counts_once_however_many_asks_it_had() {
-        let mut choice = Choice::new(0, Capacity::default());
-        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
-        let link = silent_connection(true);
-        for second in [10, 15, 20] {
-            let now = Time::ZERO + Duration::from_secs(second);
-            assert_eq!(choice.relieve(now, Want::Record(None), &[(0, link)]), Some(0), "{second}");
-            for silent in [link.silent, RECONNECT_AFTER].repeat(ALARMS_FREE as usize) {
-                let link = Traffic { is_replaced: true, silent, ..link };
-                choice.relieve(now, Want::Record(None), &[(0, link)]);
-            }
-        }
-    }
-
-    #[test]
-    fn a_dead_connection_is_replaced_unless_another_edges_is_alive() {
-        let now = Time::ZERO + Duration::from_secs(10);
-        let dead = Traffic { asks: 1, ..silent_connection(true) };
-        let alive = Traffic { silent: Duration::ZERO, ..dead };
-        // The links to each edge, and the edge that an ask on the first two turns to.
-        let cases = [
-            (vec![dead; 2], 0),
-            (vec![dead; 3], 0),
-            (vec![dead; 4], 0),
-            (vec![dead, dead, dead, alive], 3),
-        ];
-        for (links, expected) in cases {
-            let links = Vec::from_iter(links.into_iter().enumerate());
-            let mut choice = Choice::new(0, Capacity::default());
-            let edges = ["a", "b", "c", "d"].map(|id| Candidate::new(id, 1, FIRST_REGION));
-            choice.set_edges(&edges[..links.len()]);
-            for (edge, _) in &links {
-                choice.engage(now, Want::Record(None), *edge);
-            }
-            choice.observe(now, &links);
-            let other = choice.relieve(now, Want::Record(None), &links[..2]);
-            assert_eq!(other, Some(expected), "{} edges", links.len());
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: an ask turns only to the edge that is down")]
-    fn a_dead_connection_is_replaced_though_another_edge_is_down() {
-        let mut choice = Choice::new(0, Capacity::default());
-        choice.set_edges(&["up", "down"].map(|id| Candidate::new(id, 1, FIRST_REGION)));
-        let (want, moved) = (Want::Record(None), Time::ZERO + Duration::from_secs(10));
-        choice.engage(moved, want, 0);
-        let is_replaced = (1..20).map(Duration::from_secs).any(|silent| {
-            let now = moved + silent;
-            let links = [(0, Traffic { asks: 1, silent, ..silent_connection(true) })];
-            choice.blame(now, 1, Setback::Failed);
-            choice.observe(now, &links);
-            choice.relieve(now, want, &links).expect("a silent link is relieved") == 0
-        });
-        assert!(is_replaced, "known issue: an ask turns only to the edge that is down");
-    }
-
-    #[test]
-    fn an_edge_that_answers_no_connection_gets_only_one_early() {
-        assert_eq!(replacements(false, [10, 11, 70]), [true, false, true]);
-    }
-
-    #[test]
-    #[should_panic(expected = "known issue: a fourth dead connection is replaced late")]
-    fn each_of_four_new_addresses_in_a_minute_costs_half_a_second() {
-        let [earlier @ .., fourth] = replacements(true, [10, 20, 30, 40]);
-        assert_eq!(earlier, [true; 3]);
-        assert!(fourth, "known issue: a fourth dead connection is replaced late");
     }
 }

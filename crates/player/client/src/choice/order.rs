@@ -1,22 +1,28 @@
-//! The order in which a region's edges are asked for one stripe of a file.
+//! The order in which a region's edges are asked.
 //!
-//! It is weighted rendezvous hashing. Every player computes the same order from what the operator
-//! has signed, so nothing that an edge says moves it up or another edge down, and an edge that comes
-//! or goes moves only its own share.
+//! It is weighted rendezvous hashing. For cold content every player computes the same first two edges,
+//! so their caches add up. For hot content, and after those two, each player has an order of its own,
+//! so a crowd spreads. Both follow from what the operator has signed. Nothing that an edge says moves
+//! it up, and an edge that comes or goes moves only its own share.
 
 use ridgeline_proof::{Hash, NameId};
 use ridgeline_wire::STRIPE_RUNS;
 
 use crate::limits::WIDE_STRIPES;
 
-/// What edges are ranked for: one stripe of one file.
+/// What edges are ranked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stripe(pub(super) u64);
+pub enum Stripe {
+    /// One stripe of one file.
+    Cold(u64),
+    /// Any content that so many want that each edge may as well have it.
+    Hot,
+}
 
 impl Stripe {
     /// The stripe that holds this run of the file.
     pub fn of(name: &NameId, run: u32) -> Self {
-        Self(mix(number(&name.0) ^ mix((run / STRIPE_RUNS).into())))
+        Self::Cold(mix(number(&name.0) ^ mix((run / STRIPE_RUNS).into())))
     }
 
     /// The first of the [`WIDE_STRIPES`] around this run. A fast player takes them all from its edge,
@@ -41,31 +47,30 @@ impl Candidate {
     }
 
     /// The lowest comes first. It is exponentially distributed, with the size as its rate.
-    fn score(&self, stripe: Stripe) -> f64 {
-        let uniform = ((mix(self.seed ^ stripe.0) >> 11) + 1) as f64 / (1_u64 << 53) as f64;
-        -uniform.ln() / self.size
+    fn score(&self, seed: u64) -> f64 {
+        -fraction(self.seed ^ seed).ln() / self.size
     }
 }
 
-/// All players try the same two edges first. Then each tries one of the next two, one of the next
-/// four and so on, drawn by its own `salt`, so content that needs n edges finds them in log n tries.
-/// The others follow in an order of its own.
-pub(super) fn walk(
-    edges: impl Iterator<Item = (usize, Candidate)>,
-    stripe: Stripe,
-    salt: u64,
-) -> Vec<usize> {
-    let mut ranked: Vec<_> = edges.map(|(edge, it)| (it.score(stripe), edge)).collect();
+/// The edges in the order that `seed` draws.
+pub(super) fn ranked(edges: impl Iterator<Item = (usize, Candidate)>, seed: u64) -> Vec<usize> {
+    let mut ranked: Vec<_> = edges.map(|(edge, it)| (it.score(seed), edge)).collect();
     ranked.sort_unstable_by(|one, other| one.0.total_cmp(&other.0));
-    let (mut place, mut tier) = (2, 2);
-    while tier < ranked.len() {
-        let drawn = tier + mix(salt ^ tier as u64) as usize % tier.min(ranked.len() - tier);
-        ranked[place..=drawn].rotate_right(1);
-        (place, tier) = (place + 1, 2 * tier);
-    }
-    let rest = place.min(ranked.len());
-    ranked[rest..].sort_unstable_by_key(|&(_, edge)| mix(salt ^ mix(edge as u64)));
     ranked.into_iter().map(|(_, edge)| edge).collect()
+}
+
+/// The start of that order.
+pub(super) fn first_two(
+    edges: impl Iterator<Item = (usize, Candidate)>,
+    seed: u64,
+) -> [Option<usize>; 2] {
+    let ranked = ranked(edges, seed);
+    [0, 1].map(|place| ranked.get(place).copied())
+}
+
+/// A number above 0 and up to 1, which `seed` draws evenly.
+pub(super) fn fraction(seed: u64) -> f64 {
+    ((mix(seed) >> 11) + 1) as f64 / (1_u64 << 53) as f64
 }
 
 fn number(hash: &[u8; 32]) -> u64 {
@@ -73,7 +78,7 @@ fn number(hash: &[u8; 32]) -> u64 {
 }
 
 /// SplitMix64. Players of different builds must agree on it, so it comes from no library.
-pub(super) fn mix(value: u64) -> u64 {
+fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ value >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let value = (value ^ value >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
@@ -82,33 +87,23 @@ pub(super) fn mix(value: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use super::*;
 
-    fn order(sizes: &[u32], stripe: u64, salt: u64) -> Vec<usize> {
+    fn order(sizes: &[u32], stripe: u64) -> Vec<usize> {
         let edge = |(edge, &size)| (edge, Candidate::new(&format!("edge-{edge}"), size, 0));
-        walk(sizes.iter().enumerate().map(edge), Stripe(mix(stripe)), salt)
+        ranked(sizes.iter().enumerate().map(edge), mix(stripe))
     }
 
     #[test]
     fn shares_follow_sizes_and_a_new_edge_takes_only_its_own() {
         let mut shares = [0_u32; 4];
         for stripe in 0..8000 {
-            let (before, after) = (order(&[1, 2, 4], stripe, 0), order(&[1, 2, 4, 1], stripe, 0));
+            let (before, after) = (order(&[1, 2, 4], stripe), order(&[1, 2, 4, 1], stripe));
             assert!(after[0] == before[0] || after[0] == 3);
             shares[after[0]] += 1;
         }
         for (share, expected) in shares.into_iter().zip([1000, 2000, 4000, 1000]) {
             assert!(share.abs_diff(expected) < 150, "{shares:?}");
         }
-    }
-
-    #[test]
-    fn players_agree_on_two_edges_and_then_fan_out() {
-        let orders: Vec<_> = (0..1000).map(|salt| order(&[1; 110], 7, salt)).collect();
-        let tried = |place| BTreeSet::from_iter(orders.iter().map(|it: &Vec<_>| it[place])).len();
-        assert_eq!([0, 1, 2, 3, 4, 5].map(tried), [1, 1, 2, 4, 8, 16]);
-        assert!(orders.iter().all(|order| BTreeSet::from_iter(order).len() == 110));
     }
 }

@@ -74,6 +74,10 @@ impl Regions {
         &self.all[region].edges
     }
 
+    pub fn count(&self) -> usize {
+        self.all.len()
+    }
+
     pub fn has_several_edges(&self) -> bool {
         self.real().map(|region| self.edges(region).len()).sum::<usize>() > 1
     }
@@ -91,7 +95,7 @@ impl Regions {
     }
 
     pub fn real(&self) -> impl Iterator<Item = usize> {
-        (FIRST_REGION..self.all.len()).filter(|&region| !self.all[region].edges.is_empty())
+        (0..self.all.len()).filter(|&region| self.is_real(region))
     }
 
     /// The best first. A dark one goes behind all that have failed less.
@@ -104,11 +108,12 @@ impl Regions {
         ranked
     }
 
-    /// Whether it is a real region that has answered, and is not dark.
-    pub fn is_usable(&self, now: Time, region: usize) -> bool {
-        region >= FIRST_REGION
-            && self.round_trip(region).is_some()
-            && self.darkness(now, region) == 0
+    pub fn is_real(&self, region: usize) -> bool {
+        region >= FIRST_REGION && !self.edges(region).is_empty()
+    }
+
+    pub fn is_dark(&self, now: Time, region: usize) -> bool {
+        self.darkness(now, region) > 0
     }
 
     fn darkness(&self, now: Time, region: usize) -> u32 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use super::{Choice, FIRST_REGION, Traffic, Want, order};
+use super::{Choice, FIRST_REGION, Traffic, Want};
 use crate::limits::{
     ALARMS_FADE_EVERY, DENIAL_WAIT, OTHER_EDGE_WITHIN, ROUND_TRIP_MAX, SILENCE,
     SILENCE_ROUND_TRIPS, TARDY_FOR,
@@ -44,7 +44,7 @@ impl Choice {
             regions.retain(|&region| region >= FIRST_REGION);
         }
         let edges = regions.iter().enumerate().flat_map(|(rank, &region)| {
-            self.regions.edges(region).iter().map(move |&edge| (rank, edge))
+            self.own_orders[region].iter().map(move |&edge| (rank, edge))
         });
         let (_, edge) = edges
             .filter(|(_, edge)| *edge != claimant && !skipped.contains(edge))
@@ -55,7 +55,7 @@ impl Choice {
             })
             .min_by_key(|&(rank, edge)| {
                 let is_troubled = !self.is_available(now, edge) || self.is_tardy(now, edge);
-                (is_troubled, rank, !self.is_prompt(edge), order::mix(self.salt ^ edge as u64))
+                (is_troubled, rank, !self.is_prompt(edge))
             })?;
         let wait = match claim {
             Claim::Denial if self.is_tardy(now, edge) => SILENCE,

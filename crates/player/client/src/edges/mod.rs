@@ -10,18 +10,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use ridgeline_proof::{Hash, Label, Time};
-use ridgeline_wire::Refusal;
+use ridgeline_proof::{Hash, Label, NameId, Time};
+use ridgeline_wire::{Ask, Refusal};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
 pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
 use self::roster::Roster;
-use crate::choice::{Choice, Claim, Condition, Piece, ReadAhead, Setback, Traffic, Want};
+use crate::choice::{Choice, Claim, Condition, Herd, Piece, ReadAhead, Setback, Stripe, Want};
 use crate::error::Fault;
 use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
-use crate::link::{Datagrams, Dialler, EdgeLink, Plan, Throttle, Transport};
+use crate::link::{Asked, Datagrams, Dialler, EdgeLink, Plan, SpareCount, Throttle, Transport};
 use crate::{Config, Error, Report};
 
 #[derive(Debug)]
@@ -39,11 +39,10 @@ struct State {
     links: Vec<Held>,
     throttle: Option<Arc<Throttle>>,
     datagrams: Arc<Datagrams>,
+    spares: Arc<SpareCount>,
     news: Arc<Notify>,
     observed: Time,
     connections: u64,
-    /// Whether a connection has fallen silent, as on a path that drops large packets.
-    may_be_narrow: bool,
     /// When an edge last said "busy" or sent segments.
     attended: Time,
     /// Whether there are measurements to write down, and when that may next be done.
@@ -64,6 +63,8 @@ struct Held {
     link: Arc<EdgeLink>,
     /// The transport that it tries first, until it has opened.
     expected: Option<Transport>,
+    /// A scout's question, whose answer comes with the edge's advice.
+    question: Option<Asked>,
 }
 
 impl Edges {
@@ -76,10 +77,10 @@ impl Edges {
             links: Vec::new(),
             throttle: config.line_rate.map(|rate| Arc::new(Throttle::new(rate))),
             datagrams: Arc::new(Datagrams::new(&config)),
+            spares: Arc::default(),
             news: news.clone(),
             observed: Time::ZERO,
             connections: 0,
-            may_be_narrow: false,
             attended: Time::ZERO,
             has_news: false,
             next_save: Time::now() + REMEMBER_EVERY,
@@ -109,7 +110,7 @@ impl Edges {
     /// The payload bytes from each edge, and how many links were opened.
     pub fn usage(&self) -> (Vec<(String, u64)>, u64) {
         let state = self.state.lock();
-        (state.roster.tallies(), state.connections)
+        (state.roster.tallies(), state.connections + state.spares.get())
     }
 
     /// Has the next asks made on new links.
@@ -176,34 +177,11 @@ impl Edges {
         trying: &[&Arc<EdgeLink>],
     ) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
-        let traffic = Vec::from_iter(trying.iter().map(|link| {
-            let succeeds =
-                |held: &Held| held.link.edge == link.edge && !Arc::ptr_eq(&held.link, link);
-            let is_replaced = state.links.iter().any(succeeds);
-            (link.edge, Traffic { is_replaced, ..link.traffic(now) })
-        }));
-        let is_dead =
-            |(edge, link): &(usize, Traffic)| state.choice.is_connection_silent(now, *edge, link);
-        let are_all_dead = traffic.iter().all(is_dead);
-        state.may_be_narrow |= traffic.iter().any(is_dead);
-        let Some(edge) = state.choice.relieve(now, want, &traffic) else {
-            // Another ask may have had such a connection replaced.
-            let mut links = state.links.iter().map(|held| &held.link);
-            let link = links.find(|link| are_all_dead && link.edge == traffic[0].0)?;
-            return Some(link.clone())
-                .filter(|link| !trying.iter().any(|tried| Arc::ptr_eq(tried, link)));
-        };
+        let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
+        let edge = state.choice.relieve(now, want, &traffic)?;
         let (first, late) = traffic[0];
         let is_stalled = state.choice.condition(now, first, &late) == Condition::Stalled;
         state.note(now, first, if is_stalled { Fault::Withheld } else { Fault::Silent });
-        // Each ask on a dead link comes here, and they share the one that replaces it.
-        let is_new = |held: &Held| {
-            held.link.edge == edge && !trying.iter().any(|link| Arc::ptr_eq(link, &held.link))
-        };
-        if edge == first && !state.links.iter().any(is_new) {
-            state.links.retain(|held| held.link.edge != edge);
-            state.roster.note_death(edge, Fault::Silent);
-        }
         let link = state.link(now, edge);
         state.survey(now, want);
         Some(link)
@@ -238,6 +216,10 @@ impl Edges {
 
     pub fn note_tardy(&self, now: Time, edge: usize) {
         self.state.lock().choice.note_tardy(now, edge);
+    }
+
+    pub fn herd(&self, now: Time, stripe: Stripe) -> Herd {
+        self.current(now).choice.herd(now, stripe)
     }
 
     /// Whether the line has room for another edge.
@@ -300,7 +282,8 @@ impl State {
         self.observed = now;
         self.drop_ended(now);
         let mut traffic = Vec::with_capacity(self.links.len());
-        for Held { link, expected } in &mut self.links {
+        for Held { link, expected, question } in &mut self.links {
+            question.take_if(|asked| asked.outcome().is_some());
             traffic.push((link.edge, link.traffic(now)));
             self.attended = self.attended.max(link.flowed());
             if let Some(transport) = link.transport()
@@ -342,6 +325,11 @@ impl State {
         for edge in self.choice.survey(now, want) {
             self.link(now, edge);
         }
+        if let Some(edge) = self.choice.scout(now) {
+            let question = self.link(now, edge).ask(Ask::Demand { name: NameId([0; 32]) });
+            let held = self.links.iter_mut().find(|held| held.link.edge == edge);
+            held.expect("it was just opened").question = Some(question);
+        }
     }
 
     fn link(&mut self, now: Time, edge: usize) -> Arc<EdgeLink> {
@@ -361,15 +349,17 @@ impl State {
             dialler: Dialler {
                 source: self.config.source,
                 round_trip: self.choice.round_trip(edge),
-                is_narrow: self.may_be_narrow,
+                // A connection has fallen silent, as on a path that drops large packets.
+                is_narrow: self.spares.get() > 0,
             },
+            spares: Some(self.spares.clone()),
             throttle: self.throttle.clone(),
             tally: self.roster.tally(edge),
             news: self.news.clone(),
         };
         let link = Arc::new(EdgeLink::open(&self.config, plan));
         crate::ticket::prove_soon(&link);
-        self.links.push(Held { link: link.clone(), expected });
+        self.links.push(Held { link: link.clone(), expected, question: None });
         self.connections += 1;
         link
     }
@@ -382,7 +372,7 @@ impl State {
         }
         let setback = match fault {
             Fault::Left => return,
-            _ if fault.is_busy() => Setback::Busy,
+            _ if fault.is_busy() => Setback::Busy(link.traffic(now).advice.wait()),
             Fault::Refused(_) | Fault::Withheld | Fault::Slow | Fault::Superseded => {
                 Setback::Unhelpful
             }
@@ -395,7 +385,7 @@ impl State {
             Some(obstacle) => self.note(now, link.edge, obstacle),
             None => self.note(now, link.edge, fault),
         }
-        if setback == Setback::Busy {
+        if fault.is_busy() {
             self.attended = now;
         }
         if !matches!(fault, Fault::Refused(_) | Fault::Withheld | Fault::Slow | Fault::Superseded) {

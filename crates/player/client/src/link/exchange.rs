@@ -42,6 +42,10 @@ pub(super) struct Exchange {
     /// The way that got through last, and how many have.
     pub transport: Option<Transport>,
     pub sessions: watch::Sender<u32>,
+    /// Since when it hangs on one TCP connection, which cannot mend itself if its path changes.
+    pub connected_at: Option<Time>,
+    /// The HTTP requests of its opening that await a response. Each has a time limit of its own.
+    pub requests_open: u32,
     /// Whether [`Self::set_file_length`] has news for a session of datagrams.
     pub has_new_lengths: bool,
     /// Whether frames that anyone could have sent have turned out false.
@@ -139,6 +143,8 @@ impl Exchange {
             voucher_key: None,
             transport: None,
             sessions: watch::Sender::new(0),
+            connected_at: None,
+            requests_open: 0,
             has_new_lengths: false,
             suspects_forgery: false,
             trial: None,

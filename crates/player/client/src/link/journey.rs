@@ -24,7 +24,8 @@ use super::carry::Carrier;
 use super::datagrams::{Ending, Greeted, Pace, greet};
 use super::doubt::{Doubt, Trial};
 use super::exchange::Exchange;
-use super::opening::Opening;
+use super::opening::{Opened, Opening};
+use super::spare::Spares;
 use super::{Plan, Transport};
 use crate::limits::{
     DATAGRAMS_AGAIN_AFTER, DATAGRAMS_AGAIN_GROWTH, DATAGRAMS_FIRST_FOR, DETOUR_FOR, NUDGE_AFTER,
@@ -278,12 +279,31 @@ impl Journey<'_> {
         exchange.traffic.received
     }
 
+    /// Opens a connection, and a [spare](Spares) whenever the one that it has is dead.
     async fn connect_and_carry(&self) -> io::Result<()> {
+        let mut spares = Spares::new(self.plan, self.exchange);
+        self.exchange.lock().connected_at = None;
+        let mut opened = None;
+        loop {
+            let spare = tokio::select! {
+                biased;
+                ended = self.carry(opened) => return ended,
+                spare = Box::pin(spares.next()) => spare,
+            };
+            tracing::debug!(edge = self.plan.edge, "a dead connection is replaced");
+            opened = Some(spare.take_over(&mut self.exchange.lock()));
+        }
+    }
+
+    async fn carry(&self, opened: Option<Opened>) -> io::Result<()> {
         let opening =
             Opening { dialler: self.plan.dialler, exchange: self.exchange, news: self.news };
-        let (transport, stream, input) = tokio::select! {
-            opened = Box::pin(opening.run(&self.plan.ways)) => opened?,
-            never = self.keep_time() => never,
+        let (transport, stream, input) = match opened {
+            Some(opened) => opened,
+            None => tokio::select! {
+                opened = Box::pin(opening.run(self.plan.ways.iter().collect())) => opened?,
+                never = self.keep_time() => never,
+            },
         };
         self.exchange.lock().begin(transport);
         Carrier::new(stream, input, self.exchange.clone(), self.plan.throttle.clone()).run().await;

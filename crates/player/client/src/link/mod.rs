@@ -11,6 +11,7 @@ mod opening;
 mod pieces;
 mod plain;
 mod proxy;
+mod spare;
 mod tally;
 mod throttle;
 mod tls;
@@ -38,6 +39,7 @@ use self::journey::Journey;
 pub(crate) use self::journey::{Datagrams, rest_from_datagrams};
 pub(crate) use self::opening::{Transport, Way};
 pub(crate) use self::proxy::Proxies;
+pub(crate) use self::spare::SpareCount;
 pub(crate) use self::tally::Tally;
 pub(crate) use self::throttle::Throttle;
 use crate::Config;
@@ -56,6 +58,8 @@ pub(crate) struct Plan {
     pub datagrams_after: Option<Duration>,
     pub datagrams: Arc<Datagrams>,
     pub dialler: Dialler,
+    /// `None` if a silent connection is not worth replacing.
+    pub spares: Option<Arc<SpareCount>>,
     pub throttle: Option<Arc<Throttle>>,
     pub tally: Arc<Tally>,
     /// Hears when it has connected or failed.

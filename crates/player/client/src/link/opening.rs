@@ -58,7 +58,7 @@ pub(crate) struct Way {
 }
 
 /// The way that answered, its connection, and what was read from that.
-type Opened = (Transport, Box<dyn Stream>, BytesMut);
+pub(super) type Opened = (Transport, Box<dyn Stream>, BytesMut);
 
 pub(super) struct Opening<'a> {
     pub dialler: Dialler,
@@ -66,26 +66,26 @@ pub(super) struct Opening<'a> {
     pub news: &'a Notify,
 }
 
-/// Counts among the link's [open requests](crate::choice::Traffic::requests_open) while it lives.
+/// Counts among the link's [open requests](Exchange::requests_open) while it lives.
 struct OpenRequest<'a>(&'a Mutex<Exchange>);
 
 impl<'a> OpenRequest<'a> {
     fn new(exchange: &'a Mutex<Exchange>) -> Self {
-        exchange.lock().traffic.requests_open += 1;
+        exchange.lock().requests_open += 1;
         Self(exchange)
     }
 }
 
 impl Drop for OpenRequest<'_> {
     fn drop(&mut self) {
-        self.0.lock().traffic.requests_open -= 1;
+        self.0.lock().requests_open -= 1;
     }
 }
 
 impl Opening<'_> {
     /// Fails with the first way's error once all have failed.
-    pub async fn run(&self, ways: &[Way]) -> io::Result<Opened> {
-        let (mut ways, mut attempts, mut failure) = (ways.iter().peekable(), Vec::new(), None);
+    pub async fn run(&self, ways: Vec<&Way>) -> io::Result<Opened> {
+        let (mut ways, mut attempts, mut failure) = (ways.into_iter().peekable(), Vec::new(), None);
         let (mut timer, mut began) = (pin!(sleep(Duration::ZERO)), Instant::now());
         poll_fn(|context| {
             loop {
@@ -169,7 +169,7 @@ impl Opening<'_> {
         let (target, proxy) = (&way.target, way.proxy.as_ref());
         let connect = async || {
             let dialled = self.dialler.connect(target, proxy).await?;
-            self.exchange.lock().traffic.connected_at = Some(Time::now());
+            self.exchange.lock().connected_at = Some(Time::now());
             Ok::<_, io::Error>(self.timed(dialled))
         };
         Ok(match way.transport {
@@ -188,6 +188,7 @@ impl Opening<'_> {
                 let _open = OpenRequest::new(self.exchange);
                 let held = self.exchange.lock().held.clone();
                 let dialled = Box::pin(plain::open(self.dialler, target, proxy, held)).await?;
+                self.exchange.lock().connected_at = Some(Time::now());
                 *held_for = dialled.round_trip + PLAIN_HELD_MAX;
                 boxed(self.timed(dialled))
             }

@@ -1,16 +1,17 @@
 //! One download. It drives [`Choice`] as the client's window of asks does.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ridgeline_client::choice::{
     Candidate, Capacity, Choice, FIRST_REGION, Piece, Setback, Stripe, Traffic, Want,
 };
-use ridgeline_client::limits::{EARLY_RETRIES_MAX, RACE_SEGMENTS, SURVEY_EVERY};
+use ridgeline_client::limits::{EARLY_RETRIES_MAX, RACE_SEGMENTS, READ_AHEAD_MIN, SURVEY_EVERY};
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{Hash, NameId, Time};
 
 pub const RUN: u64 = RUN_BYTES as u64;
+const SEGMENT: u64 = SEGMENT_BYTES as u64;
 
 pub struct ModelLink {
     pub edge: usize,
@@ -20,10 +21,15 @@ pub struct ModelLink {
     /// The same for whole segments.
     flowed: Time,
     pub traffic: Traffic,
+    /// Bytes that its edge has gathered for the next burst.
+    pub credit: f64,
 }
 
-pub struct Run {
+/// An ask for part of a run.
+pub struct Ask {
+    /// The run.
     pub number: u32,
+    length: u64,
     pub left: u64,
     pub edge: usize,
     /// Another edge that has the ask because the first is late.
@@ -38,14 +44,17 @@ pub struct Player {
     pub region: usize,
     pub file: u32,
     name: NameId,
+    is_hot: bool,
     /// Bytes a second.
     pub line: f64,
     pub links: Vec<ModelLink>,
-    pub window: VecDeque<Run>,
-    unasked: std::ops::Range<u32>,
+    pub window: VecDeque<Ask>,
+    unasked: std::ops::Range<u64>,
     pub began: Time,
     pub progressed: Time,
     pub dials: usize,
+    /// Every edge that it has opened a link to.
+    pub contacted: BTreeSet<usize>,
     pub twice: u64,
 }
 
@@ -54,7 +63,7 @@ impl Player {
     pub fn new(
         (now, salt): (Time, u64),
         (region, line): (usize, f64),
-        (file, runs): (u32, u32),
+        (file, runs, is_hot): (u32, u32, bool),
         edges: &[Candidate],
         round_trips: Option<Vec<Duration>>,
     ) -> Self {
@@ -70,12 +79,13 @@ impl Player {
         }
         let (name, links, window) =
             (NameId(Hash::of(&file.to_le_bytes()).0), Vec::new(), [].into());
-        let (unasked, began, progressed) = (0..runs, now, now);
+        let (unasked, began, progressed) = (0..u64::from(runs) * RUN, now, now);
         Self {
             choice,
             region,
             file,
             name,
+            is_hot,
             line,
             links,
             window,
@@ -83,6 +93,7 @@ impl Player {
             began,
             progressed,
             dials: 0,
+            contacted: BTreeSet::new(),
             twice: 0,
         }
     }
@@ -133,28 +144,53 @@ impl Player {
     pub fn review(&mut self, now: Time) {
         while self.window.pop_front_if(|run| run.left == 0).is_some() {}
         self.observe(now);
-        for edge in self.choice.survey(now, self.want(self.unasked.start)) {
+        let want = self.want((self.unasked.start / RUN) as u32);
+        for edge in self.choice.survey(now, want) {
             self.link(now, edge);
         }
-        while !self.choice.is_searching(now)
-            && self.window.len() * RUN_BYTES < self.choice.read_ahead().bytes + RUN_BYTES
-            && let Some(number) = self.unasked.next()
-        {
-            let edge = self.choice.pick(now, self.want(number), &[]);
-            self.link(now, edge);
-            self.window.push_back(Run {
-                number,
-                left: RUN,
-                edge,
-                rival: None,
-                asked: now,
-                moves: 0,
-            });
+        if self.choice.is_searching(now) {
+            return;
         }
+        if let (0, Want::Content(stripe, _)) = (self.unasked.start, want) {
+            let edge = self.choice.pick(now, Want::Record(Some(stripe)), &[]);
+            self.link(now, edge);
+        }
+        if let Some(edge) = self.choice.scout(now) {
+            self.link(now, edge);
+        }
+        self.ask_ahead(now);
         for place in 0..self.window.len() {
             if self.window[place].left > 0 {
                 self.help(now, place);
             }
+        }
+    }
+
+    fn ask_ahead(&mut self, now: Time) {
+        let ahead = self.choice.read_ahead();
+        let wanted = ahead.bytes as u64;
+        let asked = |window: &VecDeque<Ask>| {
+            let released = window.front().map_or(0, |first| first.length - first.left);
+            window.iter().map(|ask| ask.length).sum::<u64>() - released
+        };
+        if ahead.is_strict && asked(&self.window) > 2 * wanted {
+            while let Some(last) = self.window.back_mut()
+                && last.left > READ_AHEAD_MIN as u64
+            {
+                self.unasked.start -= last.left;
+                last.length -= std::mem::take(&mut last.left);
+                self.window.pop_back_if(|last| last.length == 0);
+            }
+        }
+        let asks = ahead.asks.min(ahead.bytes / READ_AHEAD_MIN) as u64;
+        while asked(&self.window) < wanted && !self.unasked.is_empty() {
+            let number = (self.unasked.start / RUN) as u32;
+            let length = (wanted / asks / SEGMENT * SEGMENT).min(RUN - self.unasked.start % RUN);
+            self.unasked.start += length;
+            let edge = self.choice.pick(now, self.want(number), &[]);
+            self.link(now, edge);
+            let ask = Ask { number, length, left: length, edge, rival: None, asked: now, moves: 0 };
+            self.window.push_back(ask);
         }
     }
 
@@ -178,7 +214,7 @@ impl Player {
     }
 
     fn help(&mut self, now: Time, place: usize) {
-        let Run { number, left, edge, rival, moves, .. } = self.window[place];
+        let Ask { number, left, edge, rival, moves, .. } = self.window[place];
         let before = self.window.range(..place).filter(|run| run.edge == edge);
         let (want, behind) = (self.want(number), before.map(|run| run.left).sum());
         if behind == 0 {
@@ -198,7 +234,6 @@ impl Player {
             if behind == 0 {
                 self.choice.count_twice(RACE_SEGMENTS);
                 self.twice += u64::from(RACE_SEGMENTS) * SEGMENT_BYTES as u64;
-                self.choice.blame(now, edge, Setback::Unhelpful);
             }
             self.link(now, other);
             let run = &mut self.window[place];
@@ -207,7 +242,7 @@ impl Player {
     }
 
     fn want(&self, run: u32) -> Want {
-        Want::Content(Stripe::of(&self.name, run), RUN)
+        Want::Content(if self.is_hot { Stripe::Hot } else { Stripe::of(&self.name, run) }, RUN)
     }
 
     fn link(&mut self, now: Time, edge: usize) -> &mut ModelLink {
@@ -218,15 +253,17 @@ impl Player {
                 heard: now,
                 flowed: now,
                 traffic: Traffic::default(),
+                credit: 0.0,
             });
             self.dials += 1;
+            self.contacted.insert(edge);
             self.links.len() - 1
         });
         &mut self.links[place]
     }
 }
 
-impl Run {
+impl Ask {
     fn is_at(&self, edge: usize) -> bool {
         self.edge == edge || self.rival == Some(edge)
     }

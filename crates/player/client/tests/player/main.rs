@@ -7,6 +7,7 @@ mod edge;
 mod failover;
 mod freed;
 mod freshness;
+mod heat;
 mod overlay;
 mod overload;
 mod proxy;

@@ -8,7 +8,7 @@ use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 use tokio::time::timeout;
 
 use crate::edge::{TestEdge, client, config, fetch, honestly, impatient};
-use crate::overlay::{Answer, Overlay};
+use crate::overlay::{Answer, Overlay, SEGMENT};
 use crate::region::region;
 
 /// Far more than any call here needs.
@@ -123,21 +123,50 @@ async fn within_a_second<T>(
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_new_address_costs_a_download_by_tcp_under_a_second() {
+/// Has `edge` lose the path of its connection, so many times in a row.
+async fn lose_paths(overlay: &Overlay, edge: &TestEdge, client: &Client, times: usize) {
     // Leases need a clock that has a past.
     Time::simulate(Some(Time::ZERO + Duration::from_hours(1)));
+    let (name, bytes) = overlay.publish("/studio/f", 2 * SEGMENT);
+    let file = within_a_second(client.open(&name), || false).await.expect("it opens").unwrap();
+    for _ in 0..times {
+        let hellos = edge.state().hellos.len();
+        let links = client.usage().connections;
+        edge.state().loses_path = true;
+        let has_only_a_dead_link =
+            || !edge.state().loses_path && client.usage().connections == links;
+        let read = within_a_second(file.read(..).unwrap().to_vec(), has_only_a_dead_link).await;
+        assert!(read.expect("the dead connection is still in use").unwrap() == bytes);
+        assert_eq!(edge.state().hellos.len(), hellos + 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_four_new_addresses_costs_a_download_by_tcp_under_a_second() {
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
-    let (name, bytes) = overlay.publish("/studio/f", 100);
-    let client = client(&[&edge]);
-    let file = within_a_second(client.open(&name), || false).await.expect("it opens").unwrap();
-    let links = client.usage().connections;
-    edge.state().loses_path = true;
-    let has_only_a_dead_link = || !edge.state().loses_path && client.usage().connections == links;
-    let read = within_a_second(file.read(..).unwrap().to_vec(), has_only_a_dead_link).await;
-    assert_eq!(read.expect("the dead connection is still in use").unwrap(), bytes);
-    assert!(client.usage().connections > links);
+    lose_paths(&overlay, &edge, &client(&[&edge]), 4).await;
+}
+
+#[tokio::test]
+async fn a_dead_connection_is_replaced_though_another_edge_is_down() {
+    let overlay = Overlay::default();
+    let (mut edges, config) = region(&overlay, 2);
+    let (name, bytes) = overlay.publish("/studio/f", 2 * SEGMENT);
+    edges.pop();
+    let client = Client::new(config).unwrap();
+    let file = client.open(&name).await.unwrap();
+    edges[0].state().loses_path = true;
+    assert!(file.read(..).unwrap().to_vec().await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_path_that_holds_every_segment_for_a_while_is_waited_for() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    edge.state().pause = Duration::from_millis(1200);
+    assert_eq!(fetch(&client(&[&edge]), &name).await.unwrap(), bytes);
+    assert!(edge.state().hellos.len() <= 4);
 }
 
 #[tokio::test]

@@ -3,10 +3,10 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::frame::{Kind, LEVEL_2, Request};
-use ridgeline_wire::{Ask, Span};
+use ridgeline_wire::{Advice, Ask, Span};
 
 use super::{Answer, Exchange, opening_words};
 use crate::error::Fault;
@@ -16,9 +16,6 @@ impl Exchange {
     /// Takes note that a way to the edge has opened.
     pub fn begin(&mut self, transport: Transport) {
         self.transport = Some(transport);
-        if matches!(transport, Transport::Datagrams | Transport::Plain) {
-            self.traffic.connected_at = None;
-        }
         self.sessions.send_modify(|count| *count += 1);
     }
 
@@ -26,6 +23,7 @@ impl Exchange {
     pub fn restart(&mut self) {
         self.output = opening_words(&self.ticket);
         self.frame = None;
+        self.traffic.advice = Advice::default();
         self.voucher_key = None;
         self.held_for = Duration::ZERO;
         let may_have_sent = self.traffic.handshake.is_some();
@@ -49,6 +47,20 @@ impl Exchange {
         }
         for id in unrepeatable {
             self.close(id, Err(Fault::Left));
+        }
+    }
+
+    /// The same for a connection that has said its opening words already.
+    pub fn restart_after_hello(&mut self) {
+        self.restart();
+        self.output.advance(opening_words(&self.ticket).len());
+    }
+
+    /// An exchange with the same ticket and no asks.
+    pub fn twin(&self) -> Self {
+        Self {
+            held: self.held.clone(),
+            ..Self::new(&self.ticket, self.timeout, self.tally.clone())
         }
     }
 

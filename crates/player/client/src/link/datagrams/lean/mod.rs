@@ -161,13 +161,14 @@ impl Lean {
                 Poll::Ready(Err(_)) => return Ok(Err(Setback)),
             }
         }
-        self.line.count(arrived, self.link.round_trip);
+        self.line.round_trip = self.link.round_trip;
+        self.line.count(arrived);
         self.ask_ahead();
         Ok(Ok(()))
     }
 
     fn ask_ahead(&mut self) {
-        let ahead = (self.line.window() / SEGMENT_BYTES) as u32;
+        let ahead = (self.line.window(1) / SEGMENT_BYTES) as u32;
         let end = self.wanted.end.div_ceil(SEGMENT) as u32;
         while self.unasked < end.min((self.wanted.start / SEGMENT) as u32 + ahead) {
             let span = Span::starting(self.unasked..end.min(self.unasked + ahead));
