@@ -17,6 +17,7 @@ use crate::inquiry::{Bulletins, Question, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
 use crate::link::Asked;
+use crate::pauses::Pauses;
 use crate::reader::Background;
 use crate::ticket::{self, CurrentTicket};
 use crate::timing::Timesheet;
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub bulletins: Bulletins,
     pub keys: Keys,
     pub heat: Heat,
+    pub pauses: Pauses,
     pub withdrawals: Withdrawals,
     /// The last table of members that was proved. Empty until one is needed.
     pub members: tokio::sync::Mutex<Table<Member>>,
@@ -108,6 +110,7 @@ impl Client {
             config,
             keys: Keys::default(),
             heat: Heat::default(),
+            pauses: Pauses::default(),
             withdrawals: Withdrawals::default(),
             members: tokio::sync::Mutex::default(),
             readers: AtomicUsize::new(0),

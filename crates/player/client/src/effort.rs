@@ -17,7 +17,8 @@ use crate::choice::{Claim, Want};
 use crate::client::Shared;
 use crate::error::Fault;
 use crate::limits::{
-    PAUSE_FIRST, PAUSE_MAX, RECOVERED_AFTER, REVIEW_EVERY, STALE_ANSWERS_MAX, TIMEOUTS_IN_A_CROWD,
+    OWN_PAUSE_MIN, PAUSE_FIRST, PAUSE_MAX, RECOVERED_AFTER, REVIEW_EVERY, STALE_ANSWERS_MAX,
+    TIMEOUTS_IN_A_CROWD,
 };
 use crate::link::{Asked, EdgeLink};
 use crate::timing::{Activity, Timer};
@@ -102,7 +103,7 @@ impl<'a> Effort<'a> {
     pub async fn bounded<T>(&self, work: impl Future<Output = T>) -> Result<T, Error> {
         let expiry = async {
             loop {
-                sleep(self.time_left(Time::now())?).await;
+                sleep(self.time_left(Time::now())?.min(OWN_PAUSE_MIN / 4)).await;
             }
         };
         tokio::select! {
@@ -115,9 +116,10 @@ impl<'a> Effort<'a> {
     /// Fails if there is none.
     pub fn time_left(&self, now: Time) -> Result<Duration, Error> {
         let timeout = self.shared.config.timeout;
-        let mut left = timeout.saturating_sub(now - self.began);
+        let began = self.began.max(self.shared.pauses.resumed(now));
+        let mut left = timeout.saturating_sub(now - began);
         if left.is_zero() {
-            let progressed = self.shared.progressed().max(self.began);
+            let progressed = self.shared.progressed().max(began);
             left = timeout.saturating_sub(now - progressed.max(self.shared.edges.attended()));
             // What an edge says, or sends unverified, puts off the end only so far.
             if !self.awaits_content {
@@ -125,7 +127,7 @@ impl<'a> Effort<'a> {
             }
         }
         if left.is_zero() {
-            left = self.outage_left(now, self.shared.progressed().max(self.began));
+            left = self.outage_left(now, self.shared.progressed().max(began));
         }
         if left.is_zero() { Err(self.timed_out()) } else { Ok(left) }
     }
@@ -202,7 +204,7 @@ impl<'a> Effort<'a> {
 
     /// Takes note of a fault, and waits as long as is polite before the next try.
     pub async fn setback(&mut self, link: &Arc<EdgeLink>, fault: Fault) -> Result<(), Error> {
-        let troubled_since = self.note_setback(Time::now(), fault);
+        let first_setback = self.note_setback(Time::now(), fault);
         if fault == Fault::Refused(Refusal::Stale) && self.stale_answers < STALE_ANSWERS_MAX {
             self.stale_answers += 1;
             self.shared.edges.note(link, fault);
@@ -214,6 +216,7 @@ impl<'a> Effort<'a> {
         self.is_crowded |= fault.is_busy();
         let most = if self.is_crowded { self.crowd_timeout() } else { self.shared.config.timeout };
         let now = Time::now();
+        let troubled_since = first_setback.max(self.shared.pauses.resumed(now));
         if now - troubled_since >= most && self.outage_left(now, troubled_since).is_zero() {
             return Err(self.timed_out());
         }

@@ -107,8 +107,9 @@ impl<T> Hearing<T> {
             if links.iter().any(is_at_work) {
                 self.extend();
             }
+            let left = effort.time_left(now);
             if self.claim == Claim::Denial {
-                effort.time_left(now)?;
+                left?;
                 effort.outlasts_a_crowd(now - self.began)?;
             }
         }

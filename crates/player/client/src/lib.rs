@@ -37,6 +37,7 @@ pub mod limits;
 mod link;
 pub mod mirror;
 mod part;
+mod pauses;
 mod reader;
 mod report;
 mod resume;

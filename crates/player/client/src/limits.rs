@@ -11,6 +11,9 @@ pub const TIMEOUT: Duration = Duration::from_secs(20);
 /// Past them, its next setback ends it. Bytes that cannot be verified keep a look-up going no longer.
 pub const TIMEOUTS_IN_A_CROWD: u32 = 3;
 
+/// If no waiting call has run for this long, the process was paused, and the time-out starts afresh.
+pub const OWN_PAUSE_MIN: Duration = Duration::from_secs(2);
+
 /// A lease is renewed at this age, which leaves time to find another edge if the first fails.
 pub const RENEW_AFTER: Duration = Duration::from_secs(3);
 

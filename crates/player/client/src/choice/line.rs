@@ -75,8 +75,8 @@ impl Line {
     /// The bytes that all readers together should keep asked of `width` edges: what arrives in one
     /// period. That is long enough for TCP to repair a few losses and for a cold edge to reach an origin.
     pub fn window(&self, width: usize) -> usize {
-        let is_wary = !self.wary_for.is_zero() && !(width > 1 && self.is_starved());
-        let periods = if is_wary { WARY_READ_AHEAD } else { 1.0 };
+        let is_starved = width > 1 && self.is_starved();
+        let periods = if self.wary_for.is_zero() || is_starved { 1.0 } else { WARY_READ_AHEAD };
         let bytes = self.peak.max(self.period.bytes) * periods;
         (bytes as usize).clamp(width * READ_AHEAD_MIN, READ_AHEAD_MAX)
     }

@@ -182,3 +182,23 @@ async fn a_launcher_stays_with_a_cache_that_waits_for_the_origin_as_edges_do() {
     assert_eq!(fetch(&Client::new(config).unwrap(), &name).await.unwrap(), bytes);
     assert_eq!(cache.take_segments(), [0]);
 }
+
+#[tokio::test]
+async fn a_pause_of_the_player_itself_is_not_held_against_the_network() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    let client = impatient(&[&edge]);
+    let file = client.open(&name).await.unwrap();
+    edge.state().frozen = true;
+    let sleep = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        // This stops the whole runtime, for longer than the time-out.
+        std::thread::sleep(Duration::from_secs(3));
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        edge.state().frozen = false;
+    };
+    let (read, opened, ()) =
+        tokio::join!(file.read(..).unwrap().to_vec(), client.open(&name), sleep);
+    assert_eq!(read.unwrap(), bytes);
+    opened.unwrap();
+}
