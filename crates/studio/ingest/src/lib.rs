@@ -24,7 +24,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::limits::{
-    ACCEPT_RETRY_PAUSE, BUFFER_BYTES_MAX, CONNECTIONS_MAX, HEAD_TIME_MAX, LINGER_MAX,
+    ACCEPT_RETRY_PAUSE, BUFFER_BYTES_MAX, CONNECTIONS_MAX, FULL_PAUSE, HEAD_TIME_MAX, LINGER_MAX,
+    NEWCOMERS_KEPT,
 };
 use crate::shares::Shares;
 
@@ -62,12 +63,9 @@ impl Gateway {
                     continue;
                 }
             };
-            open.retain(|(task, _)| !task.is_finished());
-            if open.len() >= CONNECTIONS_MAX {
-                let Some(idle) = open.iter().position(|(_, it)| it.busy.try_lock().is_ok()) else {
-                    continue;
-                };
-                open.remove(idle).0.abort();
+            // Later ones wait in the kernel's queue meanwhile.
+            while !make_room(&mut open) {
+                sleep(FULL_PAUSE).await;
             }
             let connection =
                 Arc::new(Connection { busy: Mutex::default(), shares: shares.clone() });
@@ -113,5 +111,41 @@ impl Gateway {
             tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
         };
         let _ = timeout(LINGER_MAX, drain).await;
+    }
+}
+
+/// Says whether another connection fits among those that are `open`, oldest first.
+fn make_room(open: &mut Vec<(AbortHandle, Arc<Connection>)>) -> bool {
+    open.retain(|(task, _)| !task.is_finished());
+    if open.len() < CONNECTIONS_MAX {
+        return true;
+    }
+    let idle = Vec::from_iter((0..open.len()).filter(|&at| open[at].1.busy.try_lock().is_ok()));
+    if idle.len() <= NEWCOMERS_KEPT {
+        return false;
+    }
+    open.remove(idle[0]).0.abort();
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_full_gateway_displaces_no_upload_and_none_of_the_latest_newcomers() {
+        let connection = || Arc::new(Connection { busy: Mutex::default(), shares: Arc::default() });
+        let all = Vec::from_iter((0..CONNECTIONS_MAX).map(|_| connection()));
+        let task = || tokio::spawn(std::future::pending::<()>()).abort_handle();
+        let mut open = Vec::from_iter(all.iter().map(|it| (task(), it.clone())));
+        let mut uploads = Vec::from_iter(
+            all[..CONNECTIONS_MAX - NEWCOMERS_KEPT].iter().map(|it| it.busy.try_lock()),
+        );
+        assert!(!make_room(&mut open));
+        assert_eq!(open.len(), CONNECTIONS_MAX);
+
+        drop(uploads.remove(7));
+        assert!(make_room(&mut open));
+        assert!(!open.iter().any(|(_, it)| Arc::ptr_eq(it, &all[7])));
     }
 }

@@ -2,8 +2,14 @@
 
 use std::time::Duration;
 
-/// Open connections. A further one displaces the oldest that has no upload under way, or else is closed.
+/// Open connections. A further one displaces the oldest that has no upload under way, or else waits.
 pub const CONNECTIONS_MAX: usize = 2048;
+
+/// The latest connections without an upload, which are not displaced. Each may be about to send its request.
+pub const NEWCOMERS_KEPT: usize = 256;
+
+/// How often a full gateway looks for room.
+pub const FULL_PAUSE: Duration = Duration::from_millis(20);
 
 /// The time for a TLS handshake, and for each request's head. An idle connection lasts as long.
 pub const HEAD_TIME_MAX: Duration = Duration::from_secs(10);
