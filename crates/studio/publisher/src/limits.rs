@@ -65,6 +65,9 @@ pub const SMALL_SHARE_OF_BATCH: u64 = 8;
 /// more are closed.
 pub const IDLE_LINKS_MAX: usize = 16;
 
+/// How long such a link may show no life at its next request, beside the round trips. A new one is then opened.
+pub const SPARE_SILENCE_MAX: Duration = Duration::from_secs(2);
+
 /// A link is kept although the origin still owes it this many replies, as the slowest one often does.
 pub const REPLIES_OWED_MAX: usize = 2;
 

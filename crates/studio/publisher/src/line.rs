@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 
 use crate::Fault;
-use crate::limits::{IDLE_LINKS_MAX, REPLIES_OWED_MAX};
+use crate::limits::{IDLE_LINKS_MAX, REPLIES_OWED_MAX, SPARE_SILENCE_MAX};
 
 type Address = (Label, SocketAddr);
 type Halves = (Sender, Receiver);
@@ -53,12 +54,12 @@ impl Lines {
                 None => None,
             };
         }
-        let is_reused = spare.is_some();
+        let spare_of = spare.is_some().then(|| identity.clone());
         let halves = match spare {
             Some(halves) => halves,
             None => connect(identity.clone(), address.clone()).await?,
         };
-        Ok(Line { halves: Some(halves), is_reused, address, home: self.clone() })
+        Ok(Line { halves: Some(halves), spare_of, address, home: self.clone() })
     }
 }
 
@@ -71,13 +72,15 @@ async fn connect(identity: Identity, (origin, address): Address) -> Result<Halve
     if link.peer().member().is_none_or(|peer| peer.id != origin) {
         return Err(Fault::Impostor);
     }
+    let round_trip = link.round_trip();
     let (reader, writer) = link.split();
     let receiver = Receiver { reader, replies: 0, unwanted: 0 };
-    Ok((Sender { writer, requests: 0, is_torn: false }, receiver))
+    Ok((Sender { writer, round_trip, requests: 0, is_torn: false }, receiver))
 }
 
 pub(crate) struct Sender {
     writer: LinkWriter,
+    round_trip: Duration,
     requests: usize,
     /// Whether a request has been sent only in part.
     is_torn: bool,
@@ -119,8 +122,9 @@ impl Receiver {
 /// A link in use. When it is dropped, it is kept for the next upload if it is in a fit state.
 pub(crate) struct Line {
     halves: Option<Halves>,
-    /// It served an earlier upload, so the origin may have closed it since.
-    pub(crate) is_reused: bool,
+    /// Who dials again, while this is a spare link that has yet to answer. The origin may have closed it,
+    /// or a firewall may have forgotten it.
+    spare_of: Option<Identity>,
     address: Address,
     home: Lines,
 }
@@ -149,20 +153,49 @@ impl Line {
         requests: &[&Request],
         patience: Duration,
     ) -> Result<Vec<Reply>, Fault> {
+        if let Some(identity) = self.spare_of.take()
+            && let Some(replies) = self.call_or_replace(identity, requests, patience).await?
+        {
+            return Ok(replies);
+        }
         let meter = self.meter();
-        let (sender, receiver) = self.halves();
         let moved = Notify::new();
-        let calls = async {
-            for request in requests {
-                sender.send(&ridgeline_proof::codec::encode(request), true).await?;
-            }
-            let mut replies = Vec::new();
-            for _ in requests {
-                replies.push(receiver.reply(&moved).await?);
-            }
-            Ok::<_, LinkError>(replies)
-        };
+        let calls = exchange(self.halves(), requests, &moved);
         Ok(unless_stalled(patience, &meter, &moved, calls).await??)
+    }
+
+    /// Calls on a spare link. If that fails, or is silent while a new one opens, the new one takes its
+    /// place and has yet to be asked.
+    async fn call_or_replace(
+        &mut self,
+        identity: Identity,
+        requests: &[&Request],
+        patience: Duration,
+    ) -> Result<Option<Vec<Reply>>, Fault> {
+        let round_trip = self.halves().0.round_trip;
+        let silence = ridgeline_control::patience(SPARE_SILENCE_MAX, round_trip).min(patience / 2);
+        let meter = self.meter();
+        let moved = Notify::new();
+        let new = connect(identity, self.address.clone());
+        let new = {
+            let mut calls = pin!(exchange(self.halves(), requests, &moved));
+            match unless_stalled(silence, &meter, &moved, &mut calls).await {
+                Ok(Ok(replies)) => return Ok(Some(replies)),
+                Ok(Err(_)) => new.await,
+                Err(_) => tokio::select! {
+                    late = unless_stalled(patience - silence, &meter, &moved, calls) => {
+                        return Ok(Some(late.or(Err(Fault::Stalled(patience)))??));
+                    }
+                    Ok(new) = new => Ok(new),
+                },
+            }
+        };
+        tracing::debug!(origin = %self.address.0, "a spare link is dead");
+        // Whatever ended it has probably ended the others.
+        self.halves().0.is_torn = true;
+        self.home.0.lock().entry(self.address.clone()).or_default().idle.clear();
+        self.halves = Some(new?);
+        Ok(None)
     }
 
     /// Closes it for good.
@@ -184,6 +217,21 @@ impl Drop for Line {
     }
 }
 
+async fn exchange(
+    (sender, receiver): &mut Halves,
+    requests: &[&Request],
+    moved: &Notify,
+) -> Result<Vec<Reply>, LinkError> {
+    for request in requests {
+        sender.send(&ridgeline_proof::codec::encode(request), true).await?;
+    }
+    let mut replies = Vec::new();
+    for _ in requests {
+        replies.push(receiver.reply(moved).await?);
+    }
+    Ok(replies)
+}
+
 /// Runs `work` for as long as `moved` is notified at least once in each `patience`, or the link's
 /// bytes move.
 pub(crate) async fn unless_stalled<T>(
@@ -201,5 +249,54 @@ pub(crate) async fn unless_stalled<T>(
         biased;
         outcome = work => Ok(outcome),
         () = stalled => Err(Fault::Stalled(patience)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_control::{Admission, Credential, Link, Listener};
+    use ridgeline_proof::Role;
+    use ridgeline_proof::testing::{member, operator, secret};
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_secs(600);
+
+    async fn origin() -> (Listener, Member) {
+        let any_port = SocketAddr::from(([127, 0, 0, 1], 0));
+        let mut origin = member("origin-0", Role::Origin, any_port);
+        let credential = Credential::Node(operator().sign(&origin));
+        let identity = Identity::new(operator().public(), secret("origin-0"), credential).unwrap();
+        let anyone = Admission::members(|_| true);
+        let listener = Listener::bind_counting(any_port, identity, anyone, Default::default());
+        let listener = listener.await.unwrap();
+        origin.addresses.publish = Some(listener.local_addr());
+        (listener, origin)
+    }
+
+    async fn answer_once(listener: &mut Listener) -> Link {
+        let mut link = listener.accept().await;
+        link.recv::<Request>().await.unwrap();
+        link.send(&Reply::Ok(Success::Done)).await.unwrap();
+        link
+    }
+
+    async fn ask(lines: &Lines, origin: &Member) {
+        let mut line = lines.open(&Identity::operator(operator()), origin).await.unwrap();
+        let reply = line.call(&Request::Keeps(Vec::new()), PATIENCE).await;
+        assert!(matches!(reply, Ok(Success::Done)));
+    }
+
+    #[tokio::test]
+    async fn a_spare_link_that_is_closed_or_silent_is_replaced_within_one_call() {
+        let (mut listener, origin) = origin().await;
+        let lines = Lines::default();
+        let mut round = async || {
+            let both = async { tokio::join!(answer_once(&mut listener), ask(&lines, &origin)) };
+            tokio::time::timeout(PATIENCE / 10, both).await.expect("a new link is opened").0
+        };
+        drop(round().await);
+        let _silent = round().await;
+        round().await;
     }
 }

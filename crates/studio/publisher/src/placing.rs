@@ -164,15 +164,12 @@ impl Origins {
     }
 
     async fn keeps(&self, origin: usize, names: &[Name]) -> Result<Vec<bool>, Fault> {
-        loop {
-            let mut line = self.lines.open(&self.identity, &self.members[origin]).await?;
-            match line.call(&Request::Keeps(names.to_vec()), self.patience).await {
-                Ok(Success::Keeps(kept)) if kept.len() == names.len() => return Ok(kept),
-                Err(Fault::Link(_)) if line.is_reused => line.close(),
-                other => {
-                    line.close();
-                    return Err(other.err().unwrap_or(LinkError::Malformed.into()));
-                }
+        let mut line = self.lines.open(&self.identity, &self.members[origin]).await?;
+        match line.call(&Request::Keeps(names.to_vec()), self.patience).await {
+            Ok(Success::Keeps(kept)) if kept.len() == names.len() => Ok(kept),
+            other => {
+                line.close();
+                Err(other.err().unwrap_or(LinkError::Malformed.into()))
             }
         }
     }

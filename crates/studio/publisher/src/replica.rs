@@ -131,18 +131,13 @@ impl Replica {
     }
 
     async fn session(&mut self) -> Result<(), Failure> {
-        loop {
-            let Publisher { lines, identity, .. } = &self.publisher;
-            let mut line = lines.open(identity, &self.origin).await?;
-            let Err(failure) = self.converse(&mut line).await else { return Ok(()) };
-            let is_stale = line.is_reused && matches!(failure, Failure::Origin(Fault::Link(_)));
-            if !matches!(failure, Failure::Origin(Fault::Refused(_))) {
-                line.close();
-            }
-            if !is_stale {
-                return Err(failure);
-            }
+        let Publisher { lines, identity, .. } = &self.publisher;
+        let mut line = lines.open(identity, &self.origin).await?;
+        let Err(failure) = self.converse(&mut line).await else { return Ok(()) };
+        if !matches!(failure, Failure::Origin(Fault::Refused(_))) {
+            line.close();
         }
+        Err(failure)
     }
 
     async fn converse(&mut self, line: &mut Line) -> Result<(), Failure> {
