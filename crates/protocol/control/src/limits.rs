@@ -71,8 +71,19 @@ pub const RESERVE_ADDRESSES_MAX: usize =
 /// Addresses remembered for having shown a credential. The coldest is forgotten.
 pub const FAMILIAR_ADDRESSES_MAX: usize = 4096;
 
-/// Open links for one key on one listener. A further one displaces the oldest.
+/// Open links for one key on one listener, beside its streaming ones. A further one displaces the oldest.
 pub const LINKS_PER_KEY_MAX: usize = 512;
+
+/// Links of one key that keep their places while their bytes stream in: 100 uploads a second that take
+/// 40 s each. Later ones count as any other, until a place is free.
+pub const STREAMING_LINKS_PER_KEY_MAX: usize = 4096;
+
+/// A link streams only in frames of up to this length, and while its messages add up to no more. So all
+/// streaming links take less memory than the others may.
+pub const STREAMING_BYTES_MAX: usize = 256 << 10;
+
+/// The longest pause after a frame for which a link still streams.
+pub const STREAMING_PAUSE_MAX: Duration = Duration::from_secs(10);
 
 /// What the links of one key may have under way on one listener, of work that is not small. Further
 /// work waits, unread.
