@@ -1,5 +1,6 @@
 //! `ridgeline publish`.
 
+use std::fmt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,9 @@ use crate::registry;
 /// The options that mean nothing for loose files.
 const LOOSE_CONFLICTS: [&str; 7] =
     ["parts", "channel", "game", "dry_run", "secret", "delta_from", "no_delta"];
+
+/// How often `--revive` publishes a name that is retired meanwhile.
+const REVIVALS_MAX: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -146,8 +150,12 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
     }
     let mut publisher = publisher;
     let mut announcement = None;
+    let mut revivals = 1;
     loop {
         match publish_with(args, config, &publisher, &mut announcement, began).await {
+            Err(error) if error.is::<RetiredMeanwhile>() && revivals < REVIVALS_MAX => {
+                revivals += 1
+            }
             Err(error) if Exit::of(&error) == Exit::Revoked => {
                 let next = publisher.renewed().await;
                 if next.key() == publisher.key() {
@@ -225,7 +233,7 @@ async fn publish_with(
     let (published, summary) = beside(sending, warn_of_quotas(publisher, outlook)).await?;
     let was_bound = matches!(outlook.states.first(), Some(NameState::Bound(_)));
     if (was_bound || published.new_names == 0) && !args.dry_run {
-        check_still_served(publisher, args).await.map_err(registry::failed)?;
+        check_still_served(publisher, args).await?;
     }
     match announcement.as_ref() {
         Some(it) if args.dry_run => it.foresee()?,
@@ -237,15 +245,35 @@ async fn publish_with(
 }
 
 /// A rerun logs nothing that would stop a cancelled retire which is still on its way.
-async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<(), RegistryError> {
+async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<()> {
     let name = &args.name;
-    let footing = publisher.registry().fence_off(Fenced::Withdrawals, name).await?;
-    if args.revive {
-        footing.check_firm()?;
-    }
-    match publisher.registry().look_up(std::slice::from_ref(name)).await?[..] {
+    let states = async {
+        let footing = publisher.registry().fence_off(Fenced::Withdrawals, name).await?;
+        if args.revive {
+            footing.check_firm()?;
+        }
+        publisher.registry().look_up(std::slice::from_ref(name)).await
+    };
+    match states.await.map_err(registry::failed)?[..] {
         [NameState::Bound(_)] => Ok(()),
-        _ => Err(Refusal::Retired(name.clone()).into()),
+        _ if args.revive => Err(RetiredMeanwhile(name.clone()).into()),
+        _ => Err(registry::failed(RegistryError::from(Refusal::Retired(name.clone())))),
+    }
+}
+
+/// A revival found its name served, and so changed nothing. A retire or an expiry has landed since.
+#[derive(Debug)]
+struct RetiredMeanwhile(Name);
+
+impl std::error::Error for RetiredMeanwhile {}
+
+impl fmt::Display for RetiredMeanwhile {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        write!(
+            to,
+            "{} is retired again as fast as it is revived; see `expire` for its folder",
+            self.0
+        )
     }
 }
 

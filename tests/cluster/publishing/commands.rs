@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use super::{ORIGINS, start};
-use crate::common::{Overlay, noise};
+use crate::common::{Overlay, eventually, noise};
 
 fn names(overlay: &Overlay, arguments: &[&str]) -> Vec<Value> {
     let listed = overlay.ridgeline(&[&["ls"], arguments].concat()).succeeds();
@@ -60,4 +60,27 @@ fn what_a_channel_points_to_cannot_be_retired() {
     let listed = overlay.ridgeline(&["ls"]).succeeds();
     assert_eq!(listed["names"].as_array().unwrap().len(), 1);
     assert_eq!(listed["names"][0]["channels"], json!(["/studio/stable"]));
+}
+
+#[test]
+fn a_revival_outlasts_a_retire_that_lands_while_it_runs() {
+    let overlay = start(&[]);
+    overlay.write("replay", "the final");
+    overlay.line("publish replay /studio/final").succeeds();
+    let looks = || {
+        let metrics = overlay.metrics("registry-0").unwrap();
+        metrics.sum_where("registry_requests_total", "kind", "outlook")
+    };
+    let before = looks();
+    // It finds the name served, and then waits to hear that origins have its bytes.
+    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+    std::thread::scope(|scope| {
+        let revival =
+            scope.spawn(|| overlay.line("publish replay /studio/final --revive --timeout 60"));
+        eventually("it has looked", || looks() >= before + 3.0);
+        overlay.line("retire /studio/final").succeeds();
+        ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+        revival.join().unwrap().succeeds();
+    });
+    assert_eq!(overlay.get("/studio/final", &[]).unwrap(), b"the final");
 }
