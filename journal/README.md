@@ -78,6 +78,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [The registry's start-up rule and elections](registry-start-up.md) | Stands in part |
 | [A replica that is wrong](registry-rot.md) | Stands |
 | [A registry is founded once](founding.md) | Stands in part |
+| [The formats of 0.6](formats-0.6.md) | Stands |
 
 ## Origins and publishing
 
@@ -100,6 +101,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [The formats of 0.4, and the record of a publish](formats-0.4.md) | Stands |
 | [What a rerun of a publish may undo](reruns.md) | Stands |
 | [A name is bound only on a sign](signs-of-the-end.md) | Stands |
+| [A full table ends no upload](full-tables.md) | Stands |
 | [Counting what edges serve](usage.md) | Stands in part |
 
 ## Releases and installs
@@ -116,6 +118,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Parts are a filter on one manifest](parts.md) | Stands |
 | [A rollout is two more channels](rollouts.md) | Stands |
 | [Preloads are kept by content, and believed in nothing](preloads.md) | Stands |
+| [The publisher says how releases are related](recorded-relations.md) | Stands |
 
 ## Operating
 
@@ -142,3 +145,4 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [What the fixes since 0.4.0 cost](cost-of-the-fixes-in-0.5.md) | A record |
 | [Two flooded rows, beside 0.4.0](floods-beside-0.4.0.md) | A record |
 | [Beside earlier versions](beside-earlier-versions.md) | A record |
+| [A crowd that 32 cores can carry](lean-crowd.md) | Stands |
