@@ -13,6 +13,9 @@ use crate::limits::{CONNECTIONS_MIN, CONNECTIONS_WANTED, RECEIVE_CORES_WANTED};
 /// Cards that a hypervisor makes up. The speed that they report is no limit.
 const EMULATED_CARDS: [&str; 6] = ["virtio_net", "vmxnet3", "hv_netvsc", "vif", "e1000", "e1000e"];
 
+/// What the disk cache leaves of a large disk by default: ten times a catalogue of 50 million names.
+const DISK_SPARE_BYTES: u64 = 200 << 30;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Host {
     pub cores: usize,
@@ -60,10 +63,10 @@ impl Host {
         beside(cache).max(wanted).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX)
     }
 
-    /// Half, so that others can live on the same disk. The index of a cache of small files takes 2% of
-    /// its size, which must fit a quarter of the memory.
+    /// Half of a small disk, so that others can live on it too, and of a large one all but
+    /// [`DISK_SPARE_BYTES`].
     pub fn disk_mib(&self) -> u64 {
-        (self.disk_bytes / 2).min(self.memory_bytes / 4 * 50) >> 20
+        (self.disk_bytes - DISK_SPARE_BYTES.min(self.disk_bytes / 2)) >> 20
     }
 }
 
@@ -116,6 +119,16 @@ mod tests {
             fs::create_dir_all(root.join(path).with_file_name("")).unwrap();
             fs::write(root.join(path), text).unwrap();
         }
+    }
+
+    #[test]
+    fn the_disk_cache_takes_half_of_a_small_disk_and_nearly_all_of_a_large_one() {
+        let gib = |gib: u64| {
+            let host =
+                Host { cores: 4, memory_bytes: 4 << 30, disk_bytes: gib << 30, uplink_mbit: None };
+            host.disk_mib() >> 10
+        };
+        assert_eq!([8, 400, 1000, 10_000].map(gib), [4, 200, 800, 9800]);
     }
 
     #[test]

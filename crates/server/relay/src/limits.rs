@@ -302,9 +302,36 @@ pub const FADING_PARTS: u32 = 8;
 /// The largest file of the disk cache, so that an offset fits 32 bits.
 pub const LOG_BYTES_MAX: u64 = 1 << 30;
 
-/// The least that a record counts against the disk quota. This bounds the index in memory, at
-/// about 2% of the quota.
+/// The least that a record counts against the disk quota, so that a file has at most 131,072.
 pub const RECORD_CHARGE_MIN: u64 = 8192;
+
+/// The disk cache's index takes as much as one part in this many of the memory cache, beside it. Past
+/// that, the oldest files go though the disk has room.
+pub const INDEX_PARTS: u64 = 4;
+
+/// It may always take this much: about 800,000 records.
+pub const INDEX_BYTES_MIN: u64 = 64 << 20;
+
+/// What a record takes of it: 25 bytes, in a table that is about half full.
+pub const INDEX_BYTES_PER_RECORD: u64 = 48;
+
+/// What a name takes of it, for each file that has records of it.
+pub const INDEX_BYTES_PER_NAME: u64 = 40;
+
+/// The parts of the index, which have a lock each.
+pub const INDEX_SHARDS: usize = 1024;
+
+/// The parts that are cleared of deleted files' records in each [`UPKEEP_EVERY`].
+pub const SWEPT_SHARDS: usize = 32;
+
+/// The records that are found of one run's bytes. The proofs of further names come from a parent.
+pub const RECORDS_OF_CONTENT_MAX: usize = 256;
+
+/// The threads that read the disk cache's files at the start.
+pub const LOADING_THREADS: usize = 8;
+
+/// Past the budget of writes, this many fetched runs are remembered for each MiB of the disk cache.
+pub const PASSED_RUNS_PER_MIB: u64 = 4;
 
 /// Files of the disk cache that stay open for reading. When full, the coldest is closed.
 pub const OPEN_LOGS_MAX: usize = 128;

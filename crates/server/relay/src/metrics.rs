@@ -67,6 +67,14 @@ metrics! {
         framed_bytes: Gauge,
         /// Bytes of the disk cache's quota that are in use.
         disk_cache_bytes: Gauge,
+        /// Bytes of the disk cache's files that have yet to be read since the start.
+        disk_unread_bytes: Gauge,
+        /// About the memory that the disk cache's index takes.
+        disk_index_bytes: Gauge,
+        /// Bytes written to the disk cache.
+        disk_written_bytes: Counter,
+        /// Segments left out of the disk cache until they are fetched again, since its budget of writes was used up.
+        disk_writes_deferred: Counter,
         /// Segments left out of the disk cache because the disk was slow or full.
         disk_writes_skipped: Counter,
         /// Segments that pre-warming has made sure of.

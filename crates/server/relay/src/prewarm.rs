@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use futures_util::StreamExt;
 use parking_lot::Mutex;
 use ridgeline_follower::Follower;
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::limits::RUN_SEGMENTS;
-use ridgeline_proof::{Budget, Name, NameId, Time};
+use ridgeline_proof::{BoundFile, Budget, Name, NameId, Time};
 use ridgeline_wire::{Refusal, Span};
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -95,9 +95,10 @@ impl Worker {
                 Span::cover(0..file.segments()).map(move |span| (file.clone(), span)),
             )
         });
-        let warm = |(file, span): (_, Span)| async move {
+        let warm = |(file, span): (Arc<BoundFile>, Span)| async move {
             let waits = span.indexes().map(|_| prewarm.rate.lock().reserve(Time::now()));
             sleep(waits.max().unwrap_or_default()).await;
+            this.relay.disk.iter().for_each(|disk| disk.expect(&file, span));
             let Ok(reading) = this.begin(Time::now(), Weak::new(), &file, (span, Need::Later))
             else {
                 return;

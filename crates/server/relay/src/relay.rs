@@ -17,7 +17,7 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{KeyId, Member, NameId, Role, Time};
 
 use crate::directory::Followed;
-use crate::disk::{Disk, Names};
+use crate::disk::{Disk, Limits, Names};
 use crate::limits::LOOKUP_THREADS;
 use crate::neighbours::Walks;
 use crate::prewarm::Prewarm;
@@ -211,7 +211,9 @@ impl Relay {
             cache.touch_all();
         }
         let quota = if store.is_some() { 0 } else { quota };
-        let disk = Disk::open(&data_dir.join("cache"), quota, memory, metrics.clone())?;
+        let writes_per_day = settings.disk_writes_mib_per_day.map(mebibytes);
+        let limits = Limits { quota, memory, writes_per_day };
+        let disk = Disk::open(&data_dir.join("cache"), limits, metrics.clone())?;
         if store.is_some() || disk.is_some() {
             cache.note_backed();
         }
@@ -296,10 +298,10 @@ fn mebibytes(count: u64) -> u64 {
 }
 
 impl Names for Relay {
-    fn withdrawn(&self, names: &dyn Fn() -> HashSet<NameId>) -> Option<Vec<NameId>> {
+    fn withdrawn(&self, names: &[NameId]) -> Option<Vec<NameId>> {
         let Some(followed) = &self.followed else { return Some(Vec::new()) };
         let mut withdrawn = followed.has_caught_up().then(Vec::new)?;
-        for name in names() {
+        for &name in names {
             if followed.follower.catalogue().lookup(&name, true).ok()?.is_none() {
                 withdrawn.push(name);
             }

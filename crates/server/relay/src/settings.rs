@@ -19,6 +19,10 @@ pub struct Settings {
     pub touch_memory: bool,
     /// The size of the disk cache, in MiB. Zero turns it off. Origins have none.
     pub disk_mib: u64,
+    /// What the disk cache may write in a day, in MiB. Past it, content is written only when it is
+    /// fetched a second time. By default it is the size of the file system.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_writes_mib_per_day: Option<u64>,
     /// How many verified roots to keep: one for each live tree is enough.
     pub verified_roots: usize,
     /// The most root signatures to check in a second. Each takes about 40 µs.
@@ -83,6 +87,7 @@ impl Default for Settings {
             memory_mib: 1024,
             touch_memory: false,
             disk_mib: 4096,
+            disk_writes_mib_per_day: None,
             verified_roots: 2_200_000,
             signature_checks_per_second: const { NonZeroU32::new(16_000).unwrap() },
             prewarm: Vec::new(),

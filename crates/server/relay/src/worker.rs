@@ -164,7 +164,7 @@ impl Worker {
         }
         if claim.is_done() {
             match &relay.disk {
-                Some(disk) => disk.offer(claim.run(), claim.filled()),
+                Some(disk) => disk.offer(now, claim.run(), claim.filled()),
                 None if relay.store.is_some() => claim.run().note_on_disk(),
                 None => {}
             }

@@ -2,12 +2,23 @@
 //!
 //! A revocation is thus an unlink. No lock is held while the disk works, and a writer that falls
 //! behind only loses what it was to write, so a slow or full disk holds up nothing else.
+//!
+//! | Thread | Does |
+//! |---|---|
+//! | Workers and their readers | Look up, read, and offer what they have verified |
+//! | `cache-write` | Appends, frees the oldest files, and erases retired names |
+//! | `cache-load` | Reads the files' lists at the start, and then looks for retires that were missed |
+//! | The follower's | Deletes a revoked key's files |
 
+mod budget;
 mod index;
+mod list;
+mod loading;
 mod log_file;
 mod pieces;
 mod purge;
 mod record;
+mod table;
 mod upkeep;
 mod writer;
 
@@ -20,27 +31,30 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use parking_lot::{Condvar, Mutex, RwLock};
+use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
-use ridgeline_durable::if_present;
+use ridgeline_durable::{if_present, space};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, KeyId};
+use ridgeline_proof::{BoundFile, KeyId, Time};
 use ridgeline_wire::Span;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
 
-use self::index::{Index, Place};
+use self::budget::WriteBudget;
+use self::index::{Index, Usage};
 use self::log_file::LogFile;
 use self::pieces::Pieces;
 pub use self::purge::Names;
 use self::purge::Retired;
 pub use self::record::Header;
 use self::record::{LogId, Scratch};
+use self::table::Place;
 use self::upkeep::Condition;
 use self::writer::Writer;
 use crate::id::{RunId, content_tag};
 use crate::limits::{
-    OPEN_LOGS_MAX, RUN_OVERHEAD_BYTES, UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN, WRITER_NICENESS,
+    INDEX_BYTES_MIN, INDEX_PARTS, OPEN_LOGS_MAX, PASSED_RUNS_PER_MIB, RUN_OVERHEAD_BYTES,
+    UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN, WRITER_NICENESS,
 };
 use crate::{Metrics, Run, Store};
 
@@ -70,16 +84,31 @@ struct Queue {
     closed: bool,
 }
 
+/// What a disk cache may take, in bytes.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// Of the disk.
+    pub quota: u64,
+    /// The size of the memory cache, by which its index and its queue are sized.
+    pub memory: u64,
+    /// By default the size of the file system, or the quota if that is more.
+    pub writes_per_day: Option<u64>,
+}
+
 pub struct Disk {
     folder: PathBuf,
     quota: u64,
     /// The quota, or less if the file system has no room for it.
     limit: AtomicU64,
-    index: RwLock<Index>,
+    index: Index,
+    index_bytes_max: u64,
+    budget: Mutex<WriteBudget>,
     open: Cache<u32, Arc<LogFile>>,
     queue: Mutex<Queue>,
     queue_bytes_max: usize,
     queue_grew: Condvar,
+    is_closed: Mutex<bool>,
+    closing: Condvar,
     retired: Mutex<Retired>,
     condition: Mutex<Condition>,
     metrics: Metrics,
@@ -92,27 +121,36 @@ fn tags(file: &BoundFile, number: u32) -> (u64, u64) {
 impl Disk {
     /// A cache that is empty until [`Disk::run`] has read the folder. With no quota there is none,
     /// and what an earlier one left is deleted, since no revocation would reach it.
-    pub fn open(
-        folder: &Path,
-        quota: u64,
-        memory: u64,
-        metrics: Metrics,
-    ) -> io::Result<Option<Arc<Self>>> {
+    pub fn open(folder: &Path, limits: Limits, metrics: Metrics) -> io::Result<Option<Arc<Self>>> {
+        let Limits { quota, memory, writes_per_day } = limits;
+        let explain = |verb, error: io::Error| {
+            io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", folder.display()))
+        };
+        if quota > 0 {
+            fs::create_dir_all(folder).map_err(|error| explain("make", error))?;
+        }
+        let whole_disk = || space(folder).map_or(0, |space| space.total).max(quota);
+        let index_bytes_max = (memory / INDEX_PARTS).max(INDEX_BYTES_MIN);
+        // They take eight bytes each, and no more than an eighth as much as the index.
+        let passed_runs = ((quota >> 20) * PASSED_RUNS_PER_MIB).min(index_bytes_max / 64);
+        let budget =
+            WriteBudget::new(writes_per_day.unwrap_or_else(whole_disk), passed_runs as usize);
         let disk = Self {
             folder: folder.to_owned(),
             quota,
             limit: quota.into(),
-            index: RwLock::default(),
+            index: Index::default(),
+            index_bytes_max,
+            budget: budget.into(),
             open: Cache::new(OPEN_LOGS_MAX),
             queue: Mutex::default(),
             queue_bytes_max: (memory / 4).min(UNWRITTEN_BYTES_MAX as u64) as usize,
             queue_grew: Condvar::new(),
+            is_closed: false.into(),
+            closing: Condvar::new(),
             retired: Mutex::default(),
             condition: Mutex::default(),
             metrics,
-        };
-        let explain = |verb, error: io::Error| {
-            io::Error::new(error.kind(), format!("cannot {verb} {}: {error}", folder.display()))
         };
         if quota == 0 {
             let emptied =
@@ -120,51 +158,84 @@ impl Disk {
             emptied.map_err(|error| explain("empty", error))?;
             return Ok(None);
         }
-        fs::create_dir_all(folder).map_err(|error| explain("make", error))?;
         Ok(Some(Arc::new(disk)))
     }
 
-    /// Reads the folder, then writes what is offered until [`Disk::close`].
+    /// Reads the folder, and meanwhile writes what is offered, until [`Disk::close`].
     pub fn run(&self, names: &dyn Names) {
         // On a busy core, sending comes first. Without this the two only share the core equally.
         let _ = setpriority_process(Some(gettid()), WRITER_NICENESS);
-        match Scratch::new() {
-            Ok(scratch) => Writer::load(self).run(scratch, names),
-            Err(error) => tracing::error!(%error, "the disk cache is not in use"),
+        let outcome = Scratch::new().and_then(|scratch| {
+            let logs = self.open_logs();
+            let writer = Writer::new(self, &logs);
+            std::thread::scope(|scope| {
+                std::thread::Builder::new().name("cache-load".into()).spawn_scoped(
+                    scope,
+                    || {
+                        self.load(logs);
+                        self.keep_reviewing(names);
+                    },
+                )?;
+                writer.run(scratch);
+                Ok(())
+            })
+        });
+        if let Err(error) = outcome {
+            tracing::error!(%error, "the disk cache is not in use");
         }
     }
 
     pub fn close(&self) {
         self.queue.lock().closed = true;
         self.queue_grew.notify_one();
+        *self.is_closed.lock() = true;
+        self.closing.notify_all();
+    }
+
+    fn is_closed(&self) -> bool {
+        *self.is_closed.lock()
+    }
+
+    fn limit(&self) -> Usage {
+        Usage { disk: self.limit.load(Relaxed), memory: self.index_bytes_max }
     }
 
     /// Whether the first payload of `span` is here.
     pub fn has(&self, file: &BoundFile, span: Span) -> bool {
-        self.index.read().payloads(content_tag(file, span.run()), &span.indexes()).is_some()
+        self.index.payloads(content_tag(file, span.run()), &span.indexes()).is_some()
     }
 
-    /// Queues verified segments to be written, unless the writer is too far behind. What is here is
-    /// written again only if it is about to go, which is what keeps content that is in use.
-    pub fn offer(&self, run: &Arc<Run>, mut indexes: Range<u32>) {
-        let (tags, index) = (tags(run.file(), run.number()), self.index.read());
-        let stays = |place| index.will_keep(place, self.limit.load(Relaxed));
+    /// Has `span` written when it is next fetched, even past the budget of writes.
+    pub fn expect(&self, file: &BoundFile, span: Span) {
+        self.budget.lock().note_fetched(content_tag(file, span.run()), &span.indexes());
+    }
+
+    /// Queues verified segments to be written, unless the writer is too far behind or the budget forbids
+    /// it. What is here is written again only if it is about to go, which keeps content that is in use.
+    pub fn offer(&self, now: Time, run: &Arc<Run>, mut indexes: Range<u32>) {
+        let (tags, index) = (tags(run.file(), run.number()), &self.index);
+        let stays = |place| index.will_keep(place, self.limit());
         while !indexes.is_empty()
             && let Some((_, count)) = index.payloads(tags.1, &indexes).filter(|(at, _)| stays(*at))
         {
             indexes.start += count;
         }
-        if indexes.is_empty() && index.proof(tags.0).is_some_and(|(place, _)| stays(place)) {
+        if indexes.is_empty() && index.proof(tags).is_some_and(|(place, _)| stays(place)) {
             return run.note_on_disk();
         }
-        drop(index);
-        let (record, mut queue) =
-            (Unwritten { run: run.clone(), tags, indexes }, self.queue.lock());
+        let is_new = !indexes.is_empty() && index.payloads(tags.1, &indexes).is_none();
+        let record = Unwritten { run: run.clone(), tags, indexes };
+        if is_new && !self.budget.lock().admits(now, tags.1, &record.indexes, record.weight()) {
+            self.metrics.disk_writes_deferred.inc_by(record.indexes.len() as u64);
+            return;
+        }
+        let mut queue = self.queue.lock();
         let before = queue.bytes;
         if before > self.queue_bytes_max || queue.closed {
             self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
             return;
         }
+        self.budget.lock().spend(now, record.weight());
         queue.bytes += record.weight();
         queue.pieces.add(&record);
         queue.records.push(record);
@@ -188,11 +259,11 @@ impl Disk {
         }
     }
 
-    fn change_index<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
-        let mut index = self.index.write();
-        let result = change(&mut index);
-        self.metrics.disk_cache_bytes.set(index.charge() as i64);
-        result
+    fn note_usage(&self) {
+        let (usage, unread) = self.index.progress();
+        self.metrics.disk_cache_bytes.set(usage.disk as i64);
+        self.metrics.disk_index_bytes.set(usage.memory as i64);
+        self.metrics.disk_unread_bytes.set(unread as i64);
     }
 
     fn path(&self, log: LogId) -> PathBuf {
@@ -211,7 +282,8 @@ impl Disk {
 
     /// The file is out of use even if this fails.
     fn delete(&self, log: LogId) -> io::Result<()> {
-        self.change_index(|index| index.remove(log.number));
+        self.index.remove(log);
+        self.note_usage();
         self.open.remove(&log.number);
         if_present(fs::remove_file(self.path(log))).map(drop)
     }
@@ -222,12 +294,14 @@ impl Disk {
             Some(file) => file,
             None if !wait => return Err(io::ErrorKind::WouldBlock.into()),
             None => {
-                let Some(log) = self.index.read().log(place.log) else { return Ok(false) };
+                let Some(log) = self.index.log(place.log) else { return Ok(false) };
                 let opened = if_present(LogFile::open(&self.path(log)))?;
                 let Some(file) = opened.map(Arc::new) else { return Ok(false) };
-                // Under the lock, so that a file that is being deleted does not stay open.
-                let index = self.index.read();
-                index.log(place.log).inspect(|_| self.open.insert(place.log, file.clone()));
+                self.open.insert(place.log, file.clone());
+                // A file that was deleted meanwhile must not stay open.
+                if self.index.log(place.log).is_none() {
+                    self.open.remove(&place.log);
+                }
                 file
             }
         };
@@ -237,8 +311,7 @@ impl Disk {
 
 impl Store for Disk {
     fn proof(&self, file: &BoundFile, number: u32, wait: bool) -> io::Result<Option<Bytes>> {
-        let tag = RunId::of(file, number).tag();
-        let Some((place, length)) = self.index.read().proof(tag) else { return Ok(None) };
+        let Some((place, length)) = self.index.proof(tags(file, number)) else { return Ok(None) };
         let mut proof = vec![0; length.into()];
         Ok(self.read(place, &mut proof, wait)?.then(|| proof.into()))
     }
@@ -260,7 +333,7 @@ impl Store for Disk {
                 indexes.start = held.end;
                 continue;
             }
-            let found = self.index.read().payloads(content, &indexes);
+            let found = self.index.payloads(content, &indexes);
             let Some((place, count)) = found else { return Ok(false) };
             let length = into.len().min(count as usize * SEGMENT_BYTES);
             if !self.read(place, into.split_off_mut(..length).expect("within it"), wait)? {
@@ -277,7 +350,7 @@ impl Store for Disk {
         while !rest.is_empty() {
             // A piece is in the index before it leaves the queue.
             let waiting = self.queue.lock().pieces.find(content, &rest);
-            let written = || Some(self.index.read().payloads(content, &rest)?.1);
+            let written = || Some(self.index.payloads(content, &rest)?.1);
             let Some(count) = waiting.map(|(_, held)| held.len() as u32).or_else(written) else {
                 break;
             };
@@ -287,7 +360,7 @@ impl Store for Disk {
     }
 
     fn damaged(&self, file: &BoundFile, number: u32) {
-        self.index.write().forget(tags(file, number));
+        self.index.forget(content_tag(file, number));
     }
 }
 

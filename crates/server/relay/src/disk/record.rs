@@ -3,6 +3,8 @@
 //! A file is [`MAGIC`], then records. A record is a [`Header`], a run's proof, padding, some of the
 //! run's payloads, and more padding. It has no payloads if they are stored under another name.
 //!
+//! A finished file ends with a [list](super::list) of its headers.
+//!
 //! The record of a retired name keeps its header, and the rest of it becomes a hole.
 //!
 //! Nothing is synced. A crash leaves a torn record, which ends the file, or bytes that do not
@@ -65,9 +67,9 @@ pub struct Header {
 }
 
 impl Header {
-    /// What the record counts against the quota.
+    /// What the record counts against the quota, with its place in the file's list.
     pub fn charge(&self) -> u64 {
-        u64::from(self.record_bytes).max(RECORD_CHARGE_MIN)
+        (u64::from(self.record_bytes) + HEADER_BYTES as u64).max(RECORD_CHARGE_MIN)
     }
 
     /// The encoding, with its check.

@@ -1,10 +1,13 @@
 use std::collections::HashSet;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
+use ridgeline_proof::NameId;
 use ridgeline_proof::testing::{TestKey, content};
-use ridgeline_proof::{NameId, Time};
 use tempfile::tempdir;
 
 use super::*;
+use crate::limits::{INDEX_SHARDS, RECORDS_OF_CONTENT_MAX, RETIRED_WATCHED_FOR, SWEPT_SHARDS};
 use crate::testing::{MIB, Sample};
 
 fn file(key: u32, number: u64, length: usize) -> Sample {
@@ -16,29 +19,52 @@ struct Withdrawn<'a>(&'a [NameId]);
 const ALL_LIVE: Withdrawn = Withdrawn(&[]);
 
 impl Names for Withdrawn<'_> {
-    fn withdrawn(&self, _: &dyn Fn() -> HashSet<NameId>) -> Option<Vec<NameId>> {
-        Some(self.0.into())
+    fn withdrawn(&self, names: &[NameId]) -> Option<Vec<NameId>> {
+        Some(names.iter().copied().filter(|name| self.0.contains(name)).collect())
     }
 }
 
+fn limits(quota: usize) -> Limits {
+    Limits { quota: quota as u64, memory: 128 << 20, writes_per_day: None }
+}
+
 fn open(folder: &Path, quota: usize) -> Arc<Disk> {
-    Disk::open(folder, quota as u64, 128 << 20, Metrics::default()).unwrap().unwrap()
+    Disk::open(folder, limits(quota), Metrics::default()).unwrap().unwrap()
+}
+
+/// Reads the whole folder.
+fn load(disk: &Disk) -> Writer<'_> {
+    let logs = disk.open_logs();
+    disk.load(logs.clone());
+    Writer::new(disk, &logs)
+}
+
+/// Writes what has been offered, and stops.
+fn finish(disk: &Disk, writer: Writer) {
+    disk.close();
+    writer.run(Scratch::new().unwrap());
+}
+
+/// All that [`Disk::run`] does, in order.
+fn run(disk: &Disk, names: &Withdrawn) {
+    let writer = load(disk);
+    disk.review_if_due(names);
+    finish(disk, writer);
 }
 
 fn offer(disk: &Disk, file: &Sample, indexes: Range<u32>) {
     let memory = crate::Cache::new(64 << 20, Default::default()).unwrap();
     for indexes in Span::cover(indexes).map(Span::indexes) {
-        disk.offer(&file.fill(&memory, indexes.clone()), indexes);
+        disk.offer(Time::ZERO, &file.fill(&memory, indexes.clone()), indexes);
     }
 }
 
 /// Runs a cache from start to stop, with these files offered to it.
 fn fill(folder: &Path, quota: usize, files: &[Sample]) -> Arc<Disk> {
     let disk = open(folder, quota);
-    let writer = Writer::load(&disk);
+    let writer = load(&disk);
     files.iter().for_each(|file| offer(&disk, file, 0..file.file.segments()));
-    disk.close();
-    writer.run(Scratch::new().unwrap(), &ALL_LIVE);
+    finish(&disk, writer);
     disk
 }
 
@@ -64,6 +90,24 @@ fn bytes_in(folder: &Path) -> usize {
         .sum()
 }
 
+/// Where a finished file's list begins.
+fn records_end(path: &Path) -> u64 {
+    list::end_of(&list::read(&fs::File::open(path).unwrap()).unwrap().expect("it has a list"))
+}
+
+fn paths(disk: &Disk) -> Vec<PathBuf> {
+    disk.list().unwrap().into_iter().map(|log| disk.path(log)).collect()
+}
+
+fn writable(path: &Path) -> fs::File {
+    fs::File::options().write(true).open(path).unwrap()
+}
+
+fn files_of_many_shapes() -> Vec<Sample> {
+    let lengths = [0, 1, 5000, SEGMENT_BYTES + 1, 70_000, MIB, 2 * MIB + 40_000];
+    (0..).zip(lengths).map(|(n, length)| file(n as u32 % 2, n, length)).collect()
+}
+
 #[test]
 fn files_of_every_shape_survive_a_restart() {
     let folder = tempdir().unwrap();
@@ -81,8 +125,7 @@ fn a_run_may_be_written_in_parts() {
     for parity in [0, 1] {
         let disk = open(folder.path(), 64 * MIB);
         (parity..8).step_by(2).for_each(|part| offer(&disk, &file, part * 8..part * 8 + 8));
-        disk.close();
-        disk.run(&ALL_LIVE);
+        run(&disk, &ALL_LIVE);
         assert_eq!((has(&disk, &file, 50), holds(&disk, &file)), (true, parity == 1));
     }
 }
@@ -113,7 +156,7 @@ fn the_quota_holds_and_the_oldest_goes_first() {
 
     let smaller = fill(folder.path(), 3 * MIB, &[]);
     assert!(bytes_in(folder.path()) <= 3 * MIB && holds(&smaller, &files[19]));
-    assert!(Disk::open(folder.path(), 0, 0, Metrics::default()).unwrap().is_none());
+    assert!(Disk::open(folder.path(), limits(0), Metrics::default()).unwrap().is_none());
     assert_eq!(bytes_in(folder.path()), 0);
 }
 
@@ -124,10 +167,10 @@ fn a_purge_unlinks_one_key_even_before_the_folder_is_read() {
     let disk = open(folder.path(), 64 * MIB);
     disk.purge(HashSet::from([files[0].file.key]));
     offer(&disk, &files[0], 0..1);
-    disk.close();
-    disk.run(&ALL_LIVE);
+    run(&disk, &ALL_LIVE);
     assert!(!has(&disk, &files[0], 0) && holds(&disk, &files[1]));
-    assert!(bytes_in(folder.path()) <= 4096);
+    // One page, and its list.
+    assert!(bytes_in(folder.path()) <= 4096 + 132);
 }
 
 #[test]
@@ -136,7 +179,7 @@ fn a_torn_file_keeps_its_whole_records_and_a_foreign_one_is_deleted() {
     let disk = fill(folder.path(), 64 * MIB, &files);
     let path = disk.path(disk.list().unwrap()[0]);
     let bytes = fs::read(&path).unwrap();
-    fs::write(&path, &bytes[..bytes.len() - 1]).unwrap();
+    fs::write(&path, &bytes[..records_end(&path) as usize - 1]).unwrap();
     let disk = fill(folder.path(), 64 * MIB, &[]);
     assert!(holds(&disk, &files[0]) && !has(&disk, &files[1], 0));
 
@@ -165,8 +208,7 @@ fn a_writer_that_hangs_or_fails_costs_bounded_memory_and_is_counted() {
     offer(&disk, &file, 0..64);
 
     folder.close().unwrap();
-    disk.close();
-    disk.run(&ALL_LIVE);
+    run(&disk, &ALL_LIVE);
     assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments) + 64);
     assert_eq!(disk.metrics.disk_cache_bytes.get(), 0);
 }
@@ -177,13 +219,12 @@ fn what_stays_in_use_outlives_a_sweep() {
     fill(folder.path(), 8 * MIB, std::slice::from_ref(&popular));
     for number in 1..80 {
         let disk = open(folder.path(), 8 * MIB);
-        let writer = Writer::load(&disk);
+        let writer = load(&disk);
         assert!(holds(&disk, &popular));
         for file in [&popular, &file(0, number, MIB / 4)] {
             offer(&disk, file, 0..16);
         }
-        disk.close();
-        writer.run(Scratch::new().unwrap(), &ALL_LIVE);
+        finish(&disk, writer);
     }
 }
 
@@ -211,8 +252,7 @@ fn a_retired_name_is_erased_from_a_file_that_it_shares() {
         fill(folder.path(), 640 * MIB, &files);
         let disk = open(folder.path(), 640 * MIB);
         disk.retire(Time::now(), if was_down { &[] } else { &retired });
-        disk.close();
-        disk.run(&Withdrawn(if was_down { &retired } else { &[] }));
+        run(&disk, &Withdrawn(if was_down { &retired } else { &[] }));
         for file in &files {
             let stays = !retired.contains(&file.file.name_id());
             assert_eq!((holds(&disk, file), has(&disk, file, 0)), (stays, stays));
@@ -227,12 +267,11 @@ fn a_retired_name_is_erased_from_a_file_that_it_shares() {
 fn a_writer_that_has_hung_for_long_writes_no_name_that_was_retired_meanwhile() {
     let (folder, files) = (tempdir().unwrap(), [file(0, 0, 5000), file(0, 1, 5000)]);
     let disk = open(folder.path(), 64 * MIB);
-    let mut writer = Writer::load(&disk);
+    let mut writer = load(&disk);
     files.iter().for_each(|file| offer(&disk, file, 0..1));
     disk.retire(Time::now(), &[files[0].file.name_id()]);
-    writer.erase_retired(Time::now() + crate::limits::RETIRED_WATCHED_FOR, &ALL_LIVE);
-    disk.close();
-    writer.run(Scratch::new().unwrap(), &ALL_LIVE);
+    writer.keep_up(Time::now() + RETIRED_WATCHED_FOR);
+    finish(&disk, writer);
     assert!(!has_bytes(folder.path(), &files[0].signed.bytes) && holds(&disk, &files[1]));
     assert_eq!(disk.queue.lock().bytes, 0);
 }
@@ -245,10 +284,10 @@ fn shared_bytes_go_with_the_last_of_their_names() {
     fill(folder.path(), 64 * MIB, &old);
     fill(folder.path(), 64 * MIB, &new);
     let disk = open(folder.path(), 64 * MIB);
-    let mut writer = Writer::load(&disk);
+    let mut writer = load(&disk);
     for (retired, stays) in [(&old[0], true), (&new[0], false)] {
         disk.retire(Time::now(), &[retired.file.name_id()]);
-        writer.keep_up(&ALL_LIVE);
+        writer.keep_up(Time::now());
         assert_eq!((holds(&disk, &new[0]), has_bytes(folder.path(), &bytes)), (stays, stays));
     }
 }
@@ -277,13 +316,163 @@ fn bytes_that_stayed_for_another_name_go_with_it_though_its_record_was_evicted()
         .map(|name| Sample::from(TestKey::new("game", 0).sign_file(name, &bytes)));
     files.chunks(1).for_each(|file| drop(fill(folder.path(), 64 * MIB, file)));
     let disk = open(folder.path(), 64 * MIB);
-    let (mut writer, now) = (Writer::load(&disk), Time::now());
+    let (mut writer, now) = (load(&disk), Time::now());
     disk.retire(now, &[files[0].file.name_id()]);
-    writer.erase_retired(now + crate::limits::RETIRED_WATCHED_FOR, &ALL_LIVE);
+    writer.keep_up(now + RETIRED_WATCHED_FOR);
     assert!(has_bytes(folder.path(), &bytes));
 
-    writer.delete(disk.list().unwrap().into_iter().max_by_key(|log| log.number).unwrap());
+    disk.discard(disk.list().unwrap().into_iter().max_by_key(|log| log.number).unwrap());
     disk.retire(now, &[files[1].file.name_id()]);
-    writer.erase_retired(now, &ALL_LIVE);
+    writer.keep_up(now);
     assert!(!has_bytes(folder.path(), &bytes));
+}
+
+#[test]
+fn a_start_reads_only_the_lists() {
+    let (folder, files) = (tempdir().unwrap(), files_of_many_shapes());
+    for path in paths(&fill(folder.path(), 64 * MIB, &files)) {
+        // A scan would end at the first header.
+        writable(&path).write_all_at(&[0; record::HEADER_BYTES], 8).unwrap();
+    }
+    let disk = fill(folder.path(), 64 * MIB, &[]);
+    assert!(files.iter().all(|file| holds(&disk, file)));
+}
+
+/// Releases before 0.6.0 wrote the same records with no list, and cut a list off when they start.
+#[test]
+fn a_file_whose_list_is_missing_torn_or_damaged_loses_nothing_and_gets_a_new_one() {
+    let (folder, files) = (tempdir().unwrap(), files_of_many_shapes());
+    let paths = paths(&fill(folder.path(), 64 * MIB, &files));
+    let stored = || Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()));
+    let sound = stored();
+    let harms: [fn(&fs::File, u64, u64); 6] = [
+        |file, start, _| file.set_len(start).unwrap(),
+        |file, _, end| file.set_len(end - 1).unwrap(),
+        |file, start, _| file.write_all_at(b"RLLIST99", start).unwrap(),
+        |file, start, _| file.write_all_at(&[7; 4], start + 70).unwrap(),
+        |file, _, end| file.write_all_at(&[0xff; 4], end - 4).unwrap(),
+        |file, _, end| file.write_all_at(&[1; 5000], end).unwrap(),
+    ];
+    for harm in harms {
+        for path in &paths {
+            harm(&writable(path), records_end(path), path.metadata().unwrap().len());
+        }
+        let disk = fill(folder.path(), 64 * MIB, &[]);
+        assert!(files.iter().all(|file| holds(&disk, file)));
+        assert!(stored() == sound);
+    }
+    for path in &paths {
+        let scanned = record::scan(&fs::File::open(path).unwrap()).unwrap();
+        assert_eq!(list::end_of(&scanned), records_end(path));
+    }
+}
+
+#[test]
+fn files_that_have_yet_to_be_read_count_against_the_quota_and_hold_up_no_write() {
+    let (folder, new) = (tempdir().unwrap(), file(0, 99, 3 * MIB));
+    let old: Vec<_> = (0..7).map(|number| file(0, number, MIB)).collect();
+    fill(folder.path(), 8 * MIB, &old);
+    let disk = open(folder.path(), 8 * MIB);
+    let writer = Writer::new(&disk, &disk.open_logs());
+    offer(&disk, &new, 0..3 * 64);
+    finish(&disk, writer);
+    assert!(holds(&disk, &new) && bytes_in(folder.path()) <= 8 * MIB);
+    assert!(disk.metrics.disk_unread_bytes.get() > 4 * MIB as i64);
+    assert!(holds(&fill(folder.path(), 8 * MIB, &[]), &old[6]));
+}
+
+#[test]
+fn the_index_keeps_to_its_memory_while_writing_and_at_a_start() {
+    let folder = tempdir().unwrap();
+    let files: Vec<_> = (0..600).map(|number| file(0, number, 100)).collect();
+    let with_index_of = |bytes| {
+        let mut disk = open(folder.path(), 640 * MIB);
+        Arc::get_mut(&mut disk).unwrap().index_bytes_max = bytes;
+        disk
+    };
+    for batch in files.chunks(20) {
+        let disk = with_index_of(20_000);
+        let writer = load(&disk);
+        batch.iter().for_each(|file| offer(&disk, file, 0..1));
+        finish(&disk, writer);
+        assert!(disk.metrics.disk_index_bytes.get() <= 20_000);
+    }
+    for (bytes, least, most) in [(20_000, 200, 230), (5000, 40, 60)] {
+        let disk = with_index_of(bytes);
+        let mut writer = load(&disk);
+        (0..2 * INDEX_SHARDS / SWEPT_SHARDS).for_each(|_| writer.keep_up(Time::now()));
+        let held = files.iter().filter(|file| holds(&disk, file)).count();
+        assert!((least..=most).contains(&held) && holds(&disk, &files[599]), "{held}");
+        assert_eq!((disk.index.entries(), disk.names().len()), (held, held));
+    }
+}
+
+#[test]
+fn any_number_of_names_for_the_same_bytes_are_bounded_and_all_erased() {
+    let (folder, bytes, key) = (tempdir().unwrap(), content(1, 5000), TestKey::new("game", 0));
+    let named = |number| Sample::from(key.sign_file(&format!("/game/{number}/pack"), &bytes));
+    let files = Vec::from_iter((0..RECORDS_OF_CONTENT_MAX + 50).map(named));
+    fill(folder.path(), 640 * MIB, &files[..1]);
+    let disk = fill(folder.path(), 640 * MIB, &files[1..]);
+    assert_eq!(disk.index.entries(), RECORDS_OF_CONTENT_MAX);
+    assert!(holds(&disk, &files[0]) && holds(&disk, &files[files.len() - 1]));
+
+    let names = Vec::from_iter(files.iter().map(|file| file.file.name_id()));
+    run(&open(folder.path(), 640 * MIB), &Withdrawn(&names));
+    assert_eq!(bytes_in(folder.path()), 0);
+}
+
+#[test]
+fn a_name_is_erased_from_a_file_that_is_still_appended_to_and_again_if_a_fetch_brings_it_back() {
+    let (folder, files) = (tempdir().unwrap(), [file(0, 0, 70_000), file(0, 1, 5000)]);
+    let disk = open(folder.path(), 640 * MIB);
+    let is_stored = |at: usize| has_bytes(folder.path(), &files[at].signed.bytes);
+    let (mut writer, mut scratch) = (load(&disk), Scratch::new().unwrap());
+    offer(&disk, &files[1], 0..1);
+    disk.retire(Time::now(), &[files[0].file.name_id()]);
+    for _ in 0..2 {
+        writer.keep_up(Time::now());
+        offer(&disk, &files[0], 0..5);
+        writer.write_queued(&mut scratch);
+        assert!(is_stored(0));
+        writer.keep_up(Time::now());
+        assert!(!is_stored(0) && !has(&disk, &files[0], 0) && holds(&disk, &files[1]));
+    }
+}
+
+#[test]
+fn a_file_whose_records_can_no_longer_be_found_is_deleted_whole_for_a_retire() {
+    let (folder, files) = (tempdir().unwrap(), [file(0, 0, 5000), file(0, 1, 5000)]);
+    let path = paths(&fill(folder.path(), 640 * MIB, &files)).remove(0);
+    let disk = open(folder.path(), 640 * MIB);
+    let mut writer = load(&disk);
+    for offset in [records_end(&path), 8] {
+        writable(&path).write_all_at(&[0; 8], offset).unwrap();
+    }
+    disk.retire(Time::now(), &[files[1].file.name_id()]);
+    writer.keep_up(Time::now());
+    assert!(!path.exists());
+}
+
+#[test]
+fn past_the_budget_of_writes_only_a_second_fetch_is_written() {
+    let folder = tempdir().unwrap();
+    let limits = Limits { writes_per_day: Some(3 * MIB as u64), ..limits(640 * MIB) };
+    let disk = Disk::open(folder.path(), limits, Metrics::default()).unwrap().unwrap();
+    let memory = crate::Cache::new(64 << 20, Default::default()).unwrap();
+    let files: Vec<_> = (0..9).map(|number| file(0, number, MIB)).collect();
+    let is_written = |hours: u64, number: usize, indexes: Range<u32>| {
+        let (now, before) =
+            (Time::ZERO + Duration::from_secs(3600 * hours), disk.queue.lock().bytes);
+        disk.offer(now, &files[number].fill(&memory, 0..64), indexes);
+        disk.queue.lock().bytes > before
+    };
+    assert_eq!([0, 1, 2, 3].map(|number| is_written(0, number, 0..64)), [true, true, false, false]);
+    assert!(is_written(0, 2, 0..64));
+    // The pieces of one download are not each other's second fetch.
+    assert_eq!([0..8, 8..16, 4..12].map(|piece| is_written(0, 4, piece)), [false, false, true]);
+    disk.expect(&files[5].file, Span::starting(0..64));
+    assert!(is_written(0, 5, 0..64));
+    assert_eq!([6, 7].map(|number| is_written(9, number, 0..64)), [true, false]);
+    assert_eq!(disk.metrics.disk_writes_deferred.get(), 3 * 64 + 16);
 }

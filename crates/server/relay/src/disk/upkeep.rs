@@ -7,8 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use ridgeline_durable::space;
 use ridgeline_proof::Time;
 
-use super::writer::Writer;
-use super::{Disk, Names};
+use super::Disk;
+use super::record::LogId;
 use crate::limits::{DISK_FAULT_KEPT, DISK_HUNG_AFTER, UPKEEP_EVERY, disk_reserve};
 
 #[derive(Default)]
@@ -17,6 +17,8 @@ pub(super) struct Condition {
     fault: Option<(Time, String)>,
     /// When each piece of work that is under way began.
     busy_since: Vec<Time>,
+    /// Files that are out of use and could not be deleted yet.
+    undeleted: Vec<LogId>,
 }
 
 pub(crate) struct Work<'a>(&'a Disk, Time);
@@ -64,33 +66,56 @@ impl Disk {
         loop {
             match self.timed(&work) {
                 Ok(done) => return Some(done),
-                Err(_) if self.queue.lock().closed => return None,
+                Err(_) if self.is_closed() => return None,
                 Err(error) => self.note_fault(what, &error),
             }
             std::thread::sleep(UPKEEP_EVERY);
         }
     }
-}
 
-impl Writer<'_> {
-    /// Does all that is due about once a second.
-    pub(super) fn keep_up(&mut self, names: &dyn Names) {
-        self.erase_retired(Time::now(), names);
-        self.disk.timed(|| {
-            std::mem::take(&mut self.undeleted).into_iter().for_each(|log| self.delete(log));
-            if let Err(error) = self.fit_to_disk() {
-                self.disk.note_fault("write to the cache", &error);
+    /// Deletes the oldest files until `bytes` more fit the limits. Says whether they do.
+    pub(super) fn make_room(&self, bytes: u64) -> bool {
+        let limit = self.limit();
+        let Some(disk_max) = limit.disk.checked_sub(bytes) else { return false };
+        while let usage = self.index.usage()
+            && (usage.disk > disk_max || usage.memory > limit.memory)
+        {
+            self.discard_oldest();
+        }
+        true
+    }
+
+    pub(super) fn discard_oldest(&self) {
+        self.index.oldest().into_iter().for_each(|log| self.discard(log));
+    }
+
+    /// Deletes a file now, or as soon as the disk allows it.
+    pub(super) fn discard(&self, log: LogId) {
+        match self.delete(log) {
+            // A read-only file system refuses even to delete what is not there.
+            Err(error) if self.path(log).try_exists().unwrap_or(true) => {
+                self.note_fault("delete from the cache", &error);
+                self.condition.lock().undeleted.push(log);
             }
-            self.make_room(0);
-        });
+            _ => {}
+        }
+    }
+
+    pub(super) fn retry_deletions(&self) {
+        let undeleted = std::mem::take(&mut self.condition.lock().undeleted);
+        undeleted.into_iter().for_each(|log| self.discard(log));
     }
 
     /// Whatever fills the file system, the cache shrinks so that the catalogue can still grow.
-    fn fit_to_disk(&self) -> io::Result<()> {
-        let (disk, space) = (self.disk, space(&self.disk.folder)?);
-        let room =
-            (disk.index.read().charge() + space.free).saturating_sub(disk_reserve(space.total));
-        disk.limit.store(disk.quota.min(room), Relaxed);
-        if room == 0 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+    pub(super) fn fit_to_disk(&self) {
+        let fitted = space(&self.folder).and_then(|space| {
+            let room = self.index.usage().disk + space.free;
+            let room = room.saturating_sub(disk_reserve(space.total));
+            self.limit.store(self.quota.min(room), Relaxed);
+            if room == 0 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        });
+        if let Err(error) = fitted {
+            self.note_fault("write to the cache", &error);
+        }
     }
 }

@@ -1,68 +1,97 @@
-//! The thread that reads the disk cache's folder at the start, and then appends to it.
+//! The thread that appends to the disk cache, and frees its oldest files.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::sync::atomic::Ordering::Relaxed;
 
 use ridgeline_proof::{KeyId, Time};
 
 use super::log_file::DIRECT;
-use super::record::{self, Batch, Header, LogId, MAGIC, Scratch};
-use super::{Disk, Names, Queue, Unwritten};
+use super::purge::Eraser;
+use super::record::{Batch, Header, LogId, Scratch};
+use super::{Disk, Queue, Unwritten, list};
 use crate::limits::{
-    GATHER_MAX, LOG_BYTES_MAX, LOGS_PER_QUOTA, UPKEEP_EVERY, WRITE_BYTES_MAX, WRITE_BYTES_MIN,
+    GATHER_MAX, INDEX_SHARDS, LOG_BYTES_MAX, LOGS_PER_QUOTA, SWEPT_SHARDS, UPKEEP_EVERY,
+    WRITE_BYTES_MAX, WRITE_BYTES_MIN,
 };
 
+/// A file that is being appended to.
+struct Unfinished {
+    log: LogId,
+    headers: Vec<Header>,
+}
+
 pub struct Writer<'a> {
-    pub(super) disk: &'a Disk,
+    disk: &'a Disk,
     /// The file that each key's records go to. Files from before the start are never added to.
-    current: HashMap<KeyId, LogId>,
+    current: HashMap<KeyId, Unfinished>,
     next_number: u32,
-    /// Files that are out of use and could not be deleted yet.
-    pub(super) undeleted: Vec<LogId>,
+    eraser: Eraser,
+    /// The index's count of removals when its sweep began, and the shards that are left of that.
+    sweep: (u64, std::ops::Range<usize>),
 }
 
 impl<'a> Writer<'a> {
-    /// Indexes the files that an earlier run left.
-    pub fn load(disk: &'a Disk) -> Self {
-        let logs = disk.until_done("read the cache", || disk.list()).unwrap_or_default();
-        let next_number = logs.last().map_or(0, |log| log.number.wrapping_add(1));
-        let mut writer = Self { disk, current: HashMap::new(), next_number, undeleted: Vec::new() };
-        for log in logs {
-            if !load(disk, log).unwrap_or(false) {
-                writer.delete(log);
-            }
-        }
-        writer
+    /// It numbers its files after the `earlier` ones, which are in order.
+    pub fn new(disk: &'a Disk, earlier: &[LogId]) -> Self {
+        let next_number = earlier.last().map_or(0, |log| log.number.wrapping_add(1));
+        let (current, eraser, sweep) = Default::default();
+        Self { disk, current, next_number, eraser, sweep }
     }
 
-    pub fn run(mut self, mut scratch: Scratch, names: &dyn Names) {
+    /// Does all that is due about once a second.
+    pub fn keep_up(&mut self, now: Time) {
+        let (disk, current) = (self.disk, &self.current);
+        self.eraser.erase(disk, now, |log| {
+            Some(&current.get(&log.key).filter(|it| it.log == log)?.headers[..])
+        });
+        disk.timed(|| {
+            disk.retry_deletions();
+            disk.fit_to_disk();
+            disk.make_room(0);
+        });
+        self.current.retain(|_, it| disk.index.log(it.log.number).is_some());
+        let (removals, shards) = &mut self.sweep;
+        if shards.start == shards.end && *removals != disk.index.removals() {
+            (*removals, *shards) = (disk.index.removals(), 0..INDEX_SHARDS);
+        }
+        if shards.start < shards.end {
+            disk.index.sweep(shards.take(SWEPT_SHARDS));
+        }
+        disk.note_usage();
+    }
+
+    pub fn run(mut self, mut scratch: Scratch) {
         let mut next_upkeep = Time::ZERO;
         loop {
             if Time::now() >= next_upkeep {
                 next_upkeep = Time::now() + UPKEEP_EVERY;
-                self.keep_up(names);
+                self.keep_up(Time::now());
             }
-            let (mut records, closed) = self.gather();
-            records.sort_by_key(Unwritten::key);
-            while let Some(first) = records.first() {
-                let of_key =
-                    records.iter().take_while(|record| record.key() == first.key()).count();
-                let written = self.disk.timed(|| self.write_some(&mut scratch, &records[..of_key]));
-                let mut queue = self.disk.queue.lock();
-                for record in &records[..written] {
-                    queue.bytes -= record.weight();
-                    queue.pieces.remove(record);
-                }
-                drop(queue);
-                records.drain(..written);
-            }
-            if closed {
-                return self.keep_up(names);
+            if self.write_queued(&mut scratch) {
+                self.keep_up(Time::now());
+                return self.current.into_values().for_each(|it| it.finish(self.disk));
             }
         }
+    }
+
+    /// Writes the next of what is offered, and says whether that was the last.
+    pub fn write_queued(&mut self, scratch: &mut Scratch) -> bool {
+        let (mut records, closed) = self.gather();
+        records.sort_by_key(Unwritten::key);
+        while let Some(first) = records.first() {
+            let of_key = records.iter().take_while(|record| record.key() == first.key()).count();
+            let written = self.disk.timed(|| self.write_some(scratch, &records[..of_key]));
+            let mut queue = self.disk.queue.lock();
+            for record in &records[..written] {
+                queue.bytes -= record.weight();
+                queue.pieces.remove(record);
+            }
+            drop(queue);
+            records.drain(..written);
+        }
+        closed
     }
 
     /// Waits a while for records that are worth a write. Also says whether they are the last.
@@ -88,14 +117,18 @@ impl<'a> Writer<'a> {
         let (log, is_new) = self.log_for(records[0].key());
         let batch = scratch.batch(is_new, records, self.log_bytes());
         let taken = &records[..batch.headers.len()];
-        let charge = batch.headers.iter().map(Header::charge).sum::<u64>() + MAGIC.len() as u64;
-        let fits = self.make_room(charge) && !self.disk.index.read().is_revoked(log.key);
-        if fits && !is_new && self.disk.index.read().charge_of(log).is_none() {
+        let charge =
+            batch.headers.iter().map(Header::charge).sum::<u64>() + list::FILE_OVERHEAD_BYTES;
+        let fits = self.disk.make_room(charge) && !self.disk.index.is_revoked(log.key);
+        if fits && !is_new && self.disk.index.log(log.number).is_none() {
             // The room came from this very file.
             return 0;
         }
         if fits && self.append(log, is_new, &batch) {
             taken.iter().for_each(|record| record.run.note_on_disk());
+            let bytes = batch.headers.iter().map(|header| u64::from(header.record_bytes));
+            self.disk.metrics.disk_written_bytes.inc_by(bytes.sum());
+            self.current.entry(log.key).and_modify(|it| it.headers.extend(&batch.headers));
         } else {
             let segments = taken.iter().map(|record| record.indexes.len() as u64);
             self.disk.metrics.disk_writes_skipped.inc_by(segments.sum());
@@ -118,73 +151,49 @@ impl<'a> Writer<'a> {
             self.disk.note_fault("write to the cache", error);
             // Not every limit on space shows in the file system's own figures.
             if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-                self.delete_oldest();
+                self.disk.discard_oldest();
             }
         }
         // The index refuses a key that was revoked during the write.
-        let kept = result.is_ok() && self.disk.change_index(|index| index.add(log, &batch.headers));
+        let index = &self.disk.index;
+        let kept =
+            result.is_ok() && (!is_new || index.open(log, 0)) && index.add(log, &batch.headers);
         if !kept {
-            self.delete(log);
+            self.disk.discard(log);
         }
+        self.disk.note_usage();
         kept
     }
 
     /// The file to append to, and whether it has yet to be made.
     fn log_for(&mut self, key: KeyId) -> (LogId, bool) {
-        let has_room = |log: &&LogId| {
-            self.disk.index.read().charge_of(**log).is_some_and(|bytes| bytes < self.log_bytes())
-        };
-        if let Some(&log) = self.current.get(&key).filter(has_room) {
+        let memory_max = self.disk.limit().memory / LOGS_PER_QUOTA;
+        if let Some(&Unfinished { log, .. }) = self.current.get(&key)
+            && let Some(usage) = self.disk.index.usage_of(log)
+            && usage.disk < self.log_bytes()
+            && usage.memory < memory_max
+        {
             return (log, false);
         }
         let log = LogId { number: self.next_number, key };
         self.next_number = self.next_number.wrapping_add(1);
-        self.current.insert(key, log);
+        if let Some(full) = self.current.insert(key, Unfinished { log, headers: Vec::new() }) {
+            full.finish(self.disk);
+        }
         (log, true)
     }
 
-    /// Deletes the oldest files until `bytes` more fit the limit. Says whether they do.
-    pub(super) fn make_room(&mut self, bytes: u64) -> bool {
-        let Some(limit) = self.disk.limit.load(Relaxed).checked_sub(bytes) else { return false };
-        while self.disk.index.read().charge() > limit {
-            self.delete_oldest();
-        }
-        true
-    }
-
-    fn delete_oldest(&mut self) {
-        let oldest = self.disk.index.read().oldest();
-        oldest.into_iter().for_each(|log| self.delete(log));
-    }
-
-    pub(super) fn delete(&mut self, log: LogId) {
-        match self.disk.delete(log) {
-            // A read-only file system refuses even to delete what is not there.
-            Err(error) if self.disk.path(log).try_exists().unwrap_or(true) => {
-                self.disk.note_fault("delete from the cache", &error);
-                self.undeleted.push(log);
-            }
-            _ => {}
-        }
-    }
-
     fn log_bytes(&self) -> u64 {
-        (self.disk.limit.load(Relaxed) / LOGS_PER_QUOTA).min(LOG_BYTES_MAX)
+        (self.disk.limit().disk / LOGS_PER_QUOTA).min(LOG_BYTES_MAX)
     }
 }
 
-/// Indexes one file, and says whether it is of any use.
-fn load(disk: &Disk, log: LogId) -> io::Result<bool> {
-    let (mut file, mut magic) = (File::open(disk.path(log))?, [0; MAGIC.len()]);
-    file.read_exact(&mut magic)?;
-    let headers = if magic == MAGIC { record::scan(&file)? } else { Vec::new() };
-    let records: u64 = headers.iter().map(|header| u64::from(header.record_bytes)).sum();
-    // Bytes that belong to no record could not be erased with their name.
-    let length = MAGIC.len() as u64 + records;
-    if file.metadata()?.len() > length {
-        File::options().write(true).open(disk.path(log))?.set_len(length)?;
+impl Unfinished {
+    fn finish(self, disk: &Disk) {
+        if disk.index.log(self.log.number).is_some() {
+            disk.write_list(self.log, &self.headers);
+        }
     }
-    Ok(!headers.is_empty() && disk.change_index(|index| index.add(log, &headers)))
 }
 
 fn write_all(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {

@@ -1,0 +1,84 @@
+//! Reading what an earlier process left, while the relay already serves and writes.
+//!
+//! The newest files come first, since they have what is in use. Until a file is read, its content is
+//! fetched from a parent.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::thread;
+
+use parking_lot::Mutex;
+
+use super::record::{self, Header, LogId, MAGIC};
+use super::{Disk, list};
+use crate::limits::LOADING_THREADS;
+
+impl Disk {
+    /// Counts the folder's files against the quota, and gives them, oldest first.
+    pub(super) fn open_logs(&self) -> Vec<LogId> {
+        let logs = self.until_done("read the cache", || self.list()).unwrap_or_default();
+        for &log in &logs {
+            let length = self.path(log).metadata().map(|file| file.len());
+            if !length.is_ok_and(|length| self.index.open(log, length)) {
+                self.discard(log);
+            }
+        }
+        logs
+    }
+
+    /// Puts the records of these files into the index, unless the cache is closed first.
+    pub(super) fn load(&self, logs: Vec<LogId>) {
+        let helpers = logs.len().min(LOADING_THREADS).saturating_sub(1);
+        let logs = Mutex::new(logs);
+        let work = || {
+            let next = || logs.lock().pop().filter(|_| !self.is_closed());
+            std::iter::from_fn(next).for_each(|log| self.load_one(log));
+        };
+        thread::scope(|scope| {
+            for _ in 0..helpers {
+                // With fewer threads it only takes longer.
+                let _ = thread::Builder::new().name("cache-load".into()).spawn_scoped(scope, work);
+            }
+            work();
+        });
+    }
+
+    fn load_one(&self, log: LogId) {
+        if self.index.log(log.number) != Some(log) {
+            return;
+        }
+        let has_room = self.index.usage().memory < self.limit().memory;
+        let headers = if has_room { self.finish(log).unwrap_or_default() } else { Vec::new() };
+        if headers.is_empty() || !self.index.add(log, &headers) {
+            self.discard(log);
+        }
+        self.note_usage();
+    }
+
+    /// The headers of a file that nobody appends to. If it has no list, it is given one.
+    pub(super) fn finish(&self, log: LogId) -> io::Result<Vec<Header>> {
+        let (mut file, mut magic) = (File::open(self.path(log))?, [0; MAGIC.len()]);
+        file.read_exact(&mut magic)?;
+        if magic != MAGIC {
+            return Ok(Vec::new());
+        }
+        if let Some(headers) = list::read(&file)? {
+            return Ok(headers);
+        }
+        let headers = record::scan(&file)?;
+        // Bytes that belong to no record could not be erased with their name.
+        if file.metadata()?.len() > list::end_of(&headers) {
+            File::options().write(true).open(self.path(log))?.set_len(list::end_of(&headers))?;
+        }
+        self.write_list(log, &headers);
+        Ok(headers)
+    }
+
+    /// A failure costs only a scan at the next start.
+    pub(super) fn write_list(&self, log: LogId, headers: &[Header]) {
+        let file = File::options().write(true).open(self.path(log));
+        if let Err(error) = file.and_then(|file| list::write(&file, headers)) {
+            tracing::debug!(%error, file = log.file_name(), "a cache file has no list");
+        }
+    }
+}
