@@ -14,7 +14,7 @@ use ridgeline_proof::{BoundFile, KeyId, Member, NameId, Time};
 use ridgeline_relay::fetch::{self, Fetcher, ParentId};
 use ridgeline_relay::limits::{REDIAL_EVERY, SILENCE_MAX};
 use ridgeline_relay::{
-    Cache, Claim, Metrics, Roots, Run, Settings, Store, Unverified, Wait, read_stored,
+    Cache, Claim, Macs, Metrics, Roots, Run, Settings, Store, Unverified, Wait, read_stored,
 };
 use ridgeline_wire::frame::{Header, Kind};
 use ridgeline_wire::{BindingTag, Refusal, Span};
@@ -82,6 +82,7 @@ pub struct Node<'a> {
 
 pub struct Content {
     pub cache: Cache,
+    macs: Macs,
     roots: Roots,
     fetcher: Fetcher,
     wishes: Vec<Wish>,
@@ -100,6 +101,7 @@ impl Content {
         let settings =
             Settings { verified_roots: 64, signature_checks_per_second, ..Settings::default() };
         Self {
+            macs: Macs::new(4096).expect("the key has its length"),
             cache: Cache::new(0, Default::default()).expect("a few megabytes of addresses"),
             roots: Roots::new(&settings, Metrics::default()),
             fetcher: Fetcher::new(me.clone(), Metrics::default()),
@@ -232,7 +234,13 @@ impl Content {
                 spoiled.for_each(|bytes| *bytes = flip(bytes, random));
             }
             let stored = Stored { proof, payloads, damaged: false.into() };
-            read_stored(&stored, &mut claim, &roots, (node.now, true), &Metrics::default());
+            read_stored(
+                (&stored, &self.macs),
+                &mut claim,
+                &roots,
+                (node.now, true),
+                &Metrics::default(),
+            );
             if stored.damaged.into_inner() {
                 node.machine.disk.runs.remove(&place);
             }

@@ -43,7 +43,13 @@ impl Worker {
         let Some(store) = self.relay.store.as_ref().filter(|_| self.hung_reads.get() == 0) else {
             return self.go_on(now, claim, roots);
         };
-        if read_stored(&**store, &mut claim, &roots, (now, false), &self.relay.metrics) {
+        if read_stored(
+            (&**store, &self.relay.macs),
+            &mut claim,
+            &roots,
+            (now, false),
+            &self.relay.metrics,
+        ) {
             self.go_on(now, claim, roots);
         } else {
             spawn_local(self.clone().wait_for_disk(store.clone(), claim, roots));
@@ -58,7 +64,13 @@ impl Worker {
         let (shared, relay) = (job.clone(), self.relay.clone());
         let mut read = spawn_blocking(move || {
             let (mut claim, roots) = shared.lock().begin()?;
-            read_stored(&*store, &mut claim, &roots, (Time::now(), true), &relay.metrics);
+            read_stored(
+                (&*store, &relay.macs),
+                &mut claim,
+                &roots,
+                (Time::now(), true),
+                &relay.metrics,
+            );
             Some((claim, roots))
         });
         let done = match timeout(patience, &mut read).await {

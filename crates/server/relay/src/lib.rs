@@ -2,7 +2,8 @@
 //!
 //! It owns the memory and disk caches, the verified roots and the connections to parents. It trusts
 //! its [`Directory`] for keys, members and names. It trusts no parent and no disk: bytes become a
-//! [`Payload`] only by a check against a verified root.
+//! [`Payload`] only by a check against a verified root, or against its own [MAC](Macs) of bytes that
+//! have passed that check.
 //!
 //! Every transport reads through a [`ReadAhead`], which opens [`Reading`]s.
 //! A reading goes only as far down this list as it must, and stays on its [`Worker`]'s thread
@@ -25,6 +26,7 @@ pub mod fetch;
 mod id;
 pub mod limits;
 mod link;
+mod macs;
 mod memory;
 mod memory_line;
 mod metrics;
@@ -48,6 +50,7 @@ pub use credential::credential;
 pub use directory::{Directory, Fate, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
+pub use macs::Macs;
 pub use memory::{Cache, Claim, FramedRun, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
 pub use reader::{Allowance, Reader};

@@ -259,6 +259,10 @@ pub const RECEIVE_BUFFER_BYTES: usize = 64 << 10;
 /// crowd's pieces take a read each, and all of that crowd waits for this one task.
 pub const RECEIVE_BYTES_PER_TURN: usize = 16 * RECEIVE_BYTES;
 
+/// The MACs of what was read from the disk take as much as one part in this many of the memory cache,
+/// beside it. They then cover about 16 times the cache's size.
+pub const MAC_PARTS: usize = 64;
+
 /// Segments that a worker reads from the page cache before it hashes them.
 pub const READ_SEGMENTS: u32 = 16;
 

@@ -41,6 +41,8 @@ metrics! {
         fetches_failed: Counter,
         /// Verified segments from the disk cache or the origin's store.
         disk_segments: HotCounter,
+        /// Those of them that were checked by a MAC from an earlier read, and not hashed.
+        mac_segments: HotCounter,
         /// Fetches that gave no verified segment, by reason.
         drops: Labelled,
         /// Root signatures checked.

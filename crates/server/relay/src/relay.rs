@@ -18,10 +18,10 @@ use ridgeline_proof::{KeyId, Member, NameId, Role, Time};
 
 use crate::directory::Followed;
 use crate::disk::{Disk, Limits, Names};
-use crate::limits::LOOKUP_THREADS;
+use crate::limits::{LOOKUP_THREADS, MAC_PARTS};
 use crate::neighbours::Walks;
 use crate::prewarm::Prewarm;
-use crate::{Cache, Directory, Lag, Metrics, Roots, Settings, Store, Upstream};
+use crate::{Cache, Directory, Lag, Macs, Metrics, Roots, Settings, Store, Upstream};
 
 const WRITER: &str = "cache-write";
 
@@ -52,6 +52,7 @@ pub struct Relay {
     /// The disk cache, or an origin's store.
     pub(crate) store: Option<Arc<dyn Store>>,
     pub(crate) disk: Option<Arc<Disk>>,
+    pub(crate) macs: Macs,
     /// What it fetches from in place of parents.
     pub(crate) upstream: Option<Arc<dyn Upstream>>,
     pub(crate) walks: Walks,
@@ -221,6 +222,7 @@ impl Relay {
             me,
             identity,
             directory,
+            macs: Macs::new(cache.bytes_max() / MAC_PARTS)?,
             cache,
             roots: Roots::new(settings, metrics.clone()),
             store: store.or_else(|| Some(disk.clone()? as Arc<dyn Store>)),

@@ -8,7 +8,7 @@ use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time, VerifiedRoot};
 
 use crate::limits::READ_SEGMENTS;
-use crate::{Claim, Metrics};
+use crate::{Claim, Macs, Metrics};
 
 /// Holds runs. The relay verifies all that it reads.
 ///
@@ -45,14 +45,14 @@ enum Stop {
 
 /// Fills as much of `claim` as `store` can. False if that would have to wait for the disk.
 pub fn read_stored(
-    store: &dyn Store,
+    (store, macs): (&dyn Store, &Macs),
     claim: &mut Claim,
     roots: &[VerifiedRoot],
     (now, wait): (Time, bool),
     metrics: &Metrics,
 ) -> bool {
     let before = claim.rest().len();
-    let read = read(store, claim, roots, now, wait);
+    let read = read((store, macs), claim, roots, (now, wait), metrics);
     metrics.disk_segments.inc_by((before - claim.rest().len()) as u64);
     match read {
         Ok(()) => return true,
@@ -65,11 +65,11 @@ pub fn read_stored(
 }
 
 fn read(
-    store: &dyn Store,
+    (store, macs): (&dyn Store, &Macs),
     claim: &mut Claim,
     roots: &[VerifiedRoot],
-    now: Time,
-    wait: bool,
+    (now, wait): (Time, bool),
+    metrics: &Metrics,
 ) -> Result<(), Stop> {
     let (file, number) = (claim.run().file().clone(), claim.run().number());
     if claim.run().proof().is_none()
@@ -91,7 +91,10 @@ fn read(
             break;
         }
         match proven {
-            true => _ = claim.commit(now, bytes).or(Err(Stop::Damaged))?,
+            true => {
+                let by_mac = claim.commit_stored(now, bytes, macs).or(Err(Stop::Damaged))?;
+                metrics.mac_segments.inc_by(by_mac);
+            }
             // They were stored under another name. A parent has only the proof to send.
             false => claim.set_in_place(true),
         }

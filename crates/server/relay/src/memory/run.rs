@@ -18,7 +18,9 @@ use ridgeline_wire::Refusal;
 use super::passing::Buffer;
 use super::pool::{Block, Loan};
 use super::sync::{AtomicU64, Mutex};
+use crate::Macs;
 use crate::limits::{COPY_BYTES_MAX, KEEP_FOR_READER, OWED_FOR, READS_MAX};
+use crate::macs::Checked;
 
 /// Where a run's payloads are.
 #[derive(Clone)]
@@ -492,13 +494,46 @@ impl Claim {
     /// Verifies the whole segments among the first `bytes` of the room, and hands them to readers.
     /// Gives their length.
     pub fn commit(&mut self, now: Time, bytes: usize) -> Result<usize, Invalid> {
+        self.commit_if(now, bytes, |proof, indexes, arrived| {
+            proof.admit(indexes.start, arrived).map(drop)
+        })
+    }
+
+    /// The same for bytes from this node's own disk. Gives how many segments needed no hashing.
+    pub(crate) fn commit_stored(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        macs: &Macs,
+    ) -> Result<u64, Invalid> {
+        let (file_length, mut by_mac) = (self.run.file.length, 0);
+        self.commit_if(now, bytes, |proof, indexes, arrived| {
+            let mut payloads = arrived.chunks(SEGMENT_BYTES);
+            for index in indexes {
+                // An empty file has one segment, which `chunks` does not give.
+                let payload = payloads.next().unwrap_or_default();
+                let checked = macs.check(proof, (file_length, index), payload)?;
+                by_mac += u64::from(checked == Checked::ByMac);
+            }
+            Ok(())
+        })?;
+        Ok(by_mac)
+    }
+
+    fn commit_if(
+        &mut self,
+        now: Time,
+        bytes: usize,
+        check: impl FnOnce(&ProvenRun, Range<u32>, &[u8]) -> Result<(), Invalid>,
+    ) -> Result<usize, Invalid> {
         let (run, first) = (&*self.run, self.rest.start);
         let count = if bytes < self.bytes_left() { bytes / SEGMENT_BYTES } else { self.rest.len() };
-        let Some((memory, at)) = run.locate(&(first..first + count as u32)) else { return Ok(0) };
+        let verified = first..first + count as u32;
+        let Some((memory, at)) = run.locate(&verified) else { return Ok(0) };
         let proof = run.proof().ok_or(Invalid::Malformed)?;
         // SAFETY: as in `room`, which `&mut self` rules out meanwhile. A shared extent is constant.
         let arrived = unsafe { std::slice::from_raw_parts(memory.add(at.start), at.len()) };
-        let verified = proof.admit(first, arrived)?.indexes();
+        check(proof, verified.clone(), arrived)?;
         run.count_cached(at.len() as i64);
         run.filled_at.store(now.as_nanos(), Relaxed);
         run.change(|claims| {
