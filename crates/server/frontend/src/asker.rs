@@ -11,9 +11,7 @@ use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::Priority;
 
-use crate::limits::{
-    CONNECTION_COST, ESTABLISHED_AFTER_BYTES, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED,
-};
+use crate::limits::{CONNECTION_COST, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::local::Local;
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::suspicion::Suspicion;
@@ -224,12 +222,7 @@ impl Asker {
     }
 
     /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
-    pub fn settle(&self, now: Time, mut progress: Progress) {
-        // A kernel takes one short turn for a peer that never reads, so that alone proves nothing.
-        let is_unproven = self.credit.is_spent() && self.content() < ESTABLISHED_AFTER_BYTES;
-        if progress == Progress::Taken && is_unproven {
-            progress = Progress::UnderWay;
-        }
+    pub fn settle(&self, now: Time, progress: Progress) {
         match progress {
             Progress::Taken => self.suspect(Suspicion::note_taken),
             Progress::Moving => self.suspect(Suspicion::note_moving),

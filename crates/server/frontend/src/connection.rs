@@ -202,7 +202,7 @@ impl Connection {
             let acknowledged = || self.sender.acknowledged();
             self.trickle.update(|trickle| trickle.sampled(now, self.written(), acknowledged));
         }
-        let progress = self.activity.progress(now, self.handed());
+        let progress = self.progress(now);
         if progress == Progress::Stalled && self.activity.has_unread(self.handed()) {
             self.asker.suspect(|suspicion| suspicion.note_unread(now));
         }
@@ -213,6 +213,19 @@ impl Connection {
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;
         alive.then_some(()).ok_or(Cut::TimedOut)
+    }
+
+    /// What has become of its content since the last call. A kernel takes one short turn for a peer that
+    /// never reads, so that proves nothing while the rest of an answer waits for the next.
+    fn progress(&self, now: Time) -> Progress {
+        let Activity { kept_waiting, is_responding, .. } = &self.activity;
+        let is_unproven = self.asker.content() < ESTABLISHED_AFTER_BYTES
+            && self.asker.credit().is_spent()
+            && (kept_waiting.get() || is_responding.get());
+        match self.activity.progress(now, self.handed()) {
+            Progress::Taken if is_unproven => Progress::UnderWay,
+            progress => progress,
+        }
     }
 
     /// Bytes can wait in buffers for minutes, while their folder is sold or gets other ticket keys.
@@ -286,7 +299,7 @@ impl Drop for Connection {
         if cut == Some(Cut::Malformed) {
             self.asker.settle(now, Progress::Forfeited);
         } else {
-            self.asker.settle(now, self.activity.progress(now, self.handed()));
+            self.asker.settle(now, self.progress(now));
             self.asker.settle(now, Progress::Stalled);
             if self.activity.has_read_nothing(self.handed()) {
                 self.asker.suspect(Suspicion::confirm);

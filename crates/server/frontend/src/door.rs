@@ -1,7 +1,8 @@
 //! A listening socket, and who gets through it.
 //!
 //! The kernel's queue is emptied as fast as it fills, so that players never wait in it behind bots.
-//! A debtor's connection past its ration is closed before anything is spent on it.
+//! A debtor's connection past its ration, or past what the debtors' line can serve, is closed
+//! before anything is spent on it.
 
 use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener, TcpStream};
@@ -18,7 +19,7 @@ use crate::limits::{BURST, CONNECTION_COST, SWEEP_EVERY};
 use crate::local::Local;
 use crate::metrics::Cut;
 use crate::protocol::Protocol;
-use crate::scheduler::{Payer, Ration};
+use crate::scheduler::{Payer, Ration, Standing};
 
 pub(crate) struct Door {
     listener: AsyncFd<TcpListener>,
@@ -91,7 +92,11 @@ pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
         if let Some(Ration { network, prefix_len, per_second, lasts }) = admission.ration {
             shared.filter.ration(network, prefix_len, per_second, lasts);
         }
-        if !admission.is_admitted {
+        let finds_no_room = || {
+            !local.turns.scheduler().has_room_for_debtor(payer)
+                && local.terms(now, payer, Standing::Unknown).is_debtor
+        };
+        if !admission.is_admitted || finds_no_room() {
             return Err(Cut::Rationed);
         }
     }

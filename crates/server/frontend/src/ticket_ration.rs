@@ -12,8 +12,8 @@ use ridgeline_wire::Refusal;
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::limits::{
-    ADDRESS_TICKET_PARTS, CHECKS_PER_TICKET, CONNECTIONS_MAX, DEBT_FORGIVEN_IN, LAP_TIME,
-    NETWORK_TICKET_PARTS, TICKET_BURST, TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
+    ADDRESS_TICKET_PARTS, CHECKS_PER_TICKET, CONNECTIONS_MAX, CROWD_TICKET_PARTS, DEBT_FORGIVEN_IN,
+    LAP_TIME, NETWORK_TICKET_PARTS, TICKET_BURST, TICKET_CHECKS_PER_TURN, WORKER_TICKET_PARTS,
 };
 use crate::scheduler::Payer;
 
@@ -22,6 +22,8 @@ pub(crate) struct TicketRation {
     paid_at: Time,
     /// The same for half of the worker.
     half_paid_at: Time,
+    /// The same in processor time, while the ration holds. It bounds a crowd of new networks too.
+    crowd_paid_at: Time,
     /// The ration holds until then, since tickets alone have lately kept the worker half busy.
     short_until: Time,
     /// When it is full, the one that has been used least is forgotten.
@@ -68,6 +70,7 @@ impl Default for TicketRation {
         Self {
             paid_at: Time::ZERO,
             half_paid_at: Time::ZERO,
+            crowd_paid_at: Time::ZERO,
             short_until: Time::ZERO,
             shares: Cache::new(CONNECTIONS_MAX),
         }
@@ -114,15 +117,17 @@ impl TicketRation {
     }
 
     fn allows(&self, now: Time, address: Payer) -> bool {
-        [address, address.network()].iter().filter_map(|payer| self.shares.get(payer)).all(
-            |share| {
-                let has_turn = share.checks < TICKET_CHECKS_PER_TURN || share.is_turn_due(now);
-                has_turn && share.paid_at - now < TICKET_BURST
-            },
-        )
+        self.crowd_paid_at - now < LAP_TIME
+            && [address, address.network()].iter().filter_map(|payer| self.shares.get(payer)).all(
+                |share| {
+                    let has_turn = share.checks < TICKET_CHECKS_PER_TURN || share.is_turn_due(now);
+                    has_turn && share.paid_at - now < TICKET_BURST
+                },
+            )
     }
 
     fn charge(&mut self, now: Time, address: Payer, time: Duration) {
+        self.crowd_paid_at = self.crowd_paid_at.max(now) + time * CROWD_TICKET_PARTS;
         self.paid_at = self.paid_at.max(now) + time * WORKER_TICKET_PARTS;
         for (payer, parts) in
             [(address, ADDRESS_TICKET_PARTS), (address.network(), NETWORK_TICKET_PARTS)]
@@ -179,6 +184,21 @@ mod tests {
         let ((), took) = Took::by(|| std::thread::sleep(LAP_TIME / 2));
         ration.note_unrationed(now, took);
         assert!(now < ration.short_until);
+    }
+
+    #[test]
+    fn a_crowd_of_new_networks_takes_half_of_the_worker() {
+        let mut ration = TicketRation::default();
+        let mut checks = 0;
+        for step in 0..60_000_u32 {
+            let now = Time::ZERO + CHECK * step;
+            let address = Payer::at((step << 8).to_be_bytes().into());
+            if ration.admit(now, address, true, Admission::default()).is_ok() {
+                ration.note(now, address, true, Took { wall: CHECK, processor: CHECK });
+                checks += 1;
+            }
+        }
+        assert!((30_000..31_000).contains(&checks), "{checks}");
     }
 
     #[test]

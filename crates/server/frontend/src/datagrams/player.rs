@@ -316,7 +316,7 @@ impl Player {
     }
 
     /// What has become of its content since the last call. A challenge that comes back is the only sign
-    /// that any was taken, and that needs a lap and a round trip.
+    /// that any was taken, and that needs a lap and a round trip, or else the end of its asks.
     fn progress(&mut self, now: Time, is_kept_waiting: bool) -> Progress {
         let confirmed = self.challenges.confirmed();
         match self.unconfirmed_from {
@@ -326,6 +326,10 @@ impl Player {
             }
             _ if is_kept_waiting => Progress::UnderWay,
             Some(_) if now - self.sent_content_at < LAP_TIME => Progress::UnderWay,
+            Some(_) if self.has_had_all() => {
+                self.unconfirmed_from = None;
+                Progress::Taken
+            }
             _ if self.challenges.is_established() => Progress::Paused,
             _ => {
                 if self.pause == Pause::Unconfirmed {
@@ -334,6 +338,11 @@ impl Player {
                 Progress::Stalled
             }
         }
+    }
+
+    /// Whether content that no challenge has followed counts as taken. A short download ends before one could.
+    fn has_had_all(&self) -> bool {
+        self.challenges.has_returned_one() && self.pause != Pause::Unconfirmed
     }
 
     /// What it has to show for its place in a full table.
@@ -362,9 +371,7 @@ impl Player {
         if cut == Some(Cut::Malformed) {
             return asker.settle(now, Progress::Forfeited);
         }
-        // A short download ends before a challenge could confirm it.
-        let has_received = self.challenges.has_returned_one() && self.pause != Pause::Unconfirmed;
-        if self.unconfirmed_from.is_some() && has_received {
+        if self.unconfirmed_from.is_some() && self.has_had_all() {
             asker.settle(now, Progress::Taken);
         }
         asker.settle(now, Progress::Stalled);

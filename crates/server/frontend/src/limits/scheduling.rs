@@ -64,6 +64,20 @@ pub const STANDSTILL_AFTER: Duration = LAP_TIME.checked_div(2).unwrap();
 /// does for deltas, and still get short turns. Past it, it waits for its address's.
 pub const REFUSALS_ALLOWED: u32 = 8;
 
+/// A debtor's new connection is let in only if it would have a turn this soon.
+pub const TURN_WITHIN: Duration = IN_LINE_FOR.saturating_mul(3).checked_div(4).unwrap();
+
+/// So many debtors may wait for one, however slowly their line moves.
+pub const DEBTORS_PLACES_MIN: f64 = 16.0;
+
+/// The turns after a debtor's first that go ahead of newcomers'. A player needs about six for its
+/// records, and the rest to show that it takes content.
+pub const PROMPT_TURNS: u32 = 16;
+
+/// The most of the debtors' part that a connection uses up between two turns, beside its turn's bytes. It
+/// covers a TLS handshake, or a run that is fetched. The rest counts only against its own network.
+pub const DEBTORS_TURN_COST_MAX: Duration = WASTE_ALLOWED.saturating_mul(2);
+
 /// Useful cost pays for this many times as much waste. Our client greets three edges to use one.
 pub const WASTE_EARNED: f64 = 4.0;
 
@@ -117,7 +131,10 @@ pub const ADDRESS_TICKET_PARTS: u32 = 32;
 /// The same for a network, so that one bot leaves its neighbours as much.
 pub const NETWORK_TICKET_PARTS: u32 = ADDRESS_TICKET_PARTS / 2;
 
-/// The same for all together.
+/// The same for all together, first checks included. It leaves downloads the rest.
+pub const CROWD_TICKET_PARTS: u32 = 2;
+
+/// Past this part of all together, networks take turns, and a new one goes first.
 pub const WORKER_TICKET_PARTS: u32 = 8;
 
 /// Each may use the part of so much time at once, as in a launch.

@@ -42,7 +42,7 @@ struct Node {
     seats: usize,
     /// For a connection, its owner's number, and when it is overdue if it waits.
     flow: usize,
-    due: Time,
+    due: Option<Time>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,8 +56,9 @@ pub(super) struct Line {
     nodes: Slab<Node>,
     /// Networks and addresses, by their parent.
     children: HashMap<(usize, Payer), usize, RandomState>,
-    /// The connections that wait, by when they are overdue.
+    /// The connections that wait and are owed a turn, by when they are overdue.
     by_due: BTreeSet<(Time, usize)>,
+    waiting: usize,
     arrivals: u64,
     networks: usize,
 }
@@ -66,7 +67,7 @@ impl Default for Line {
     fn default() -> Self {
         let (children, by_due) = Default::default();
         let nodes = Slab::from_iter([(ROOT, Node::default())]);
-        Self { nodes, children, by_due, arrivals: 0, networks: 0 }
+        Self { nodes, children, by_due, waiting: 0, arrivals: 0, networks: 0 }
     }
 }
 
@@ -95,14 +96,15 @@ impl Line {
         was_waiting
     }
 
-    /// Puts a connection in the queue. It is overdue from `due` on.
-    pub fn wait(&mut self, due: Time, seat: Seat) {
+    /// Puts a connection in the queue. It is overdue from `due` on, or else never.
+    pub fn wait(&mut self, due: Option<Time>, seat: Seat) {
         if self.nodes[seat.0].place.is_some() {
             return;
         }
         self.arrivals += 1;
         self.nodes[seat.0].due = due;
-        self.by_due.insert((due, seat.0));
+        self.waiting += 1;
+        self.by_due.extend(due.map(|due| (due, seat.0)));
         for node in self.path(seat) {
             if self.nodes[node].place.is_none() {
                 self.enqueue(node);
@@ -160,6 +162,11 @@ impl Line {
 
     /// The connections that wait.
     pub fn waiting(&self) -> usize {
+        self.waiting
+    }
+
+    /// Those of them that are, or will be, overdue.
+    pub fn owed_a_turn(&self) -> usize {
         self.by_due.len()
     }
 
@@ -252,8 +259,12 @@ impl Line {
     }
 
     fn withdraw(&mut self, seat: Seat) -> bool {
-        if !self.by_due.remove(&(self.nodes[seat.0].due, seat.0)) {
+        if self.nodes[seat.0].place.is_none() {
             return false;
+        }
+        self.waiting -= 1;
+        if let Some(due) = self.nodes[seat.0].due {
+            self.by_due.remove(&(due, seat.0));
         }
         for node in self.path(seat) {
             let own = &mut self.nodes[node];
@@ -276,7 +287,7 @@ mod tests {
         let payer = |number: usize| Payer::at([10, 0, number as u8 % 7, number as u8].into());
         let seats: Vec<_> = (0..100).map(|number| line.join(payer(number), number)).collect();
         for &seat in &seats {
-            line.wait(Time::ZERO, seat);
+            line.wait(Some(Time::ZERO), seat);
             line.charge(seat, Duration::from_secs(1));
         }
         assert_eq!((line.networks(), line.waiting()), (7, 100));

@@ -4,7 +4,8 @@
 //!
 //! 1. Every cost is charged to the [`Payer`] who caused it, and the least served goes next.
 //! 2. A payer whose cost is mostly waste is in debt. While the edge is short of anything, debtors
-//!    get a small part of it between them, and their new connections are rationed.
+//!    get a small part of it between them. Their new connections are rationed, and let in only as far as
+//!    each can have a turn within a bound.
 //!
 //! A [`Conduct`] tells a connection's waste from its useful cost, the [`Ledger`] adds that up by
 //! address and network, and gives the [`Terms`] on which a worker's [`Scheduler`] serves it. The
@@ -14,6 +15,7 @@
 
 mod account;
 mod conduct;
+mod debtors;
 mod ledger;
 mod line;
 mod payer;
@@ -31,13 +33,14 @@ use slab::Slab;
 
 pub use self::account::Standing;
 pub use self::conduct::{Conduct, Progress};
+use self::debtors::{Debtors, Record};
 pub use self::ledger::{Admission, Ledger, Ration};
 pub use self::line::Places;
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, REFUSALS_ALLOWED, SMALL_PART,
-    TICKET_WEIGHT, TURN_BYTES_MIN, WASTE_ALLOWED,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, SMALL_PART, TICKET_WEIGHT,
+    TURN_BYTES_MIN, WASTE_ALLOWED,
 };
 
 /// How a connection is served.
@@ -89,8 +92,7 @@ struct Flow<T> {
     ahead: u64,
     /// Its latest turn was given because it was overdue.
     is_out_of_turn: bool,
-    /// How often it has asked for what is not there, since it was last sent a segment's worth at once.
-    refusals: u32,
+    record: Record,
 }
 
 /// The longest wait for a turn, while overdue connections fit their part.
@@ -102,13 +104,9 @@ fn wait_max(patience: Duration) -> Duration {
 pub struct Scheduler<T> {
     flows: Slab<Flow<T>>,
     players: Line,
-    debtors: Line,
+    debtors: Debtors,
     /// The uplink's time for a byte, in seconds. Zero if its rate is not known.
     sent_byte_cost: f64,
-    /// When debtors will have had no more than their part.
-    debtors_due: Time,
-    /// When their line's clock was last moved on.
-    debtors_paced: Time,
     /// What overdue connections have cost beyond their part.
     overdue_excess: Duration,
     short_until: Time,
@@ -133,10 +131,8 @@ impl<T> Scheduler<T> {
         Self {
             flows: Slab::new(),
             players: Line::default(),
-            debtors: Line::default(),
+            debtors: Debtors::new(now),
             sent_byte_cost: uplink.map_or(0.0, f64::recip),
-            debtors_due: now,
-            debtors_paced: now,
             overdue_excess: Duration::ZERO,
             short_until: now,
             rate: None,
@@ -158,7 +154,7 @@ impl<T> Scheduler<T> {
             prepaid,
             ahead,
             is_out_of_turn,
-            refusals: 0,
+            record: Record::default(),
         }))
     }
 
@@ -179,7 +175,8 @@ impl<T> Scheduler<T> {
 
     /// Notes that a connection has asked for what is not there. In debt, one that keeps on is never overdue.
     pub fn note_waste(&mut self, id: FlowId) {
-        self.flows[id.0].refusals = self.flows[id.0].refusals.saturating_add(1);
+        let record = &mut self.flows[id.0].record;
+        record.refusals = record.refusals.saturating_add(1);
     }
 
     /// Changes a connection's terms. If it waits, it goes on waiting.
@@ -199,9 +196,9 @@ impl<T> Scheduler<T> {
     /// Puts a connection in line for a turn of up to `wanted` bytes.
     pub fn wait(&mut self, now: Time, id: FlowId, wanted: usize) {
         self.flows[id.0].wanted = wanted;
-        let Flow { terms, seat, patience, refusals, .. } = self.flows[id.0];
-        let is_never_due = terms.is_debtor && refusals > REFUSALS_ALLOWED;
-        let due = if is_never_due { Time::from_nanos(u64::MAX) } else { now + wait_max(patience) };
+        let Flow { terms, seat, patience, ref mut record, .. } = self.flows[id.0];
+        let usually = now + wait_max(patience);
+        let due = if terms.is_debtor { record.due(now, usually) } else { Some(usually) };
         self.line_mut(terms).wait(due, seat);
     }
 
@@ -212,9 +209,17 @@ impl<T> Scheduler<T> {
         let time = Duration::from_nanos((bytes / BYTES_PER_NANOSECOND) as u64);
         let expected = self.total(Cost { time, sent_bytes: bytes as u64, fetched_bytes: 0 });
         let unused = std::mem::replace(&mut self.flows[id].prepaid, expected);
+        if self.flows[id].terms.is_debtor {
+            self.debtors.note_turn(&mut self.flows[id].record, expected);
+        }
         self.bill(now, id, expected.saturating_sub(unused));
         self.period.given_bytes += bytes;
         Some((&self.flows[id].owner, bytes))
+    }
+
+    /// Whether a new connection of this debtor's would have a turn within the bound.
+    pub fn has_room_for_debtor(&self, payer: Payer) -> bool {
+        self.debtors.has_room_for(payer)
     }
 
     /// Whether any connection waits that is not a debtor's.
@@ -230,15 +235,15 @@ impl<T> Scheduler<T> {
 
     /// When a debtor that waits will be due a turn.
     pub fn wake_at(&mut self) -> Option<Time> {
-        Some(self.next_debtor_at()?.min(self.short_until))
+        Some(self.debtors.next_turn_at()?.min(self.short_until))
     }
 
     /// Charges a connection's payer. What is read ahead is charged as it is sent, since all of it at
     /// once would stall a download for many laps.
     pub fn charge(&mut self, now: Time, id: FlowId, cost: Cost) {
-        let Flow { terms, ahead, refusals, .. } = &mut self.flows[id.0];
+        let Flow { terms, ahead, record, .. } = &mut self.flows[id.0];
         if cost.sent_bytes >= SEGMENT_BYTES as u64 {
-            *refusals = 0;
+            record.refusals = 0;
         }
         // A small miss costs as much as a segment.
         let owed = *ahead + cost.fetched_bytes.next_multiple_of(SEGMENT_BYTES as u64);
@@ -278,10 +283,9 @@ impl<T> Scheduler<T> {
             // Holding debtors back ends the shortage, so it counts for as long as a debt does.
             self.short_until = now + DEBT_FORGIVEN_IN;
         }
-        self.pace_debtors(now);
+        self.debtors.tick(now);
         self.players.forgive_if_idle();
         self.players.tidy();
-        self.debtors.tidy();
     }
 
     /// Whether a queue stood for all the time between the last two ticks.
@@ -315,26 +319,18 @@ impl<T> Scheduler<T> {
     /// The connections that this one's network has here, of those with its standing.
     pub fn neighbours(&self, id: FlowId) -> usize {
         let Flow { terms, seat, .. } = self.flows[id.0];
-        if terms.is_debtor { &self.debtors } else { &self.players }.neighbours(seat)
+        if terms.is_debtor { &self.debtors.line } else { &self.players }.neighbours(seat)
     }
 
     /// The connections that `payer` and its network have here, of any standing.
     pub fn places(&self, payer: Payer) -> Places {
-        let (own, owing) = (self.players.places(payer), self.debtors.places(payer));
+        let (own, owing) = (self.players.places(payer), self.debtors.line.places(payer));
         Places { network: own.network + owing.network, address: own.address + owing.address }
     }
 
     fn choose(&mut self, now: Time, load: Load) -> Option<(usize, usize)> {
-        let shortest = |id| (id, TURN_BYTES_MIN);
-        self.pace_debtors(now);
-        if self.next_debtor_at().is_some_and(|at| at <= now) {
-            if self.debtors.lead() == Some(Duration::ZERO) {
-                return self.debtors.take_least_served(Duration::ZERO).map(shortest);
-            }
-            // Players may share their address with bots, and must only be slowed.
-            if let Some(id) = self.debtors.take_overdue(now) {
-                return Some((id, SEGMENT_BYTES));
-            }
+        if let Some(turn) = self.debtors.take_next(now) {
+            return Some(turn);
         }
         // However many share its address, a download that has begun keeps moving.
         if self.overdue_excess < BURST
@@ -355,22 +351,7 @@ impl<T> Scheduler<T> {
             return Some((id, self.turn_bytes(&self.flows[id])));
         }
         self.period.has_emptied = true;
-        if self.is_short(now) {
-            None
-        } else {
-            self.debtors.take_least_served(Duration::ZERO).map(shortest)
-        }
-    }
-
-    /// The debtors' line keeps real time, and each is charged the pause that it has earned.
-    fn pace_debtors(&mut self, now: Time) {
-        self.debtors.advance(now - self.debtors_paced);
-        self.debtors_paced = self.debtors_paced.max(now);
-    }
-
-    fn next_debtor_at(&mut self) -> Option<Time> {
-        let in_turn = self.debtors_paced + self.debtors.lead()?;
-        Some(self.debtors_due.max(in_turn.min(self.debtors.first_due()?)))
+        if self.is_short(now) { None } else { self.debtors.take_least_served() }
     }
 
     /// Long turns are cheaper, so they are as long as lets it have one in half of its patience.
@@ -393,15 +374,8 @@ impl<T> Scheduler<T> {
     fn bill(&mut self, now: Time, id: usize, cost: Duration) {
         let Flow { terms, seat, is_out_of_turn, .. } = self.flows[id];
         if terms.is_debtor {
-            // It gets a small part of a player's share, so that debt is never the better place,
-            // however few are in it. But no debt stops anyone for long.
-            let pause = cost * terms.workers * SMALL_PART * self.players.networks().max(1) as u32;
-            let room = wait_max(IN_LINE_FOR).saturating_sub(self.debtors.lead_of(seat));
-            self.debtors.charge(seat, pause.min(room));
-            let idle_since = Time::ZERO + (now - Time::ZERO).saturating_sub(BURST);
-            let due = self.debtors_due.max(idle_since) + cost * SMALL_PART;
-            self.debtors_due = due.min(now + wait_max(IN_LINE_FOR));
-            return;
+            let rivals = terms.workers * self.players.networks().max(1) as u32;
+            return self.debtors.charge(now, (seat, &mut self.flows[id].record), cost, rivals);
         }
         let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
         self.players.charge(seat, cost * terms.workers / weight);
@@ -415,6 +389,6 @@ impl<T> Scheduler<T> {
     }
 
     fn line_mut(&mut self, terms: Terms) -> &mut Line {
-        if terms.is_debtor { &mut self.debtors } else { &mut self.players }
+        if terms.is_debtor { &mut self.debtors.line } else { &mut self.players }
     }
 }

@@ -6,7 +6,9 @@ use proptest::prelude::*;
 use ridgeline_proof::limits::RUN_BYTES;
 
 use super::*;
-use crate::limits::{CONNECTION_COST, LAP_TIME, REFUSALS_ALLOWED, SWEEP_EVERY, WASTE_ALLOWED};
+use crate::limits::{
+    CONNECTION_COST, LAP_TIME, REFUSALS_ALLOWED, SWEEP_EVERY, TURN_WITHIN, WASTE_ALLOWED,
+};
 
 /// 1 Gbit/s.
 const UPLINK: f64 = 125e6;
@@ -278,6 +280,90 @@ fn a_player_beside_bots_that_asks_for_a_few_absent_names_keeps_moving() {
         assert!(turns.any(|is_players| is_players));
         scheduler.charge(now, player, Cost { sent_bytes: SEGMENT_BYTES as u64, ..Cost::default() });
     }
+}
+
+/// A busy worker at which bots from `networks` open `per_second` connections, each of which takes `turns`
+/// of 100 µs. From the fifth second on, a player in one of those networks tries to get in about twice a second.
+/// Gives how long each that did took for its ten turns, and the part of the worker that all turns had.
+fn players_among_bots(networks: u32, per_second: u32, turns: u32) -> (Vec<Duration>, f64) {
+    const TURN_COST: Duration = Duration::from_micros(100);
+    const SECONDS: u32 = 25;
+    let mut scheduler = Scheduler::new(Time::ZERO, None);
+    let _crowd: Vec<_> = players(100).map(|terms| scheduler.open(terms, 0)).collect();
+    let (mut open, mut times, mut given) = (Vec::new(), Vec::new(), 0);
+    let mut random = fastrand::Rng::with_seed(1);
+    for step in 0..SECONDS * per_second {
+        let now = Time::ZERO + Duration::from_secs(1) * step / per_second;
+        if step % (per_second / 5) == 0 {
+            scheduler.tick(now, true);
+        }
+        let is_player = step >= 5 * per_second && random.u32(..per_second / 2) == 0;
+        let terms = Terms { is_debtor: true, ..at(random.u32(..networks), random.u8(..)) };
+        if scheduler.has_room_for_debtor(terms.payer) {
+            let flow = scheduler.open(terms, open.len());
+            scheduler.charge(now, flow, Cost { time: CONNECTION_COST, ..Cost::default() });
+            scheduler.wait(now, flow, 0);
+            open.push((flow, if is_player { 10 } else { turns }, is_player.then_some(now)));
+        }
+        while let Some((&number, _)) = scheduler.next_turn(now, Load::Busy) {
+            let (flow, turns_left, began) = &mut open[number];
+            scheduler.charge(now, *flow, Cost { time: TURN_COST, ..Cost::default() });
+            given += 1;
+            *turns_left -= 1;
+            if *turns_left > 0 {
+                scheduler.wait(now, *flow, 0);
+            } else {
+                times.extend(began.map(|began| now - began));
+            }
+        }
+    }
+    let end = Time::ZERO + Duration::from_secs(SECONDS.into());
+    let unfinished = open.iter().filter(|(_, left, _)| *left > 0).filter_map(|(.., began)| *began);
+    times.extend(unfinished.map(|began| end - began));
+    (times, (TURN_COST * given).as_secs_f64() / f64::from(SECONDS))
+}
+
+#[test]
+fn a_player_among_bots_that_is_let_in_has_its_turns_within_the_bound() {
+    for (networks, per_second, turns) in
+        [(1, 1400, 1), (256, 1400, 1), (256, 1400, 2), (256, 500, 10), (10_000, 2000, 1)]
+    {
+        let (times, part) = players_among_bots(networks, per_second, turns);
+        let case = format!("{networks} networks, {per_second} a second, {turns} turns: {times:?}");
+        assert!(times.len() >= 3, "{case}");
+        assert!(times.iter().all(|time| *time < 3 * TURN_WITHIN), "{case}");
+        assert!(part < 1.05 / f64::from(SMALL_PART), "{case}: {part}");
+    }
+}
+
+#[test]
+fn what_debtors_cost_while_they_wait_does_not_stop_their_line() {
+    let (mut now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, None));
+    let [bot, player] =
+        [0, 1].map(|network| scheduler.open(Terms { is_debtor: true, ..at(network, 1) }, network));
+    for _ in 0..100 {
+        now += SWEEP_EVERY;
+        scheduler.tick(now, true);
+        scheduler.charge(now, bot, Cost { time: SWEEP_EVERY / 4, ..Cost::default() });
+        scheduler.wait(now, player, 0);
+        assert_eq!(scheduler.next_turn(now, Load::Busy).map(|(owner, _)| *owner), Some(1));
+    }
+}
+
+#[test]
+fn a_full_line_of_debtors_has_room_for_a_network_with_few_in_it() {
+    let (now, mut scheduler) = (Time::ZERO, Scheduler::new(Time::ZERO, Some(UPLINK)));
+    let bots = Terms { is_debtor: true, ..at(0, 1) };
+    scheduler.tick(now, true);
+    for _ in 0..100_000 {
+        if scheduler.has_room_for_debtor(bots.payer) {
+            let flow = scheduler.open(bots, ());
+            scheduler.wait(now, flow, 0);
+            scheduler.next_turn(now, Load::Busy);
+        }
+    }
+    assert!(!scheduler.has_room_for_debtor(bots.payer));
+    assert!(scheduler.has_room_for_debtor(at(1, 1).payer));
 }
 
 #[test]

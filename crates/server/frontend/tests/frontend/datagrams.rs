@@ -45,6 +45,10 @@ struct Answer {
 
 fn socket_to(edge: SocketAddr) -> UdpSocket {
     let socket = UdpSocket::bind(if edge.is_ipv6() { "[::1]:0" } else { "127.0.0.1:0" }).unwrap();
+    connected(socket, edge)
+}
+
+fn connected(socket: UdpSocket, edge: SocketAddr) -> UdpSocket {
     socket.connect(edge).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket
@@ -56,8 +60,12 @@ impl Player {
     }
 
     fn at(edge: SocketAddr) -> Self {
+        Self::over(socket_to(edge))
+    }
+
+    fn over(socket: UdpSocket) -> Self {
         let header = Header::hello(fastrand::u64(..));
-        let mut player = Self { socket: socket_to(edge), header, number: 0, confirms: true };
+        let mut player = Self { socket, header, number: 0, confirms: true };
         player.send(&[]);
         let (welcome, _) = player.message();
         assert_eq!((welcome.kind, welcome.session), (Kind::Welcome, header.session));
@@ -501,7 +509,8 @@ fn a_player_that_is_turned_away_from_a_full_uplink_is_told_how_long_to_wait() {
     eventually(|| {
         // So small an uplink has room for few welcomes.
         std::thread::sleep(ridgeline_frontend::limits::SWEEP_EVERY);
-        let mut player = Player::of(&edge);
+        let socket = UdpSocket::bind(format!("127.0.{}.1:0", 1 + crowd.len())).unwrap();
+        let mut player = Player::over(connected(socket, edge.frontend.ports().data));
         let ask = player.ask(PATCH, 0, 0..RUN_FRAMES_MAX);
         player.send(&[Request::Frames(ask)]);
         let is_answer =
@@ -684,4 +693,28 @@ fn a_session_without_vouchers_is_served_but_no_launcher_that_can_vouch_would_pro
     player.record(&ticket, Ask::Prove(proof));
     let ask = player.ask(PAID_FILE, 0, 2..12);
     player.get(ask).unwrap();
+}
+
+#[test]
+fn small_downloads_put_no_address_in_debt_however_long_their_sessions_stay() {
+    let edge = Edge::start();
+    edge.publish(PATCH, 90_000);
+    // Their sessions alone cost twice what an address may waste.
+    let mut players = Vec::new();
+    for _ in 0..40 {
+        let mut player = Player::of(&edge);
+        player.download(PATCH, 90_000, None);
+        player.rest();
+        players.push(player);
+    }
+    std::thread::sleep(2 * ridgeline_frontend::limits::LAP_TIME);
+    let mut next = Player::of(&edge);
+    next.download(PATCH, 90_000, None);
+    assert_eq!(edge.metric("serve_excess_asks_total"), 0);
+    for player in &players {
+        player.send(&[Request::Close]);
+    }
+    eventually(|| edge.metric("udp_sessions") <= 1);
+    Player::of(&edge).download(PATCH, 90_000, None);
+    assert_eq!(edge.metric("serve_excess_asks_total"), 0);
 }
