@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | this one, `replies` | Rounds, tokens, and answers to those who have no session |
-//! | `socket`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
+//! | `socket`, `sending`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
 //! | `table`, `prefetch` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
 //! | `asks`, `job`, `burst`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
@@ -21,6 +21,7 @@ mod outbox;
 mod player;
 mod prefetch;
 mod replies;
+mod sending;
 mod socket;
 mod table;
 mod timetable;

@@ -3,23 +3,20 @@
 //! The kernel or the card cuts a burst into datagrams. Ready frames are sent from where they lie.
 
 use std::io::IoSlice;
-use std::net::{IpAddr, UdpSocket};
+use std::net::UdpSocket;
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::sys::socket::{
-    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
-};
+use nix::sys::socket::SockaddrStorage;
 use ridgeline_proof::{KeyId, Time};
 use ridgeline_relay::FramedRun;
 use ridgeline_wire::datagram::FRAME_BYTES;
 
 use super::burst::{Burst, Source};
-use super::socket::{Route, batch_headers, set_option};
+use super::sending::{Manner, SendingSocket};
+use super::socket::Route;
 use super::timetable::Timetable;
 use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT, WIRE_OVERHEAD_BYTES};
 use crate::local::Local;
@@ -33,13 +30,6 @@ const SEND_COST_FRAMES: usize = 16;
 enum Content {
     Copied(Range<usize>),
     Ready(Arc<FramedRun>, Range<u16>),
-}
-
-/// What all sends of one system call have in common.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Manner {
-    own_address: Option<IpAddr>,
-    is_zero_copy: bool,
 }
 
 pub(super) struct Outbox {
@@ -175,7 +165,7 @@ impl Outbox {
 
     /// For a receiver on this host the kernel would copy after all, at a higher cost.
     fn has_zero_copy(&self, to: Route) -> bool {
-        self.socket.has_zero_copy && !to.peer.ip().to_canonical().is_loopback()
+        self.socket.has_zero_copy() && !to.peer.ip().to_canonical().is_loopback()
     }
 
     /// Sends all of it. What the kernel does not take is lost, and the players ask again.
@@ -214,132 +204,5 @@ impl Outbox {
         self.peers.clear();
         self.contents.clear();
         self.copied.clear();
-    }
-}
-
-/// Counts of the bursts of one batch.
-#[derive(Default)]
-struct Outcome {
-    zero_copy: u64,
-    failed: u64,
-}
-
-struct SendingSocket {
-    socket: Rc<UdpSocket>,
-    headers: MultiHeaders<SockaddrStorage>,
-    completions: MultiHeaders<()>,
-    has_zero_copy: bool,
-    has_segmentation: bool,
-    /// Sends without a copy since the kernel's reports of them were last read.
-    unreported: usize,
-}
-
-impl SendingSocket {
-    fn new(socket: Rc<UdpSocket>) -> Self {
-        let set = |level, name, value| set_option(&*socket, level, name, value).is_ok();
-        Self {
-            headers: batch_headers(&socket),
-            completions: MultiHeaders::preallocate(BATCH, None),
-            has_zero_copy: set(libc::SOL_SOCKET, libc::SO_ZEROCOPY, 1),
-            has_segmentation: set(libc::SOL_UDP, libc::UDP_SEGMENT, FRAME_BYTES as i32),
-            unreported: 0,
-            socket,
-        }
-    }
-
-    fn send_all(
-        &mut self,
-        bursts: &[[IoSlice; 1]],
-        peers: &[Option<SockaddrStorage>],
-        mut manner: Manner,
-    ) -> Outcome {
-        let mut outcome = Outcome::default();
-        let mut next = 0;
-        while next < bursts.len() {
-            let sent = match self.has_segmentation {
-                true => self.send(&bursts[next..], &peers[next..], manner),
-                false => self.send_one_by_one(&bursts[next][0], peers[next], manner),
-            };
-            match sent {
-                Ok(count) if manner.is_zero_copy => {
-                    outcome.zero_copy += count as u64;
-                    self.unreported += count;
-                    next += count;
-                }
-                Ok(count) => next += count,
-                Err(Errno::ENOBUFS) if self.unreported > 0 => self.discard_completions(),
-                // The process may lock no more pages, or the burst lies in too many.
-                Err(Errno::ENOBUFS | Errno::EMSGSIZE) if manner.is_zero_copy => {
-                    manner.is_zero_copy = false;
-                }
-                // Older kernels cut no burst for a card that computes no checksums.
-                Err(Errno::EIO) if self.has_segmentation => {
-                    tracing::warn!("the kernel cannot cut UDP bursts, so each frame costs a send");
-                    self.has_segmentation = false;
-                    self.has_zero_copy = false;
-                    let _ = set_option(&*self.socket, libc::SOL_UDP, libc::UDP_SEGMENT, 0);
-                }
-                Err(_) => {
-                    outcome.failed += 1;
-                    next += 1;
-                }
-            }
-        }
-        if self.unreported >= BATCH {
-            self.discard_completions();
-        }
-        outcome
-    }
-
-    fn send_one_by_one(
-        &mut self,
-        burst: &[u8],
-        peer: Option<SockaddrStorage>,
-        manner: Manner,
-    ) -> nix::Result<usize> {
-        let frames = Vec::from_iter(burst.chunks(FRAME_BYTES).map(|frame| [IoSlice::new(frame)]));
-        self.send(&frames, &vec![peer; frames.len()], manner).map(|_| 1)
-    }
-
-    fn send(
-        &mut self,
-        bursts: &[[IoSlice; 1]],
-        peers: &[Option<SockaddrStorage>],
-        manner: Manner,
-    ) -> nix::Result<usize> {
-        let flags = if manner.is_zero_copy { libc::MSG_ZEROCOPY } else { 0 };
-        let flags = MsgFlags::from_bits_retain(flags);
-        let mut send_with = |control: &[ControlMessage]| {
-            sendmmsg(self.socket.as_raw_fd(), &mut self.headers, bursts, peers, control, flags)
-                .map(Iterator::count)
-        };
-        match manner.own_address {
-            None => send_with(&[]),
-            Some(IpAddr::V4(own)) => {
-                let own = libc::in_addr { s_addr: u32::from_ne_bytes(own.octets()) };
-                let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: own, ipi_addr: own };
-                send_with(&[ControlMessage::Ipv4PacketInfo(&info)])
-            }
-            Some(IpAddr::V6(own)) => {
-                let ipi6_addr = libc::in6_addr { s6_addr: own.octets() };
-                let info = libc::in6_pktinfo { ipi6_ifindex: 0, ipi6_addr };
-                send_with(&[ControlMessage::Ipv6PacketInfo(&info)])
-            }
-        }
-    }
-
-    /// Ready frames are never written again, so it does not matter when the kernel is done with them.
-    /// But its reports take the room that further sends need.
-    fn discard_completions(&mut self) {
-        self.unreported = 0;
-        loop {
-            let mut nowhere: [[std::io::IoSliceMut; 0]; BATCH] = [const { [] }; BATCH];
-            let socket = self.socket.as_raw_fd();
-            let flags = MsgFlags::MSG_ERRQUEUE;
-            let read = recvmmsg(socket, &mut self.completions, &mut nowhere, flags, None);
-            if read.map_or(0, Iterator::count) < BATCH {
-                return;
-            }
-        }
     }
 }

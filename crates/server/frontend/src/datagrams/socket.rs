@@ -1,6 +1,6 @@
 //! One worker's UDP socket on the data port, and reading it.
 
-use std::io::{self, ErrorKind, IoSliceMut};
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::fd::AsRawFd;
 
@@ -41,16 +41,7 @@ pub(crate) fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
         IpAddr::V4(_) => set_option(&socket, libc::SOL_IP, libc::IP_PKTINFO, 1)?,
         IpAddr::V6(_) => set_option(&socket, libc::SOL_IPV6, libc::IPV6_RECVPKTINFO, 1)?,
     }
-    match socket.bind(&address.into()) {
-        // A process of version 0.3 holds the port while it drains. Left on, this option would let any
-        // user bind it too.
-        Err(error) if error.kind() == ErrorKind::AddrInUse => {
-            socket.set_reuse_address(true)?;
-            socket.bind(&address.into())?;
-            socket.set_reuse_address(false)?;
-        }
-        bound => bound?,
-    }
+    socket.bind(&address.into())?;
     Ok(socket.into())
 }
 

@@ -7,6 +7,10 @@ use ridgeline_wire::datagram::FRAME_BYTES;
 /// The datagrams that are received, or the bursts that are sent, in one system call.
 pub const BATCH: usize = 64;
 
+/// The bursts that are copied when the kernel has no room for a send without a copy, before it is tried
+/// again. They take about 50 µs, in which the card finishes earlier sends.
+pub const COPIED_BURSTS: usize = 8;
+
 /// The most frames in one send: what fits the largest IP packet.
 pub const BURST_FRAMES_MAX: u16 = ((u16::MAX as usize - 48) / FRAME_BYTES) as u16;
 
