@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
 use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
-use ridgeline_proof::{Name, PublicKey};
+use ridgeline_proof::Name;
 use ridgeline_ticket::{Held, unix_time};
 use ridgeline_wire::{Ask, Refusal, Span};
 use rustix::process::Signal;
@@ -304,11 +304,11 @@ fn a_cache_fetches_a_paid_name_from_edges_that_it_has_learned() {
 
     eventually("the cache serves a buyer", || {
         let mut link = RawLink::open([127, 0, 0, 1], cache.address, ticket.credential());
-        let Ok(challenge) = link.ask(Ask::Challenge) else { return false };
+        let Ok(challenge) = link.challenge() else { return false };
         let loan = ticket.loan_for(&PAID.parse().unwrap(), unix_time() + 300);
-        let proof = ticket.prove(PublicKey(challenge.try_into().unwrap()), loan).unwrap();
+        let proof = ticket.prove(challenge.key, loan).unwrap();
         link.ask(Ask::Prove(proof)).unwrap();
-        link.first_segment(PAID).as_ref() == Ok(&bytes)
+        link.vouched_segment(PAID, &ticket, challenge).as_ref() == Ok(&bytes)
     });
 }
 

@@ -15,7 +15,7 @@ use bytes::BytesMut;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
 use ridgeline_client::{Client, Config, Error, Via};
 use ridgeline_proof::testing::name;
-use ridgeline_proof::{Name, PublicKey, SecretKey};
+use ridgeline_proof::{Name, SecretKey};
 use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_release::{delta_name, patch};
 use ridgeline_ticket::{Held, mint_for_names, mint_for_publisher, unix_time};
@@ -185,19 +185,19 @@ fn nothing_that_a_launcher_sends_opens_the_folder_to_someone_who_sees_it() {
     });
     let mut replay = link_to_edge(&overlay, &token);
     assert_eq!(replay.first_segment(PAID), Err(Refusal::NotEntitled));
-    let challenge = PublicKey(replay.ask(Ask::Challenge).unwrap().try_into().unwrap());
+    let challenge = replay.challenge().unwrap();
     assert_eq!(replay.ask(proof.unwrap()), Err(Refusal::NotEntitled));
 
     // Nor does the loan that a cache would get by passing the edge's challenge on.
     let held = Held::parse(ticket.as_bytes()).unwrap();
     let loan = held.loan_for(&PAID.parse().unwrap(), unix_time() + 300);
     assert_eq!(
-        replay.ask(Ask::Prove(held.prove(challenge, loan).unwrap())),
+        replay.ask(Ask::Prove(held.prove(challenge.key, loan).unwrap())),
         Err(Refusal::NotEntitled)
     );
-    assert_eq!(replay.first_segment(PAID), Err(Refusal::NotEntitled));
-    replay.ask(Ask::Prove(held.prove(challenge, None).unwrap())).unwrap();
-    assert!(replay.first_segment(PAID).is_ok());
+    assert_eq!(replay.vouched_segment(PAID, &held, challenge), Err(Refusal::NotEntitled));
+    replay.ask(Ask::Prove(held.prove(challenge.key, None).unwrap())).unwrap();
+    assert!(replay.vouched_segment(PAID, &held, challenge).is_ok());
 }
 
 #[test]

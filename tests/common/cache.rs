@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::BytesMut;
 use ridgeline_client::Config;
 use ridgeline_proof::Name;
+use ridgeline_ticket::{Challenge, Held};
 use ridgeline_wire::frame::{Kind, Request, decode_frame, encode_hello};
-use ridgeline_wire::{Ask, Refusal, Span};
+use ridgeline_wire::{Ask, Refusal, Span, Voucher};
 use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Domain, Socket, Type};
 
@@ -119,6 +120,22 @@ impl RawLink {
 
     pub fn first_segment(&mut self, name: &str) -> Result<Vec<u8>, Refusal> {
         self.ask(Ask::Run { name: name.parse::<Name>().unwrap().id(), span: Span::starting(0..1) })
+    }
+
+    /// The same in a session that has proved `ticket` for `challenge`.
+    pub fn vouched_segment(
+        &mut self,
+        name: &str,
+        ticket: &Held,
+        challenge: Challenge,
+    ) -> Result<Vec<u8>, Refusal> {
+        let (name, span) = (name.parse::<Name>().unwrap().id(), Span::starting(0..1));
+        let voucher = Voucher::for_span(&ticket.voucher_key(challenge).unwrap(), name, span);
+        self.ask(Ask::VouchedRun { name, span, voucher })
+    }
+
+    pub fn challenge(&mut self) -> Result<Challenge, Refusal> {
+        Ok(Challenge::decode(&self.ask(Ask::StrictChallenge)?).unwrap())
     }
 
     /// Asks for the first segments of these names, and waits for no answer.

@@ -52,19 +52,14 @@ fn a_stranger_cannot_read_an_account() {
     let private = [b"/studio/dlc".to_vec(), encode(&account.quota_bytes), encode(&account.group)];
     let key = overlay.key;
     let table = tables.head().publishers.root;
-    for (ask, is_answered) in
-        [(Ask::Account { key, table }, false), (Ask::PublicAccount { key, table }, true)]
-    {
-        let mut answer = Err(Refusal::Stale);
-        eventually("the edge has that table", || {
-            answer = link_to_edge(&overlay, b"").ask(ask);
-            answer != Err(Refusal::Stale)
-        });
-        assert_eq!(answer.is_ok(), is_answered);
-        let answer = answer.unwrap_or_default();
-        for field in &private {
-            assert!(!answer.windows(field.len()).any(|bytes| bytes == field), "{field:?}");
-        }
+    let mut answer = Err(Refusal::Stale);
+    eventually("the edge has that table", || {
+        answer = link_to_edge(&overlay, b"").ask(Ask::PublicAccount { key, table });
+        answer != Err(Refusal::Stale)
+    });
+    let answer = answer.unwrap();
+    for field in &private {
+        assert!(!answer.windows(field.len()).any(|bytes| bytes == field), "{field:?}");
     }
 }
 

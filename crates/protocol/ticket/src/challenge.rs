@@ -1,8 +1,8 @@
 //! A relay's challenge, as it is sent.
 //!
 //! Whoever sees a launcher's datagrams can forge the relay's answers, and so have the launcher prove the
-//! challenge of the forger's own session. That gains nothing in a strict session, whose asks need vouchers.
-//! So an edge's other challenges begin with [`LAX`], and a holder that can vouch never answers those.
+//! challenge of the forger's own session. That gains nothing, since a session's asks need vouchers. But a
+//! relay of level 2 also has sessions that need none. Their challenges begin with [`LAX`], and are never answered.
 
 use ridgeline_proof::PublicKey;
 
@@ -13,25 +13,31 @@ const LAX: [u8; 8] = *b"lax-asks";
 pub struct Challenge {
     /// What the proof signs.
     pub key: PublicKey,
-    /// Whether the relay takes vouchers. One of 0.4.0 does not.
-    pub is_strict: bool,
 }
 
 impl Challenge {
-    /// What an edge gives a session that will not vouch for its asks. `random` is of that session alone.
-    pub fn lax(mut random: PublicKey) -> Self {
-        random.0[..LAX.len()].copy_from_slice(&LAX);
-        Self { key: random, is_strict: false }
-    }
-
-    /// The relay's answer.
+    /// The relay's answer: the key, and the byte 1.
     pub fn encode(&self) -> Vec<u8> {
-        [&self.key.0[..], if self.is_strict { &[1] } else { &[] }].concat()
+        [&self.key.0[..], &[1]].concat()
     }
 
-    /// Reads the answer to an ask for a strict challenge. `None` if no honest relay gives that.
+    /// Reads that answer. `None` if its session would need no vouchers.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        let (key, rest) = bytes.split_first_chunk().filter(|(key, _)| !key.starts_with(&LAX))?;
-        Some(Self { key: PublicKey(*key), is_strict: !rest.is_empty() })
+        let (key, rest) = bytes.split_first_chunk()?;
+        (!rest.is_empty() && !key.starts_with(&LAX)).then_some(Self { key: PublicKey(*key) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_challenge_of_a_session_without_vouchers_is_answered() {
+        let mut challenge = Challenge { key: PublicKey([7; 32]) };
+        assert_eq!(Challenge::decode(&challenge.encode()), Some(challenge));
+        assert_eq!(Challenge::decode(&challenge.key.0), None);
+        challenge.key.0[..LAX.len()].copy_from_slice(&LAX);
+        assert_eq!(Challenge::decode(&challenge.encode()), None);
     }
 }

@@ -75,13 +75,13 @@ impl Held {
         Some(TicketProof { loan, signature })
     }
 
-    /// The key for the vouchers of the session that gave `challenge`, if it takes any.
+    /// The key for the vouchers of the session that gave `challenge`.
     pub fn voucher_key(&self, challenge: Challenge) -> Option<AgreedKey> {
-        self.paid.as_ref().filter(|_| challenge.is_strict)?.1.agree(&challenge.key)
+        self.paid.as_ref()?.1.agree(&challenge.key)
     }
 
     /// Signs the path of one ordinary HTTP request. `None` if the ticket has no key. With the path of the
-    /// `proof`, which is empty for an edge of 0.4.0, the seal is of no use at any other edge.
+    /// `proof`, the seal is of no use at any other edge.
     pub fn seal(&self, proof: &str, path: &str) -> Option<String> {
         self.paid.as_ref().map(|(_, key)| crate::shown::seal(key, &format!("{proof}{path}")))
     }

@@ -173,9 +173,7 @@ impl Shown {
     pub fn unseal(&self, proof: &str, path: &str, seal: &[u8]) -> Option<Signature> {
         let signature = codec::decode(&BASE64.decode(seal).ok()?).ok()?;
         let key = self.holder?;
-        let signs =
-            |proof| key.verify_detached(&Sealed(format!("{proof}{path}")), &signature).is_ok();
-        (signs(proof) || signs("")).then_some(signature)
+        key.verify_detached(&Sealed(format!("{proof}{path}")), &signature).ok().map(|()| signature)
     }
 
     /// The key for its holder's vouchers, in the session that drew `challenge`.

@@ -198,22 +198,11 @@ pub enum Ask {
         /// The binding's place in the catalogue.
         position: u64,
     },
-    /// A public key that the relay has drawn for this session, as the 32 bytes to put in [`Ask::Prove`].
-    /// From level 2.
-    Challenge,
     /// Shows that the asker has the key of the ticket in its hello. The answer is an empty record. Only
     /// for a relay that has given a challenge.
     Prove(TicketProof),
-    /// A `RowProof<Publisher>`, from which a cache learns which names need a ticket. From level 2. It is
-    /// refused for an account that has a salt.
-    Account {
-        /// Any key of the publisher.
-        key: KeyId,
-        /// The root of the table of publishers in the asker's bulletin.
-        table: Hash,
-    },
-    /// The marked form of [`Ask::Challenge`]. A relay that knows it adds the byte 1 to its answer, and from
-    /// then on gives the session paid content only for asks that have a [`Voucher`].
+    /// A public key that the relay has drawn for this session, to put in [`Ask::Prove`], and the byte 1. The
+    /// session then gets paid content only for asks that have a [`Voucher`].
     StrictChallenge,
     /// [`Ask::Run`], for a relay that has given that answer.
     VouchedRun {
@@ -224,7 +213,8 @@ pub enum Ask {
         /// Made with the key that the challenge and the ticket's key agree.
         voucher: Voucher,
     },
-    /// The marked form of [`Ask::Account`]. One that has a salt is given as a `RowProof<PublicAccount>`.
+    /// A `RowProof<PublicAccount>`, from which a cache learns which names need a ticket. An account that has no
+    /// salt is given as a `RowProof<Publisher>`.
     PublicAccount {
         /// Any key of the publisher.
         key: KeyId,
@@ -299,8 +289,7 @@ impl Ask {
         if let Self::VouchedRun { voucher, .. } = self { Some(*voucher) } else { None }
     }
 
-    /// Whether it is the newer form of another ask. It has that one's encoding, after a mark that
-    /// relays of level 0 skip, so it can be sent before the relay's level is known.
+    /// Whether it follows a mark, without which a relay of level 2 would give its kind an older meaning.
     pub(crate) fn is_marked(&self) -> bool {
         matches!(
             self,
@@ -318,8 +307,6 @@ impl Ask {
                 Self::Entry { name, catalogue_size, page }
             }
             Self::Bulletin { nonce } => Self::LocalBulletin { nonce },
-            Self::Challenge => Self::StrictChallenge,
-            Self::Account { key, table } => Self::PublicAccount { key, table },
             other => other,
         }
     }
@@ -354,7 +341,7 @@ impl Ask {
                 let first = span.first.to_be_bytes();
                 put(Self::VOUCHED_RUN, &[&[53], &name.0, &first, &[span.count], &voucher.0]);
             }
-            Self::Challenge | Self::StrictChallenge => put(Self::CHALLENGE, &[&[0]]),
+            Self::StrictChallenge => put(Self::CHALLENGE, &[&[0]]),
             Self::Prove(TicketProof { loan, signature }) => {
                 let Loan { folder, until } = loan.unwrap_or(Loan { folder: 0, until: 0 });
                 put(
@@ -362,9 +349,7 @@ impl Ask {
                     &[&[74], &folder.to_be_bytes(), &until.to_be_bytes(), &signature.0],
                 );
             }
-            Self::Account { key, table } | Self::PublicAccount { key, table } => {
-                put(Self::ACCOUNT, &[&[48], &key.0, &table.0])
-            }
+            Self::PublicAccount { key, table } => put(Self::ACCOUNT, &[&[48], &key.0, &table.0]),
             Self::Withdrawn { page } => put(Self::WITHDRAWN, &[&[1, *page]]),
             Self::Demand { name } => put(Self::DEMAND, &[&[32], &name.0]),
             Self::Downloaded { release } => put(Self::DOWNLOADED, &[&[32], &release.0]),
@@ -405,7 +390,7 @@ impl Ask {
                 span: Span::decode(from)?,
                 voucher: Voucher(take(from)?),
             },
-            [Self::CHALLENGE] if take(from)? == [0] => Self::Challenge,
+            [Self::CHALLENGE] if take(from)? == [0] => Self::StrictChallenge,
             [Self::PROVE] if take(from)? == [74] => {
                 let folder = u16::from_be_bytes(take(from)?);
                 let loan = match u64::from_be_bytes(take(from)?) {
@@ -416,7 +401,7 @@ impl Ask {
                 Self::Prove(TicketProof { loan, signature: Signature(take(from)?) })
             }
             [Self::ACCOUNT] if take(from)? == [48] => {
-                Self::Account { key: KeyId(take(from)?), table: Hash(take(from)?) }
+                Self::PublicAccount { key: KeyId(take(from)?), table: Hash(take(from)?) }
             }
             [Self::WITHDRAWN] if take(from)? == [1] => {
                 Self::Withdrawn { page: u8::from_be_bytes(take(from)?) }

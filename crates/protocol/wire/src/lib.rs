@@ -21,7 +21,5 @@ pub use ask::{
     WITHDRAWN_PER_PAGE,
 };
 pub use asker::{Answer, Priority, Waiter};
-pub use path::{
-    ASK_PATH, PROOF_HEADER, SEAL_HEADER, Splitter, TICKET_HEADER, level_in_query, level_query,
-};
+pub use path::{ASK_PATH, PROOF_HEADER, SEAL_HEADER, Splitter, TICKET_HEADER, level_query};
 pub use voucher::Voucher;

@@ -23,15 +23,9 @@ pub const PROOF_HEADER: &str = "ridgeline-proof";
 pub const SEAL_HEADER: &str = "ridgeline-seal";
 
 /// The query by which such a request states its asker's level, since it has no connection of its own
-/// to state it on. A relay of level 1 ignores it.
+/// to state it on. Without it, a relay of level 2 counts a download twice.
 pub fn level_query(level: u8) -> String {
     format!("?level={level}")
-}
-
-/// The level that a request's query states, or else 0.
-pub fn level_in_query(query: Option<&str>) -> u8 {
-    let stated = query.unwrap_or_default().split('&').find_map(|pair| pair.strip_prefix("level="));
-    stated.and_then(|level| level.parse().ok()).unwrap_or(0)
 }
 
 impl Request {

@@ -86,7 +86,6 @@ impl Source {
         loop {
             sleep(pause).await;
             let Some(listed) = mirror::lately_withdrawn(&client).await else {
-                // An edge of 0.4.0 counts each such ask as waste.
                 pause = (2 * pause).min(WITHDRAWN_LISTED_FOR - WITHDRAWALS_EVERY);
                 continue;
             };

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use foldhash::fast::RandomState;
 use ridgeline_proof::{BoundFile, Time};
-use ridgeline_wire::frame::LEVEL_2;
 use ridgeline_wire::served::FileCount;
 
 /// An edge that is killed loses what it has served since then.
@@ -63,10 +62,10 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    /// Takes the level of the protocol that the asker has stated. A proxy may put different askers'
-    /// requests on one connection, so it holds only for the files that follow.
-    pub fn set_level(&self, level: u8) {
-        self.sends_notices.set(level >= LEVEL_2);
+    /// Says whether the asker is our own client. A proxy may put different askers' requests on one
+    /// connection, so it holds only for the files that follow.
+    pub fn set_sends_notices(&self, sends_notices: bool) {
+        self.sends_notices.set(sends_notices);
     }
 
     /// The bytes that follow are of `file`.
@@ -173,12 +172,12 @@ mod tests {
     }
 
     #[test]
-    fn askers_who_share_a_connection_are_counted_each_by_its_own_level() {
+    fn askers_who_share_a_connection_are_counted_each_by_its_own_kind() {
         let file = Arc::new(TestKey::new("studio", 0).sign_file("/studio/a", b"").file);
         let meter = Meter::default();
         let counts = Counts::default();
-        for (level, bytes) in [(LEVEL_2, 1), (1, 10), (0, 100), (LEVEL_2, 1000)] {
-            meter.set_level(level);
+        for (sends_notices, bytes) in [(true, 1), (false, 10), (false, 100), (true, 1000)] {
+            meter.set_sends_notices(sends_notices);
             meter.turn_to(&file, &counts);
             meter.add(Time::ZERO, bytes, 0);
         }

@@ -197,12 +197,10 @@ fn timeless(ask: Ask) -> Ask {
         | Ask::CertifiedGap { .. }
         | Ask::Downloaded { .. }
         | Ask::VouchedRun { .. }
-        | Ask::Challenge
         | Ask::StrictChallenge
         | Ask::Prove(_)
         | Ask::Withdrawn { .. }
         | Ask::Demand { .. }
-        | Ask::Account { .. }
         | Ask::PublicAccount { .. } => ask,
         Ask::Members { page, .. } => Ask::Members { page, table: Hash::ZERO },
         Ask::Binding { name, page, .. } | Ask::Entry { name, page, .. } => {

@@ -64,9 +64,7 @@ fn requests() -> Vec<Vec<u8>> {
         loan: Some(Loan { folder: 1, until: 9 }),
         signature: ridgeline_proof::Signature([7; 64]),
     };
-    for ask in
-        [Ask::Challenge, Ask::Prove(proof), Ask::Account { key: KeyId([1; 16]), table: Hash::ZERO }]
-    {
+    for ask in [Ask::Prove(proof), Ask::PublicAccount { key: KeyId([1; 16]), table: Hash::ZERO }] {
         Request::Ask(1, ask).encode(&mut paid);
     }
     let mut vouched = Vec::new();

@@ -4,7 +4,6 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -19,7 +18,7 @@ use hyper::header::{HOST, HeaderMap, HeaderValue};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_ticket::{Challenge, Held};
+use ridgeline_ticket::Held;
 use ridgeline_wire::frame::{
     ALIVE_EVERY, HEADER_BYTES, Header, Kind, LEVEL, Request, decode_hello,
 };
@@ -49,8 +48,6 @@ struct Plain {
     piece_size: Mutex<PieceSize>,
     ticket_headers: Mutex<HeaderMap>,
     held: Arc<Held>,
-    /// Whether the edge takes seals that name the proof.
-    is_strict: AtomicBool,
 }
 
 /// Where one request stands among those that answer an ask for a run.
@@ -78,7 +75,6 @@ pub(super) async fn open(
         piece_size: Mutex::default(),
         ticket_headers: Mutex::default(),
         held,
-        is_strict: AtomicBool::new(false),
     };
     // The longer wait for a greeting is for scanners. A handshake may be from an address that is gone.
     let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
@@ -249,11 +245,6 @@ impl Plain {
                     let Some(joined) = piece.join(header, frame, goes_on) else { continue };
                     frame = joined;
                 }
-                if let Request::Ask(_, Ask::StrictChallenge) = request
-                    && let Some(challenge) = Challenge::decode(&frame[HEADER_BYTES..])
-                {
-                    self.is_strict.store(challenge.is_strict, Ordering::Relaxed);
-                }
                 frames.send(frame).await.map_err(io::Error::other)?;
             }
         }
@@ -303,9 +294,9 @@ impl Plain {
         let mut get = get.header(HOST, &self.target);
         for (name, value) in self.ticket_headers.lock().iter() {
             get = get.header(name, value);
-            let proof = value.to_str().ok().filter(|_| self.is_strict.load(Ordering::Relaxed));
             if name == PROOF_HEADER
-                && let Some(seal) = self.held.seal(proof.unwrap_or_default(), &request.to_path())
+                && let Some(seal) =
+                    self.held.seal(value.to_str().unwrap_or_default(), &request.to_path())
             {
                 get = get.header(SEAL_HEADER, seal);
             }

@@ -131,7 +131,7 @@ impl Overlay {
             if revoked && careful { Err(Refusal::Revoked) } else { Ok((*position, signed)) }
         };
         let record = match ask {
-            Ask::Run { name, span } => {
+            Ask::Run { name, span } | Ask::VouchedRun { name, span, .. } => {
                 let signed = file(name)?.1;
                 let proof = signed.proofs.get(span.run() as usize).ok_or(Refusal::PastEnd)?.clone();
                 let payloads = signed.payloads(span.indexes());
@@ -160,16 +160,11 @@ impl Overlay {
             }
             Ask::Demand { .. } => vec![0],
             Ask::Downloaded { .. }
-            | Ask::Challenge
             | Ask::StrictChallenge
             | Ask::Prove(_)
             | Ask::Withdrawn { .. }
-            | Ask::Account { .. }
             | Ask::PublicAccount { .. } => Vec::new(),
-            Ask::Gap { .. }
-            | Ask::CertifiedGap { .. }
-            | Ask::RunOf { .. }
-            | Ask::VouchedRun { .. } => {
+            Ask::Gap { .. } | Ask::CertifiedGap { .. } | Ask::RunOf { .. } => {
                 return Err(Refusal::NotFound);
             }
             Ask::Key { .. } | Ask::Channel { .. } | Ask::Members { .. } => {

@@ -156,16 +156,22 @@ async fn asks_that_were_queued_while_the_ticket_was_unproved_are_made_again_in_o
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
     let (name, bytes) = overlay.publish("/studio/f", 400 * SEGMENT);
-    let challenge = Challenge { key: secret("session").public(), is_strict: false };
+    let challenge = Challenge { key: secret("session").public() };
     let mut times_asked = 0;
     edge.behave(move |overlay, ask| match ask {
         Ask::StrictChallenge => Some(Ok(Answer::Record(challenge.encode().into()))),
         Ask::Prove(_) => Some(Ok(Answer::Record(Bytes::new()))),
-        Ask::Run { span, .. } if span.indexes().contains(&REFUSED) => {
+        Ask::Run { span, .. } | Ask::VouchedRun { span, .. }
+            if span.indexes().contains(&REFUSED) =>
+        {
             times_asked += 1;
             if times_asked == 1 { Some(Err(Refusal::NotEntitled)) } else { honestly(overlay, ask) }
         }
-        Ask::Run { span, .. } if span.indexes().start > REFUSED && times_asked == 1 => None,
+        Ask::Run { span, .. } | Ask::VouchedRun { span, .. }
+            if span.indexes().start > REFUSED && times_asked == 1 =>
+        {
+            None
+        }
         _ => honestly(overlay, ask),
     });
     let ticket = mint_for_names(&secret("login"), "ann", &["/studio".into()], u32::MAX.into());

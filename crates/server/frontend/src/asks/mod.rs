@@ -17,8 +17,8 @@ use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{BoundFile, NameId, Time, payload_bytes};
 use ridgeline_relay::{Lag, Listed, Lookup};
 use ridgeline_wire::frame::{
-    ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, HEARTBEAT_EVERY, Header, IN_LINE_FOR, Kind, LEVEL_2,
-    Request, decode_hello,
+    ALIVE_EVERY, ASKS_OPEN_MAX, CONNECTION, HEARTBEAT_EVERY, Header, IN_LINE_FOR, Kind, Request,
+    decode_hello,
 };
 use ridgeline_wire::{Ask, BindingTag, Refusal, Span, Voucher};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
@@ -27,7 +27,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sle
 use self::output::Output;
 use crate::connection::Connection;
 use crate::experience::Transport;
-use crate::limits::{INPUT_BYTES, LAP_TIME, LOOKUPS_OPEN_MAX, PATIENCE, ROUND_WAIT_MAX};
+use crate::limits::{INPUT_BYTES, LAP_TIME, LOOKUPS_OPEN_MAX, ROUND_WAIT_MAX};
 use crate::metrics::Cut;
 use crate::readings::{Readings, is_short};
 use crate::served::AskedFiles;
@@ -55,6 +55,7 @@ pub(crate) async fn serve(
         return poll_fn(|cx| output.poll_flush(cx, stream)).await.or(Err(Cut::Broken));
     }
     output.signal(Header::ALIVE);
+    connection.meter.set_sends_notices(true);
     let mut exchange = Exchange {
         connection,
         input,
@@ -65,7 +66,7 @@ pub(crate) async fn serve(
         long: Readings::default(),
         asked: AskedFiles::default(),
         quiet_max: ALIVE_EVERY,
-        keep_open: connection.asker.is_member().then(|| every(PATIENCE)),
+        keep_open: connection.asker.is_member().then(|| every(HEARTBEAT_EVERY)),
         level: 0,
         has_begun: false,
         is_stalling: false,
@@ -215,10 +216,6 @@ impl<'a> Exchange<'a> {
     fn take_level(&mut self, level: u8) {
         if std::mem::replace(&mut self.level, level) == 0 {
             self.output.signal(Header::greeting());
-        }
-        self.connection.meter.set_level(level);
-        if level >= LEVEL_2 && self.connection.asker.is_member() {
-            self.keep_open = Some(every(HEARTBEAT_EVERY));
         }
     }
 

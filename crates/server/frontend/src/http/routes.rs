@@ -11,7 +11,7 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
-use ridgeline_wire::{ASK_PATH, Refusal, level_in_query};
+use ridgeline_wire::{ASK_PATH, Refusal};
 
 use super::body::Body;
 use super::log_line::LogLine;
@@ -38,7 +38,7 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
         _ if shown.is_err() => Err(StatusCode::SERVICE_UNAVAILABLE),
         (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
         (&Method::GET, path) if path.starts_with(ASK_PATH) => {
-            connection.meter.set_level(level_in_query(request.uri().query()));
+            connection.meter.set_sends_notices(true);
             ask::respond(connection, path).await
         }
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
@@ -88,7 +88,7 @@ async fn named_file(
     let name = name_in(request.uri().path())?;
     connection.end_download();
     connection.note_ask(came, Transport::Http);
-    connection.meter.set_level(0);
+    connection.meter.set_sends_notices(false);
     for _ in 0..2 {
         let found = resolve::file(connection, &name).await?;
         connection.check_entitled(Time::now(), &found.file).map_err(status_of)?;

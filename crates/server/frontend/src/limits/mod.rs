@@ -72,7 +72,7 @@ pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 pub const QUIET_MAX: Duration = Duration::from_secs(60);
 
 /// How long a peer that cannot go elsewhere is taken to wait. A plain HTTP client is refused only if it
-/// would wait longer, and an idle child below level 2 is sent a sign of life this often.
+/// would wait longer.
 pub const PATIENCE: Duration = QUIET_MAX.checked_div(3).unwrap();
 
 /// A debtor's HTTP response counts as a download until it has paused for this long. An honest player

@@ -50,7 +50,7 @@ impl Showing {
 struct Ticket {
     shown: Shown,
     challenge: Option<SecretKey>,
-    /// Set once the session is strict. Each ask for a paid name must then have its voucher.
+    /// Set once the session is challenged. Each ask for a paid name must then have its voucher.
     voucher_key: Option<AgreedKey>,
     is_proved: bool,
     loans: Vec<Held>,
@@ -144,15 +144,8 @@ impl Session {
         outcome
     }
 
-    /// Answers `Ask::Challenge`.
-    pub fn challenge(&self, now: Time) -> Result<Bytes, Refusal> {
-        let ticket = self.ticket(now)?;
-        let key = self.rationed(now, || self.challenge_key(&mut ticket.borrow_mut()))?;
-        Ok(Challenge { key, is_strict: false }.encode().into())
-    }
-
     /// Answers `Ask::StrictChallenge`. An ordinary request has a seal in place of a voucher.
-    pub fn strict_challenge(&self, now: Time) -> Result<Bytes, Refusal> {
+    pub fn challenge(&self, now: Time) -> Result<Bytes, Refusal> {
         let ticket = self.ticket(now)?;
         let key = self.rationed(now, || {
             let ticket = &mut *ticket.borrow_mut();
@@ -162,19 +155,14 @@ impl Session {
             }
             self.challenge_key(ticket)
         })?;
-        Ok(Challenge { key, is_strict: true }.encode().into())
+        Ok(Challenge { key }.encode().into())
     }
 
     fn challenge_key(&self, ticket: &mut Ticket) -> PublicKey {
         if self.entitlement.borrow().request.is_some() {
             return self.shared().seals.lock().challenges()[0];
         }
-        let key = ticket.challenge.get_or_insert_with(SecretKey::generate).public();
-        // A loan is made to the challenge, so a cache's must be a true key.
-        if ticket.voucher_key.is_some() || self.directory().borrows_tickets() {
-            return key;
-        }
-        Challenge::lax(key).key
+        ticket.challenge.get_or_insert_with(SecretKey::generate).public()
     }
 
     /// Answers `Ask::Prove`.
@@ -222,7 +210,7 @@ impl Session {
             return challenges.iter().any(|key| ticket.shown.is_proved_by(key, proof));
         }
         let key = self.challenge_key(ticket);
-        ticket.shown.is_proved_by(&key, proof)
+        ticket.voucher_key.is_some() && ticket.shown.is_proved_by(&key, proof)
     }
 
     /// A ticket buys priority by the keys in its publisher's account, or by those of this edge.
@@ -258,7 +246,7 @@ impl Session {
         Ok(())
     }
 
-    /// Refuses a strict session's ask for a paid name, unless it has the voucher that `make` gives.
+    /// Refuses a challenged session's ask for a paid name, unless it has the voucher that `make` gives.
     pub fn check_voucher(
         &self,
         file: &BoundFile,

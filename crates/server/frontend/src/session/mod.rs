@@ -93,8 +93,7 @@ impl Session {
     /// Answers any ask but one for a run.
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
         let record = match ask {
-            Ask::Challenge => self.challenge(now).into(),
-            Ask::StrictChallenge => self.strict_challenge(now).into(),
+            Ask::StrictChallenge => self.challenge(now).into(),
             Ask::Prove(proof) => self.prove(now, &proof).into(),
             Ask::Demand { name } => Ok(vec![self.others_demand(now, name)].into()).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use ridgeline_filter::Tokens;
 use ridgeline_frontend::ServeSettings;
-use ridgeline_proof::PublicKey;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::testing::name;
 use ridgeline_ticket::{Challenge, Held};
@@ -669,30 +668,13 @@ fn someone_who_sees_a_buyers_datagrams_gets_no_other_paid_name() {
 
     // It sends from the buyer's address, and knows only what has travelled in the clear.
     let mut onlooker = Player { socket: buyer.socket.try_clone().unwrap(), ..buyer };
-    onlooker.record(&ticket, Ask::Challenge);
+    onlooker.record(&ticket, Ask::StrictChallenge);
     for wanted in [(PAID_FILE, 0, 2..13), (PAID_FILE, 1, 2..12), (OTHER, 0, 2..12)] {
         for voucher in [None, seen] {
             assert_eq!(fetch(&mut onlooker, wanted.clone(), voucher), Err(Refusal::NotEntitled));
         }
     }
     onlooker.start_of_patch().unwrap();
-}
-
-#[test]
-fn a_session_without_vouchers_is_served_but_no_launcher_that_can_vouch_would_prove_it() {
-    let edge = Edge::start();
-    edge.publish(PAID_FILE, RUN_BYTES);
-    sell(&edge, &["login"]);
-    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
-    let mut player = Player::of(&edge);
-    let challenge = player.record(&ticket, Ask::Challenge);
-    for passed_on in [challenge.clone(), [&challenge[..], &[1]].concat()] {
-        assert_eq!(Challenge::decode(&passed_on), None);
-    }
-    let proof = ticket.prove(PublicKey(challenge.try_into().unwrap()), None).unwrap();
-    player.record(&ticket, Ask::Prove(proof));
-    let ask = player.ask(PAID_FILE, 0, 2..12);
-    player.get(ask).unwrap();
 }
 
 #[test]

@@ -160,6 +160,26 @@ fn a_sealed_request_counts_for_one_address_at_one_edge() {
     // A proxy may fetch once to scan, and again to deliver.
     assert_eq!([1, 1, 2].map(|host| is_served(&one, &one.1, host)), [true, true, false]);
     assert!(!is_served(&other, &one.1, 1));
-    // As 0.4.0 seals it.
-    assert_eq!([1, 2].map(|host| is_served(&other, "", host)), [true, false]);
+    assert!(!is_served(&other, "", 1), "a seal that names no proof would count at every edge");
+}
+
+#[test]
+fn a_session_needs_vouchers_even_if_it_asks_for_its_challenge_without_the_mark() {
+    const MARK_BYTES: usize = 5;
+    let edge = Edge::start();
+    edge.publish(FILE, 1000);
+    sell(&edge, &["login"]);
+    let ticket = Held::parse(ticket("login").as_bytes()).unwrap();
+    let stream = dial_from([127, 0, 0, 1], edge.frontend.ports().data);
+    let mut link = Asker::over(stream, ticket.credential(), &[]);
+    let mut ask = |ask, left_out| {
+        let mut request = Vec::new();
+        Request::Ask(1, ask).encode(&mut request);
+        link.client.write(&request[left_out..]);
+        link.answers(1).remove(0)
+    };
+    let challenge = ask(Ask::StrictChallenge, MARK_BYTES).unwrap().0;
+    let key = ridgeline_proof::PublicKey(*challenge.first_chunk().unwrap());
+    ask(Ask::Prove(ticket.prove(key, None).unwrap()), 0).unwrap();
+    assert_eq!(ask(run(FILE, 0..1), 0), Err(Refusal::NotEntitled));
 }

@@ -348,13 +348,6 @@ impl Directory for Followed {
             Ask::Channel { channel, table } => {
                 self.row(|tables| &tables.channels, table, &channel).into()
             }
-            Ask::Account { key, table } => match self.account(key, table) {
-                // A cache of 0.4.0 would take the public part for a forgery.
-                Ok(proof) if proof.of_view(|it| it.salt).is_some() => {
-                    Err(Refusal::Unavailable).into()
-                }
-                found => found.map(|proof| codec::encode(&proof).into()).into(),
-            },
             Ask::PublicAccount { key, table } => {
                 let encode = |proof: RowProof<Publisher>| match proof
                     .of_view(|it| it.salt.map(|_| it.public()))
@@ -391,9 +384,7 @@ impl Directory for Followed {
                 Ok(Bytes::new())
             }),
             Ask::Demand { .. } => Err(Refusal::Unavailable).into(),
-            Ask::Challenge | Ask::StrictChallenge | Ask::Prove(_) => {
-                Err(Refusal::NotEntitled).into()
-            }
+            Ask::StrictChallenge | Ask::Prove(_) => Err(Refusal::NotEntitled).into(),
             Ask::Run { .. } | Ask::RunOf { .. } | Ask::VouchedRun { .. } => {
                 unreachable!("a run is not a record")
             }

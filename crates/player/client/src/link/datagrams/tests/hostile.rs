@@ -49,7 +49,7 @@ fn answer(request: Request, random: &mut Rng) -> Vec<Vec<u8>> {
 /// Gives the number of asks that are still open after a minute.
 fn play(random: &mut Rng) -> Result<usize, Ending> {
     let exchange = &mut Exchange::new(&[], Duration::MAX, Arc::default());
-    let mut ids = vec![exchange.ask(Ask::Challenge), exchange.ask(Ask::Gap { position: 0 })];
+    let mut ids = vec![exchange.ask(Ask::StrictChallenge), exchange.ask(Ask::Gap { position: 0 })];
     let mut lengths = Vec::new();
     for _ in 0..4 {
         let name = format!("/studio/{}", random.u8(..3)).parse::<Name>().unwrap().id();
