@@ -203,18 +203,12 @@ impl Ledger {
         Terms { payer, is_debtor, workers }
     }
 
-    /// Decides on a connection that comes while the edge is short of something.
-    pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
-        let admission = self.decide(now, payer);
-        if !admission.is_admitted {
-            self.post(now, payer, -CONNECTION_COST.as_secs_f64());
-        }
-        admission
-    }
-
+    /// Decides on a connection that comes while the edge is short of something. One that is refused is no
+    /// waste, or players who try again would keep their address in debt.
+    ///
     /// A debtor may open its share of a small part, as many connections as its players' downloads pay
     /// for, and one more, each second. All that it is denied is also denied to the players at its address.
-    fn decide(&mut self, now: Time, payer: Payer) -> Admission {
+    pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
             return self.decide_without_debt(now, payer);
         };

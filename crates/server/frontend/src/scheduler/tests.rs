@@ -632,6 +632,18 @@ fn a_player_gets_in_beside_bots_at_its_address_that_outrun_the_debtors_part() {
 }
 
 #[test]
+fn players_who_keep_trying_do_not_keep_their_address_in_debt() {
+    let (mut ledger, shared) = (Ledger::default(), at(0, 1));
+    waste(&mut ledger, Time::ZERO, shared, 100);
+    let mut now = Time::ZERO;
+    while now < Time::ZERO + DEBT_FORGIVEN_IN {
+        now += Duration::from_micros(250);
+        ledger.admit(now, shared.payer);
+    }
+    assert!(!is_debtor(&mut ledger, now, shared));
+}
+
+#[test]
 fn many_debtors_that_each_connect_slowly_share_a_small_part() {
     let (mut ledger, mut admitted) = (Ledger::default(), 0);
     // Each of 100 networks connects 100 times a second, for a minute.
