@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
-use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
 use ridgeline_proof::Name;
+use ridgeline_proof::limits::{LEASE, REVOCATION_WINDOW};
 use ridgeline_ticket::{Held, unix_time};
 use ridgeline_wire::{Ask, Refusal, Span};
 use rustix::process::Signal;
