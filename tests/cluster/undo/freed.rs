@@ -67,18 +67,34 @@ fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
     assert_eq!(resume(&overlay, KEPT, ""), 206);
 }
 
+/// A download that is resumed would join the channel's bytes and the new name's.
 #[test]
-#[should_panic(expected = "known issue: an edge forgets a deleted channel")]
-fn a_name_that_takes_a_deleted_channels_place_is_not_resumed_blindly() {
+fn no_name_takes_a_deleted_channels_place() {
+    let overlay = with_a_deleted_channel();
+    for path in ["new", "build"] {
+        let refusal = overlay.line(&format!("publish {path} /studio/beta")).fails_with(1);
+        assert!(refusal.contains("deleted"), "{path}: {refusal}");
+    }
+    overlay.line("channel set /studio/beta /studio/1").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "known issue: an edge forgets a deleted channel's files")]
+fn a_name_that_takes_the_place_of_a_deleted_channels_file_is_not_resumed_blindly() {
+    const FILE: &str = "/studio/beta/pack";
+    let overlay = with_a_deleted_channel();
+    overlay.line(&format!("publish new {FILE}")).succeeds();
+    eventually("the edge serves it", || overlay.curl("edge-0", FILE, &[]).1 == b"the new file's");
+    let status = resume(&overlay, FILE, "");
+    assert_eq!(status, 428, "known issue: an edge forgets a deleted channel's files");
+}
+
+fn with_a_deleted_channel() -> Overlay {
     let overlay = one_of_each();
-    let await_bytes = |bytes: &[u8]| {
-        eventually("the edge serves it", || overlay.curl("edge-0", FREED, &[]).1 == bytes);
-    };
-    overlay.publish(KEPT, b"the channel's");
-    overlay.line(&format!("channel set {FREED} {KEPT}")).succeeds();
-    await_bytes(b"the channel's");
-    overlay.line(&format!("channel delete {FREED}")).succeeds();
-    overlay.publish(FREED, b"the new file's");
-    await_bytes(b"the new file's");
-    assert_eq!(resume(&overlay, FREED, ""), 428, "known issue: an edge forgets a deleted channel");
+    fs::create_dir(overlay.path("build")).unwrap();
+    fs::write(overlay.path("build/pack"), "the channel's").unwrap();
+    fs::write(overlay.path("new"), "the new file's").unwrap();
+    overlay.line("publish build /studio/1 --channel /studio/beta").succeeds();
+    overlay.line("channel delete /studio/beta").succeeds();
+    overlay
 }

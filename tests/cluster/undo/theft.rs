@@ -33,7 +33,7 @@ fn all_that_a_stolen_key_did_is_undone() {
     for step in [
         "publish evil /studio/game/3 --channel /studio/stable",
         "channel delete /studio/beta",
-        "publish evil/game /studio/beta",
+        "publish evil/game /studio/beta/game",
         "channel set /studio/junk /studio/game/3",
         "channel set /studio/game/4 /studio/game/3",
         "publish evil/game /studio/game/1/planted",
@@ -72,7 +72,7 @@ fn all_that_a_stolen_key_did_is_undone() {
     assert_eq!(planned["channels_deleted"], json!(["/studio/game/4", "/studio/junk"]));
     assert_eq!(overlay.get("/studio/game/1/game", &[]), Err(4));
 
-    // The game is back after the first run. One channel's name is still taken by the thief's file.
+    // The game is back after the first run. The thief's file still keeps one channel from coming back.
     assert!(overlay.line(&undo).fails_with(1).contains("/studio/beta to /studio/game/2"));
     assert_eq!(overlay.installed("/studio/stable"), "two");
     assert_eq!(overlay.get("/studio/game/3/game", &[]), Err(4));

@@ -72,7 +72,7 @@ pub enum Refusal {
     TableFull,
     #[error("{0} is already bound to other content, and a name never changes")]
     Conflict(Name),
-    #[error("{0} cannot be both a channel and a published name")]
+    #[error("{0} cannot be both a channel and a published name, even if one was deleted")]
     ChannelClash(Name),
     #[error("{name} cannot be retired while channel {channel} points to it")]
     InUse { name: Name, channel: Name },

@@ -141,7 +141,11 @@ impl Desk {
                 while let Some(left) = stake {
                     stake = self.read(move |it, names| left.vet(it, names)).await?;
                 }
-                self.read(move |it, names| vetting::vet_signing(it, names, &wanted)).await?;
+                self.read(move |it, names| {
+                    vetting::vet_signing(it, names, &wanted)?;
+                    vetting::vet_former_channels(it, names, &wanted)
+                })
+                .await?;
                 return Ok(vec![place]);
             }
             Step::Hold(wanted) | Step::Purge(wanted) | Step::Free(wanted) => {

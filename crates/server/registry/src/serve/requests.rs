@@ -502,6 +502,7 @@ pub(super) fn read(ledger: &Ledger, names: &Names, query: &Query) -> Result<Answ
         }
         Query::CheckNames(wanted) => {
             check_names(ledger, names, wanted)?;
+            vetting::vet_former_channels(ledger, names, wanted)?;
             Answer::Done
         }
         _ => return Err(Refusal::Malformed.into()),

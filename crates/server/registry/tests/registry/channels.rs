@@ -14,7 +14,7 @@ async fn release(group: &Group, name: &str) -> Name {
 }
 
 #[tokio::test]
-async fn deleting_frees_a_channels_place_and_its_name_and_keeps_its_log() {
+async fn deleting_frees_a_channels_place_and_keeps_its_log() {
     let group = Group::start(1).await;
     let (client, target) = (group.publisher(&group.key), release(&group, "/studio/1").await);
     let junk: Vec<_> =
@@ -26,7 +26,10 @@ async fn deleting_frees_a_channels_place_and_its_name_and_keeps_its_log() {
     assert!(matches!(refusal(one_more().await), Refusal::TooManyChannels { .. }));
     group.operator().delete_channels(&junk).await.unwrap();
     one_more().await.unwrap();
-    group.publish(junk[7].as_str()).await;
+    assert_eq!(
+        refusal(client.check_names(&junk[7..8]).await),
+        Refusal::ChannelClash(junk[7].clone())
+    );
     assert_eq!(group.next_round().await.2.channels.rows().count(), 1);
 
     let mut log = Vec::new();

@@ -16,6 +16,9 @@ use super::holds::Withdrawal;
 use super::{Draft, Failure, Stage, is_folder_key};
 use crate::state::{Ledger, Names};
 
+/// How many of a deleted channel's last moves are read for one that no thief made.
+const FORMER_MOVES_MAX: usize = 16;
+
 /// A search for a live name that would hide a file of a channel. What a revoked key left there must
 /// not keep the channel from being put back.
 #[derive(Clone)]
@@ -191,6 +194,25 @@ pub(crate) fn vet_signing(ledger: &Ledger, names: &Names, wanted: &[Name]) -> Re
     for name in wanted {
         if names.live(name)?.is_some_and(|old| ledger.tables.is_revoked(old.key)) {
             vet_return(ledger, names, name, names.live_since(name)?.unwrap_or(0))?;
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a new name that has been a channel's. A download that is resumed by HTTP would join what
+/// the two stand for. A thief's channel bars nothing.
+pub(crate) fn vet_former_channels(
+    ledger: &Ledger,
+    names: &Names,
+    wanted: &[Name],
+) -> Result<(), Failure> {
+    let is_owners = |by: Act| by.key.is_none_or(|key| !ledger.tables.is_revoked(key));
+    for name in wanted {
+        let moves = names.last_moves(name, FORMER_MOVES_MAX)?;
+        if moves.iter().any(|(_, moved)| moved.to.is_some() && is_owners(moved.by))
+            && names.find(name)?.is_none()
+        {
+            return Err(Refusal::ChannelClash(name.clone()).into());
         }
     }
     Ok(())
