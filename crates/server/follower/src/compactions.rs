@@ -23,14 +23,21 @@ use crate::limits::{
 use crate::saved::Saved;
 use crate::upstream::Caller;
 
-/// Gives a stored catalogue's compaction, or an empty catalogue if that is not of the saved era.
+/// Gives a stored catalogue's compaction, or an empty catalogue if that does not fit the saved era.
 pub(crate) fn reopen(
     catalogue: Catalogue,
     saved: &Saved,
 ) -> io::Result<(Catalogue, Option<Compaction>)> {
+    let era = saved.seats.in_force.as_ref().and_then(|seating| seating.era);
+    let branch = era.filter(|era| era.number == saved.era).map(|era| era.branch);
+    let is_inherited = |compaction: &Compaction| {
+        branch
+            .is_some_and(|it| it.era == compaction.era() && it.catalogue.size >= compaction.size())
+    };
     match catalogue.compaction().map(|it| it.clone().check(&saved.anchor)) {
         None => Ok((catalogue, None)),
         Some(Ok(compaction)) if compaction.era() == saved.era => Ok((catalogue, Some(compaction))),
+        Some(Ok(compaction)) if is_inherited(&compaction) => Ok((catalogue, None)),
         Some(_) => Ok((catalogue.give_way(catalogue.successor(None)?)?, None)),
     }
 }

@@ -137,6 +137,9 @@ impl Pages {
             false => obstacle == Some(Obstacle::OtherHistory) && may_be_false,
         };
         let restored = era != self.shared.names.era.load(Ordering::Acquire);
+        if restored && obstacle.is_none() && self.cross_to_era(view, head).await? {
+            return Ok(false);
+        }
         let lacks_needed = catalogue.compacted_size() > self.needed_from();
         let is_useless = lacks_needed && ours.size < catalogue.compacted_size();
         if diverged || restored || is_useless || catalogue.is_damaged() {
@@ -203,6 +206,46 @@ impl Pages {
             self.obstacle = self.inquire(head).await;
         }
         Ok(false)
+    }
+
+    /// Works at taking the catalogue into the era of `view`, as far as that continues it. Returns false
+    /// if nothing of it can be kept.
+    async fn cross_to_era(&mut self, view: &View, head: Head) -> io::Result<bool> {
+        let catalogue = self.shared.names.catalogue.current();
+        let size = catalogue.size();
+        let Some(branch) = view.branch().map(|branch| branch.catalogue) else { return Ok(false) };
+        // A gap is true only of a catalogue that has every entry which its compaction saw.
+        let shared_size = size.min(branch.size);
+        if shared_size < catalogue.compacted_size().max(1) || catalogue.is_damaged() {
+            return Ok(false);
+        }
+        // An origin compares every entry of the new era with what it had.
+        if self.shared.me.role == Role::Origin && catalogue.compacted_size() > 0 {
+            return Ok(false);
+        }
+        if let Some(refill) = self.refill.take() {
+            refill.abandon().await;
+        }
+        let mut kept = branch.size;
+        if size < branch.size {
+            // A page fits only the catalogue that it continues.
+            self.fetch(view, head, size).await?;
+            kept = catalogue.size();
+            if kept == size {
+                self.obstacle = self.inquire(head).await;
+                return Ok(!self.has_long_failed());
+            }
+        } else if !begins_with(&catalogue, branch).await {
+            return Ok(false);
+        }
+        (self.shortlists, self.compactor, self.failing_since) = Default::default();
+        self.progress = Progress::Unasked;
+        self.was_lone = Mark::of(&view.bulletin, &view.tables).replicas == 1;
+        let observer = self.observer.clone();
+        let era = view.bulletin.era;
+        in_folder(&self.shared, move |shared| cut_back(shared, &observer, era, kept)).await?;
+        crate::driver::publish(&self.shared, &mut self.shared.rounds.lock());
+        Ok(true)
     }
 
     /// On an origin whose catalogue is level with `view`: works out what this era has lost, and keeps
@@ -422,6 +465,25 @@ fn rewind(
     if was_used || compaction.is_some() || catalogue.compaction().is_some() {
         shared.names.catalogue.replace(catalogue.successor(compaction)?)?;
     }
+    save_era(shared, era)
+}
+
+/// Makes the catalogue's first `size` entries the beginning of this era's.
+fn cut_back(shared: &Shared, observer: &Arc<dyn Observer>, era: u64, size: u64) -> io::Result<()> {
+    shared.names.set_applied(0);
+    let catalogue = shared.names.catalogue.current();
+    let dropped = catalogue.size() - size;
+    tracing::info!(
+        "keeping {size} entries of the catalogue in the new era, and dropping {dropped}"
+    );
+    if dropped > 0 {
+        catalogue.truncate(size)?;
+        observer.rewound();
+    }
+    save_era(shared, era)
+}
+
+fn save_era(shared: &Shared, era: u64) -> io::Result<()> {
     let mark = shared.rounds.lock().lease.mark();
     shared.folder.saved.lock().update(&shared.folder.path, |saved| Saved { era, mark, ..saved })?;
     shared.names.era.store(era, Ordering::Release);
