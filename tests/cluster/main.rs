@@ -15,6 +15,7 @@ mod end_to_end;
 mod failing_syncs;
 mod get;
 mod launcher;
+mod log_copies;
 mod networks;
 mod operating;
 #[cfg(feature = "lab")]

@@ -52,7 +52,7 @@ pub trait Observer: Send + Sync + 'static {
     /// applied once this returns, though the catalogue will never have them.
     fn overheard(&self, _first: u64, _entries: &[Entry]) {}
 
-    /// The catalogue was emptied, after damage, a restore of the registry or a long absence, and fills again.
+    /// The catalogue has lost entries, after damage, a restore of the registry or a long absence, and fills again.
     fn rewound(&self);
 }
 
@@ -274,6 +274,11 @@ impl Follower {
     /// Forgets the changes that were lost when `era` began, so that no later restore brings them up. Blocks.
     pub fn discard_lost_changes(&self, era: u64) -> io::Result<()> {
         crate::lost::discard(&self.0.folder.path, era)
+    }
+
+    /// An origin's witness.
+    pub fn witness(&self) -> Option<&Witness> {
+        self.0.witness.as_ref()
     }
 
     /// See [`Witness::is_starting`].

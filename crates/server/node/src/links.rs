@@ -10,6 +10,7 @@ use ridgeline_filter::Filter;
 use ridgeline_follower::Follower;
 use ridgeline_origin::Origin;
 use ridgeline_proof::Addresses;
+use ridgeline_registry::copies::Keeper;
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::limits::{FOLDER_RELEASE_TIME_MAX, UPLOAD_THREADS_MAX};
@@ -21,6 +22,7 @@ pub struct Ports(Vec<Runtime>);
 pub struct Switchboard {
     pub follower: Follower,
     pub origin: Option<Origin>,
+    pub keeper: Option<Arc<Keeper>>,
     pub filter: Filter,
 }
 
@@ -43,7 +45,7 @@ impl Switchboard {
             let uploads = runtime("origin", threads)?;
             let publishers = bind(&uploads, address, board.follower.admission().and_strangers())?;
             uploads.spawn(origin.clone().run());
-            uploads.spawn(take_publishers(publishers, origin, board.follower.clone()));
+            uploads.spawn(board.clone().take_publishers(publishers, origin));
             bulk = uploads.handle().clone();
             runtimes.push(uploads);
         }
@@ -62,6 +64,7 @@ impl Switchboard {
     fn connect(&self, link: Link, bulk: &Handle) {
         match (link.purpose(), &self.origin) {
             (Purpose::Repair, Some(origin)) => drop(bulk.spawn(origin.clone().serve(link))),
+            (Purpose::Raft, _) => self.connect_to_copy(link),
             (Purpose::Revocation, _) => {}
             _ => {
                 let follower = self.follower.clone();
@@ -69,19 +72,31 @@ impl Switchboard {
             }
         }
     }
-}
 
-async fn take_publishers(mut listener: Listener, origin: Origin, follower: Follower) {
-    loop {
-        let link = listener.accept().await;
-        match link.purpose() {
-            Purpose::Upload => drop(tokio::spawn(origin.clone().serve(link))),
-            Purpose::Revocation => {
-                let follower = follower.clone();
-                tokio::spawn(async move { follower.serve(link).await });
+    async fn take_publishers(self: Arc<Self>, mut listener: Listener, origin: Origin) {
+        loop {
+            let link = listener.accept().await;
+            match link.purpose() {
+                Purpose::Upload => drop(tokio::spawn(origin.clone().serve(link))),
+                // A replica that recovers the registry may be on a host that the control port does not know.
+                Purpose::Raft => self.connect_to_copy(link),
+                Purpose::Revocation => {
+                    let follower = self.follower.clone();
+                    tokio::spawn(async move { follower.serve(link).await });
+                }
+                _ => {}
             }
-            _ => {}
         }
+    }
+
+    fn connect_to_copy(&self, link: Link) {
+        let Some(keeper) = self.keeper.clone() else { return };
+        let follower = self.follower.clone();
+        tokio::spawn(async move {
+            if let Some(witness) = follower.witness() {
+                keeper.serve(witness, link).await;
+            }
+        });
     }
 }
 

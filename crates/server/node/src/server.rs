@@ -14,6 +14,7 @@ use ridgeline_frontend::Frontend;
 use ridgeline_metrics::endpoint::Health;
 use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Standing, Time};
+use ridgeline_registry::copies::{self, Keeper};
 use ridgeline_relay::{Lag, Relay, Store};
 
 use crate::faults::with_fault;
@@ -28,6 +29,7 @@ pub struct Server {
     follower: Follower,
     relay: Arc<Relay>,
     origin: Option<Origin>,
+    keeper: Option<Arc<Keeper>>,
     supply: Mutex<Supply>,
     filter: Filter,
     workers: usize,
@@ -63,6 +65,11 @@ impl Server {
         }
         let open_store = || Origin::open(follower.clone(), data_dir, file.origin.clone(), metrics);
         let origin = (member.role == Role::Origin).then(open_store).transpose()?;
+        let open_copy = || {
+            let metrics = copies::Metrics::register(metrics.sub_registry_with_prefix("log_copy"));
+            Keeper::open(*identity.anchor(), data_dir, metrics).map(Arc::new)
+        };
+        let keeper = origin.is_some().then(open_copy).transpose()?;
         let parts = ridgeline_relay::Parts {
             identity,
             data_dir,
@@ -94,13 +101,23 @@ impl Server {
         let board = Switchboard {
             follower: follower.clone(),
             origin: origin.clone(),
+            keeper: keeper.clone(),
             filter: filter.clone(),
         };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
         let workers = file.serve.workers;
         receiving::check(&filter.interfaces(), workers);
-        Ok(Self { follower, relay, origin, supply: Mutex::default(), filter, workers, listening })
+        Ok(Self {
+            follower,
+            relay,
+            origin,
+            keeper,
+            supply: Mutex::default(),
+            filter,
+            workers,
+            listening,
+        })
     }
 
     /// How much it can serve.
@@ -130,6 +147,9 @@ impl Server {
         }
         if self.follower.is_witness_starting() {
             return Health::Unhealthy("catching up with the witnesses".to_owned());
+        }
+        if self.keeper.as_ref().is_some_and(|keeper| keeper.is_filling()) {
+            return Health::Unhealthy("copying the registry's log".to_owned());
         }
         let health = match &self.origin {
             Some(origin) => match (origin.health(), origin.has_room().and(origin.can_be_whole())) {

@@ -13,13 +13,15 @@ use parking_lot::Mutex;
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::compaction::Statement;
 use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
-use ridgeline_proof::{Label, Record, Seat, Seating};
+use ridgeline_proof::{Hash, Label, Record, Seat, Seating};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::confirm::Matter;
+use crate::copies::{self, Digest, Milestone};
 use crate::limits::{BULK_THREADS, COSIGN_CALLS_MAX};
 use crate::node::Node;
+use crate::state::Ledger;
 
 /// What another seat is asked to sign.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -30,6 +32,8 @@ pub(crate) enum Subject {
     Withdrawals { positions: Range<u64>, size: u64 },
     /// What a client is told, by the state after this entry or a later one.
     Finding { sequence: u64, matter: Matter },
+    /// The whole state after this entry. Since level 5.
+    Checkpoint { sequence: u64 },
 }
 
 pub(crate) struct Cosigner {
@@ -107,6 +111,28 @@ impl Node {
         self.peers.cosignature(replica, ledger.era, subject.clone(), turn).await
     }
 
+    /// Has a quorum of the seats in force sign the whole of a state that this replica has applied.
+    pub(crate) async fn certify_checkpoint(&self, ledger: &Ledger) -> Option<Milestone> {
+        let seating = ledger.seats().in_force.clone()?;
+        let sequence = ledger.sequence();
+        let statement = self.checkpoint_at(sequence).await?;
+        let subject = Subject::Checkpoint { sequence };
+        let Cosignatures(mut all) =
+            self.gather_cosignatures(&seating, &subject, &statement).await?;
+        if seating.seat_of(&self.me).is_some() {
+            all.push(Cosignature::sign(self.identity.secret(), &statement));
+        }
+        Some(Milestone::new(seating, statement, all))
+    }
+
+    async fn checkpoint_at(&self, sequence: u64) -> Option<copies::Statement> {
+        let state = self.state.clone();
+        let fingerprint = blocking(move || state.fingerprint_at(sequence)).await?;
+        let (bulletin, ..) = self.state.bulletin_at(sequence, Hash::ZERO)?;
+        let seating = self.state.ledger().seats().in_force.clone()?;
+        Some(copies::Statement::of(&seating, &bulletin, Digest::State(fingerprint)))
+    }
+
     /// This seat's signature on what it finds for `subject`.
     pub(crate) async fn cosign(&self, asker: &Label, subject: Subject) -> Option<Cosignature> {
         let own_size = self.trusted_ledger().ok()?.catalogue.size;
@@ -122,6 +148,13 @@ impl Node {
                 Some(Cosignature::sign(self.identity.secret(), &blocking(read).await.ok()?))
             }
             Subject::Finding { sequence, matter } => self.sign_finding(sequence, matter).await,
+            Subject::Checkpoint { sequence } => {
+                self.catch_up(&self.joined()?, sequence).await?;
+                Some(Cosignature::sign(
+                    self.identity.secret(),
+                    &self.checkpoint_at(sequence).await?,
+                ))
+            }
             _ => None,
         }
     }

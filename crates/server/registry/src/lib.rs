@@ -10,6 +10,7 @@
 //! | `compare` | Checking the state against the other replicas' |
 //! | `certify` | Gathering the seats' signatures on a bulletin, and giving its own |
 //! | `cosign` | The same for compactions and withdrawals |
+//! | [`copies`] | The origins' copies of the log: feeding them, and an origin's side |
 //! | `directory` | What a replica knows of the others when its disk is old or empty |
 //! | [`recovery`] | The operator's ways back from a lost majority |
 //!
@@ -22,6 +23,7 @@ mod attest;
 mod certify;
 mod compare;
 mod confirm;
+pub mod copies;
 mod cosign;
 mod directory;
 mod freshness;
@@ -37,6 +39,7 @@ mod serve;
 #[cfg(feature = "testing")]
 pub mod simulated;
 mod state;
+mod transfer;
 
 #[cfg(feature = "testing")]
 pub use raft::{fuzzing, thief};

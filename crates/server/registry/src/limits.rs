@@ -426,3 +426,20 @@ const _: () = assert!(2 * HEARTBEAT.as_millis() < LEADER_SILENCE.as_millis());
 
 /// The most deltas that the refusal of an account names. Once those are deleted, it names the next.
 pub(crate) const REFUSED_DELTAS_MAX: usize = 256;
+
+/// An origin asks for a new checkpoint once the entries after its last take so much room. A recovery
+/// replays them, and an origin reads them at its start.
+pub const COPY_TAIL_BYTES: u64 = 16 << 20;
+
+/// The room that an origin sets aside for those entries: about a thousand purges.
+pub const COPY_SPARE_BYTES: u64 = 2 << 20;
+
+/// The entries that an origin keeps in memory for one link, until the seats' signatures on them come.
+/// One that is further behind gets a checkpoint instead.
+pub const UNSIGNED_BYTES_MAX: usize = ARCHIVED_BYTES_MAX;
+
+/// The pause before a replica links to an origin's copy again.
+pub const FEED_RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// The same if that origin runs a version that keeps none, or a checkpoint beside the entries has failed.
+pub const FEED_LONG_PAUSE: Duration = Duration::from_secs(2);

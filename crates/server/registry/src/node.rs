@@ -178,6 +178,7 @@ impl Node {
             never = self.steer(&joined) => match never {},
             never = announce::run(self, &joined) => match never {},
             never = announce::log_revocations(self) => match never {},
+            never = crate::copies::feed::run(self, &joined) => match never {},
             never = confirm::run(self) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = overdue::watch(self, &joined) => match never {},

@@ -61,7 +61,7 @@ pub struct State {
 
 impl State {
     /// Whether this node may call a witness. One that is expelled stays a witness until the next seating.
-    pub(crate) fn admits(&self, node: &Member) -> bool {
+    pub fn admits(&self, node: &Member) -> bool {
         self.tables.admits(node) || self.head.seating().witness_place(&node.key).is_some()
     }
 }

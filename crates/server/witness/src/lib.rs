@@ -29,5 +29,9 @@ mod witness;
 
 pub use head::{Head, State};
 pub use metrics::Metrics;
-pub use polls::{Attested, Spread};
+pub use polls::{Attested, Keeping, Spread};
+pub use rule::have_every_change;
 pub use witness::Witness;
+
+/// The level of control links from which an origin keeps a copy of the registry's log.
+pub const LOG_COPIES_LEVEL: u8 = 5;

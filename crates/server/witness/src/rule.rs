@@ -14,13 +14,22 @@
 //! 4. An earlier seating may go on acknowledging until something is acknowledged under a later one, since a
 //!    witness can forget that it had moved on. So until then a lease must include a holder under each.
 //!    That first change also carries every revocation over: its holders must have all that any answer showed.
+//!
+//! Two more rules let the registry be recovered from origins alone:
+//!
+//! 5. An origin holds a change only once its copy of the log has it. A new copy begins only while its
+//!    witness counts, and from no earlier state than that holds.
+//! 6. So the furthest of some copies has every acknowledged change, if the other witnesses could not have
+//!    acknowledged one without their origins, under the copy's seating or any later one.
 
+#[cfg(test)]
+mod copies_model;
 #[cfg(test)]
 mod model;
 #[cfg(test)]
 mod sums;
 
-use ridgeline_proof::{FormerPanel, Panel, Places, Rank, Seating, lab};
+use ridgeline_proof::{FormerPanel, Panel, Places, PublicKey, Rank, Seating, lab};
 
 /// The rules under one seating. Places are those of [`Seating::witnesses_and_departed`].
 #[derive(Clone, Debug)]
@@ -43,6 +52,14 @@ pub(crate) struct Heard {
     pub former: Option<(Panel, Places)>,
     /// Whether its host is a replica that has met its own rule for starting.
     pub has_registry: bool,
+}
+
+/// Whether the furthest copy of the log among the origins with these keys has every acknowledged change.
+/// It was signed under the seating of the rank `reached`, and `latest` is the last that any of them knows.
+pub fn have_every_change(origins: &[PublicKey], latest: &Seating, reached: Rank) -> bool {
+    let all = latest.witnesses_and_departed().enumerate();
+    let places = all.filter(|(_, it)| origins.contains(&it.key)).map(|(place, _)| place);
+    Rule::new(latest, reached).leave_out_no_change(places.collect())
 }
 
 impl Rule {
@@ -91,6 +108,13 @@ impl Rule {
     pub fn gives_lease(&self, places: Places) -> bool {
         self.panel.gives_lease(places)
             && !self.former.iter().any(|former| former.acknowledges(places.complement()))
+    }
+
+    /// Whether each acknowledged change has a holder among these.
+    pub fn leave_out_no_change(&self, places: Places) -> bool {
+        let others = places.complement();
+        !self.panel.acknowledges(others)
+            && !self.former.iter().any(|former| former.acknowledges(others))
     }
 
     /// Whether a witness that has copied from these has every acknowledged change that it may not lack.

@@ -83,6 +83,27 @@ impl Witness {
         self.update(|memory| memory.note_entries(era, size));
     }
 
+    /// Takes note of the era and the last entry of the log that its origin has synced, if it has any.
+    pub fn note_log(&self, end: Option<(u64, u64)>) {
+        self.update(|memory| memory.log = end);
+    }
+
+    /// Waits until it knows the last entry that a new copy of this era's log must have, so that the
+    /// copy lacks nothing that was ever acknowledged on this witness's word.
+    pub async fn owed_entry(&self, era: u64) -> u64 {
+        self.until(|memory| memory.owed_entry(era)).await
+    }
+
+    /// The latest seating that it knows to have been in force.
+    pub fn seating_in_force(&self) -> Option<SignedSeating> {
+        self.memory.lock().kept().head.as_ref().map(|head| head.seating().clone())
+    }
+
+    /// The row of each key whose revocation it has ever seen.
+    pub fn revocations(&self) -> Vec<KeyRow> {
+        self.memory.lock().kept().revocations.values().cloned().collect()
+    }
+
     /// Whether `seating` names it, and it is about to count. Its host should not look healthy until then,
     /// or the operator would go on to the next node. That ends after a moment, since others may be down.
     pub fn is_starting(&self, seating: &SignedSeating) -> bool {

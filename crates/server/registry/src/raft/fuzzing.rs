@@ -2,6 +2,7 @@
 
 use openraft::EntryPayload;
 use openraft::raft::AppendEntriesRequest;
+use ridgeline_proof::catalogue::Cosignature;
 use ridgeline_proof::testing::{TestKey, label, member, seating, secret};
 use ridgeline_proof::{Binding, Hash, Label, Role, Signed, UploadId, codec};
 use ridgeline_registry_client::{Change, ChangeId};
@@ -13,6 +14,9 @@ use super::restarts::{Answer, Incarnations};
 use super::startup::Progress;
 use super::vouching::{Decision, Offer, Testimony};
 use super::{LogEntry, Vote, seat};
+use crate::certify::Endorsement;
+use crate::copies::tail::Batch;
+use crate::copies::{Digest, Milestone, Statement, message};
 use crate::cosign::Subject;
 use crate::state::{Action, Age, Encoded, Ledger, LedgerV1, Page, Proposal, Stored};
 
@@ -52,6 +56,10 @@ pub fn samples() -> Vec<Vec<u8>> {
     };
     let appended = Appended::from(Ok(Some(entry.log_id.clone())));
     let age = Age { seat: label("registry-0"), era: 0, seconds: 86_400, before: 900 };
+    let seats = seating(0, 1, &[0]);
+    let statement = Statement::of(&seats, &ledger.bulletin(Hash::ZERO), Digest::Log(Hash::ZERO));
+    let signature = Cosignature::sign(&secret("registry-0"), &statement);
+    let milestone = Milestone::new(seats, statement, vec![signature]);
     vec![
         request(Call::AppendShort(append.clone(), vec![Hash::ZERO])),
         request(Call::Append(append)),
@@ -71,6 +79,18 @@ pub fn samples() -> Vec<Vec<u8>> {
         }),
         request(Call::Cosign(Subject::Compaction { size: 900 })),
         request(Call::Cosign(Subject::Withdrawals { positions: 3..800, size: 900 })),
+        request(Call::Cosign(Subject::Checkpoint { sequence: 900 })),
+        request(Call::EndorseWithLog(Box::new(ledger.bulletin(Hash::ZERO)))),
+        codec::encode(&message::Request::Entries(vec![entry.clone()])),
+        codec::encode(&message::Request::Milestone(Box::new(milestone.clone()))),
+        codec::encode(&message::Holdings { end: Some(milestone.position()), has_long_tail: true }),
+        codec::encode(&message::Offer { milestone: milestone.clone(), is_whole: true }),
+        codec::encode(&Batch { entries: vec![entry.clone()], milestone: milestone.clone() }),
+        codec::encode(&message::Description {
+            seating: Some(milestone.seating().clone()),
+            end: Some(milestone),
+            revocations: vec![TestKey::new("studio", 0).row],
+        }),
         request(Call::Age(86_400)),
         request(Call::Offer(Offer::of(&ledger))),
         request(Call::Overdue(Box::new(Change::OfferSeating(seating(0, 1, &[0]))))),
@@ -97,6 +117,12 @@ pub fn read(bytes: &[u8]) -> bool {
         | codec::decode::<(Sender, Decision)>(bytes).is_ok()
         | codec::decode::<(Sender, Signed<Age>)>(bytes)
             .is_ok_and(|(_, age)| age.peek_unverified().is_ok())
+        | codec::decode::<(Sender, Option<Endorsement>)>(bytes).is_ok()
+        | codec::decode::<message::Request>(bytes).is_ok()
+        | codec::decode::<message::Holdings>(bytes).is_ok()
+        | codec::decode::<message::Offer>(bytes).is_ok()
+        | codec::decode::<message::Description>(bytes).is_ok()
+        | codec::decode::<Batch>(bytes).is_ok()
         | codec::decode::<Page>(bytes).is_ok()
         | codec::decode::<LogEntry>(bytes).is_ok()
         | codec::decode::<Proposal>(bytes).is_ok()

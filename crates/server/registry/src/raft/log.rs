@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::io;
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::JoinHandle;
@@ -93,7 +93,7 @@ impl Contents {
     }
 }
 
-fn length_of(entry: &LogEntry) -> usize {
+pub(crate) fn length_of(entry: &LogEntry) -> usize {
     if let EntryPayload::Normal(change) = &entry.payload { change.len() } else { 0 }
 }
 
@@ -283,9 +283,15 @@ impl Log {
         self.contents.lock().entries.range(range).map(|(_, entry)| entry.clone()).collect()
     }
 
-    /// One message's worth of consecutive entries that were purged, if the one at `first` is still on disk. Blocks.
-    pub(super) fn read_archived(&self, first: u64) -> io::Result<Vec<LogEntry>> {
-        self.read_purged(first..u64::MAX)
+    /// One message's worth of these entries, from the first on. It is empty unless that is in memory.
+    pub(crate) fn recent_from(&self, indexes: RangeInclusive<u64>) -> Vec<LogEntry> {
+        let contents = self.contents.lock();
+        one_message(indexes.map_while(|index| contents.entries.get(&index).cloned()))
+    }
+
+    /// The same for entries that were purged, if the first is still on disk. Blocks.
+    pub(crate) fn read_archived(&self, indexes: RangeInclusive<u64>) -> io::Result<Vec<LogEntry>> {
+        self.read_purged(indexes)
     }
 
     /// One message's worth of the entries before `end`, latest first. They must be committed. Blocks.
@@ -339,7 +345,7 @@ impl Log {
 
     /// The id of a purged entry that is still on disk. Blocks.
     pub(super) fn archived_id(&self, index: u64) -> io::Result<Option<LogId>> {
-        Ok(self.read_archived(index)?.first().map(|entry| entry.log_id.clone()))
+        Ok(self.read_archived(index..=index)?.first().map(|entry| entry.log_id.clone()))
     }
 
     /// The changes of membership that are still in the log, oldest first.

@@ -39,7 +39,7 @@ use std::sync::Arc;
 use openraft::{Config, SnapshotPolicy, alias};
 use ridgeline_proof::{Label, Member};
 
-pub(crate) use self::log::Log;
+pub(crate) use self::log::{Log, length_of};
 use self::machine::Machine;
 pub(crate) use self::memory::Memory;
 pub(crate) use self::network::Peers;

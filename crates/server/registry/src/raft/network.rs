@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Identity, Link, LinkError, OUTGOING, Purpose, dial, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::catalogue::Cosignature;
-use ridgeline_proof::{Bulletin, Hash, Label, Member, Signature, Signed, SignedSeating};
+use ridgeline_proof::{Bulletin, Hash, Label, Member, Signed, SignedSeating};
 use ridgeline_registry_client::Change;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -33,11 +33,12 @@ use super::restarts::{Answer, Incarnation, Verdict};
 use super::startup::Progress;
 use super::vouching::{Decision, Offer};
 use super::{LogEntry, LogId, Types, Vote};
+use crate::certify::Endorsement;
 use crate::cosign::Subject;
 use crate::directory::Directory;
 use crate::limits::{CALL_TIMEOUT, IDLE_LINKS_MAX, TRANSFER_TIMEOUT, install_timeout};
-use crate::serve::send_image;
 use crate::state::{Age, Encoded, ImageWriter, Ledger, State, link_level_for};
+use crate::transfer::send_image;
 
 /// A request on a Raft link. Each reply is a [`Sender`] and then the answer. A replica that cannot
 /// answer closes the link.
@@ -107,6 +108,8 @@ pub(super) enum Call {
     ArchiveStart,
     /// Gets the hash of these committed entries, if the receiver has them all. Since level 4.
     ArchiveHash(std::ops::Range<u64>),
+    /// Like `Endorse`, and also gets the receiver's signature on the log up to that state. Since level 5.
+    EndorseWithLog(Box<Bulletin>),
 }
 
 /// The links to the other replicas. Clones share them.
@@ -234,11 +237,17 @@ impl Peers {
     pub(crate) async fn endorsement(
         &self,
         seat: &Member,
-        bulletin: Bulletin,
+        ledger: &Ledger,
         turn: OwnedSemaphorePermit,
-    ) -> Option<Signature> {
-        let request = Request::Raft(bulletin.era, Call::Endorse(Box::new(bulletin)));
-        self.signature(seat, CALL_TIMEOUT, request, turn).await
+    ) -> Option<Endorsement> {
+        let bulletin = Box::new(ledger.bulletin(Hash::ZERO));
+        if ledger.hashes_log() {
+            let request = Request::Raft(ledger.era, Call::EndorseWithLog(bulletin));
+            return self.signature(seat, CALL_TIMEOUT, request, turn).await;
+        }
+        let request = Request::Raft(ledger.era, Call::Endorse(bulletin));
+        let state = self.signature(seat, CALL_TIMEOUT, request, turn).await?;
+        Some(Endorsement { state, log: None })
     }
 
     /// The same for a statement that the seat must read its catalogue for.
@@ -482,7 +491,7 @@ impl Caller {
             let next = reached.index + 1;
             let entries = match log.id_at(next) {
                 Some(_) => log.limited_get_log_entries(next, last.index + 1).await?,
-                None => blocking(move || log.read_archived(next)).await?,
+                None => blocking(move || log.read_archived(next..=u64::MAX)).await?,
             };
             let end = entries.last().ok_or(LinkError::Closed)?.log_id.clone();
             let request = AppendEntriesRequest {

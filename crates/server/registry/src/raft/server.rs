@@ -1,12 +1,11 @@
 //! Answers another replica's calls.
 
 use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, Seek};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use openraft::raft::{StreamAppendResult, VoteRequest, VoteResponse};
-use ridgeline_control::{Link, LinkError, OUTGOING, within};
+use ridgeline_control::{Link, OUTGOING, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Member, codec, era};
 
@@ -22,6 +21,7 @@ use crate::metrics::DropReason;
 use crate::node::{Joined, Node};
 use crate::serve::sign_age;
 use crate::state::read_image_ledger;
+use crate::transfer::receive_file;
 
 pub(crate) async fn serve(
     node: &Arc<Node>,
@@ -134,7 +134,10 @@ async fn answer(
         Call::Confirm => Ok(codec::encode(
             &node.confirm_early().await.ok().and_then(|ledger| ledger.applied.clone()),
         )),
-        Call::Endorse(bulletin) => Ok(codec::encode(&node.endorse(joined, &bulletin).await)),
+        Call::Endorse(bulletin) => {
+            Ok(codec::encode(&node.endorse(joined, &bulletin).await.map(|signed| signed.state)))
+        }
+        Call::EndorseWithLog(bulletin) => Ok(codec::encode(&node.endorse(joined, &bulletin).await)),
         Call::Cosign(subject) => Ok(codec::encode(&node.cosign(&peer.id, subject).await)),
         Call::Age(seconds) => Ok(codec::encode(&sign_age(node, seconds))),
         Call::Digest(sequence) => Ok(codec::encode(&node.state.digest_at(sequence))),
@@ -173,7 +176,9 @@ async fn answer(
             }
         })),
         Call::Snapshot(vote, meta) => {
-            let image = receive_image(node, link).await?;
+            // The image waits in a file, so that a transfer that breaks off leaves the state as it was.
+            link.send(&node.state.ledger().catalogue.size).await?;
+            let image = receive_file(link, node.state.folder()).await?;
             let checker = node.clone();
             let claimed = meta.clone();
             let vouched = vouched.take();
@@ -212,21 +217,4 @@ fn check_image(
         ));
     }
     (&image).rewind().map(|()| image)
-}
-
-/// The image waits in a file, so that a transfer that breaks off leaves the state as it was.
-async fn receive_image(node: &Node, link: &mut Link) -> Result<File, LinkError> {
-    let disk_failed = |error: &io::Error| tracing::warn!(%error, "cannot store a snapshot");
-    let file = tempfile::tempfile_in(node.state.folder()).inspect_err(disk_failed)?;
-    let writing = Arc::new(file.try_clone()?);
-    link.send(&node.state.ledger().catalogue.size).await?;
-    loop {
-        let chunk: Bytes = link.meter().while_moving(TRANSFER_TIMEOUT, link.recv()).await?;
-        if chunk.is_empty() {
-            (&file).rewind()?;
-            return Ok(file);
-        }
-        let mut writing = writing.clone();
-        blocking(move || writing.write_all(&chunk)).await.inspect_err(disk_failed)?;
-    }
 }

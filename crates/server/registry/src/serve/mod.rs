@@ -22,12 +22,9 @@ mod secrecy;
 mod served;
 mod witnessing;
 
-use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use ridgeline_control::{Link, LinkError, Listener, Purpose};
-use ridgeline_durable::blocking;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::checks::Checker;
@@ -36,11 +33,12 @@ use self::followers::Followers;
 pub(crate) use self::lines::Lines;
 use self::requests::Desk;
 pub(crate) use self::room::Demand;
-use crate::limits::{BULK_THREADS, CHUNK_BYTES, TRANSFER_TIMEOUT};
+use crate::limits::BULK_THREADS;
 use crate::metrics::DropReason;
 use crate::node::Node;
 use crate::raft;
-use crate::state::{ImageWriter, State, SumsWriter};
+use crate::state::{ImageWriter, SumsWriter};
+use crate::transfer::{send_end, send_piece, send_pieces};
 
 pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
     let followers = Arc::new(Followers::start(node.clone()));
@@ -97,18 +95,7 @@ where
     }
 }
 
-/// Sends an image in chunks, and then an empty one.
-pub(crate) async fn send_image(
-    link: &mut Link,
-    state: &Arc<State>,
-    mut image: ImageWriter,
-) -> Result<(), LinkError> {
-    let state = state.clone();
-    send_pieces(link, move || state.image_piece(&mut image)).await?;
-    send_end(link).await
-}
-
-/// The same for a whole image, followed by the sums of what was served.
+/// Sends a whole image, followed by the sums of what was served.
 async fn send_backup(link: &mut Link, node: Arc<Node>) -> Result<(), LinkError> {
     let state = node.state.clone();
     let mut image = ImageWriter::new(state.ledger(), 0);
@@ -126,27 +113,4 @@ async fn send_backup(link: &mut Link, node: Arc<Node>) -> Result<(), LinkError> 
         send_pieces(link, move || Ok(sums.next(&node.served))).await?;
     }
     send_end(link).await
-}
-
-async fn send_pieces(
-    link: &mut Link,
-    mut next: impl FnMut() -> io::Result<Option<Vec<u8>>> + Send + 'static,
-) -> Result<(), LinkError> {
-    loop {
-        let piece;
-        (piece, next) = blocking(move || (next(), next)).await;
-        let Some(piece) = piece? else { return Ok(()) };
-        send_piece(link, piece.into()).await?;
-    }
-}
-
-async fn send_piece(link: &mut Link, piece: Bytes) -> Result<(), LinkError> {
-    for chunk in piece.chunks(CHUNK_BYTES) {
-        link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&piece.slice_ref(chunk))).await?;
-    }
-    Ok(())
-}
-
-async fn send_end(link: &mut Link) -> Result<(), LinkError> {
-    link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&Bytes::new())).await
 }

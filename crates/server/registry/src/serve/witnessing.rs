@@ -40,7 +40,7 @@ impl Duty {
                 Ok(revocation) => Self::Revocation(revocation.key),
                 Err(_) => Self::StateIfPossible,
             },
-            Change::Fence(..) | Change::Replace(_) => Self::Nothing,
+            Change::Fence(..) => Self::Nothing,
             _ => Self::State,
         }
     }

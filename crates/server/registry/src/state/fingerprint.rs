@@ -21,8 +21,11 @@ impl Outline {
     /// `digest` is the ledger's.
     pub(super) fn of(ledger: &Ledger, digest: Hash) -> Self {
         let Ledger { era, applied, membership, recent, .. } = ledger;
-        let hash = Hash::of(&codec::encode(&(digest, era, applied, membership, recent.is_wide())));
-        Self { hash, oldest_id: recent.ids().next(), ids: recent.len() }
+        let mut bytes = codec::encode(&(digest, era, applied, membership, recent.is_wide()));
+        if ledger.hashes_log() {
+            bytes.extend(ledger.log_hash().0);
+        }
+        Self { hash: Hash::of(&bytes), oldest_id: recent.ids().next(), ids: recent.len() }
     }
 
     /// `ids` begins with the state's own, and may go on with later ones.

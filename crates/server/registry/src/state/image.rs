@@ -40,7 +40,7 @@ impl ImageWriter {
         Self { next_entry: have.min(ledger.catalogue.size), ledger, next_fact: None }
     }
 
-    pub(super) fn next(&mut self, logs: &Logs) -> io::Result<Option<Vec<u8>>> {
+    pub(crate) fn next(&mut self, logs: &Logs) -> io::Result<Option<Vec<u8>>> {
         let ledger = &self.ledger;
         let facts = ledger.sections.facts.size;
         let Some(next_fact) = &mut self.next_fact else {
@@ -61,6 +61,13 @@ impl ImageWriter {
             0 => frame(&page),
             _ => frame(&Bytes::from(zstd::bulk::compress(&codec::encode(&page), 1)?)),
         }))
+    }
+}
+
+impl Ledger {
+    /// The beginning of an image, which [`read_image_ledger`] turns back into this ledger.
+    pub(crate) fn to_image_start(&self) -> Vec<u8> {
+        first_frame(self, 0, 0)
     }
 }
 
@@ -157,12 +164,12 @@ fn read_page(from: &mut impl Read, level: u8) -> io::Result<Page> {
     bytes.ok().and_then(|bytes| codec::decode(&bytes).ok()).ok_or_else(damaged)
 }
 
-pub(super) fn frame(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn frame(value: &impl Serialize) -> Vec<u8> {
     let body = codec::encode(value);
     [&(body.len() as u64).to_le_bytes()[..], &Hash::of(&body).0, &body].concat()
 }
 
-pub(super) fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
+pub(crate) fn read_frame<T: DeserializeOwned>(from: &mut impl Read) -> io::Result<T> {
     let header = take(from, 8 + 32)?;
     let (length, checksum) = header.split_first_chunk().ok_or_else(damaged)?;
     let body = take(from, u64::from_le_bytes(*length))?;

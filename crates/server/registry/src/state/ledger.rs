@@ -116,6 +116,11 @@ impl Ledger {
         self.applied.as_ref().map_or(0, |id| id.index)
     }
 
+    /// Those of the catalogue and of the log of facts.
+    pub(crate) fn heads(&self) -> [Head; 2] {
+        [self.catalogue, self.sections.facts]
+    }
+
     pub(crate) fn bulletin(&self, nonces: Hash) -> Bulletin {
         let (era, sequence, catalogue) = (self.era, self.sequence(), self.catalogue);
         Bulletin { nonces, era, sequence, tables: self.tables.head(), catalogue }
@@ -129,7 +134,9 @@ impl Ledger {
             bytes.extend(codec::encode(&self.raised));
         }
         if self.level() >= 2 {
-            bytes.extend(codec::encode(&self.sections));
+            // An entry that is refused leaves the digest as it was.
+            let sections = Sections { log_hash: Hash::ZERO, ..self.sections.clone() };
+            bytes.extend(codec::encode(&sections));
         }
         Hash::of(&bytes)
     }

@@ -1,6 +1,6 @@
 //! The two append-only logs of the state.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 
 use ridgeline_catalogue::Catalogue;
@@ -9,10 +9,10 @@ use ridgeline_proof::codec;
 use ridgeline_registry_client::{Event, Fact, SignedOrder};
 use serde::Serialize;
 
-use super::Ledger;
+use super::{Ledger, image};
 
 /// The ledger has the head of each.
-pub(super) struct Logs {
+pub(crate) struct Logs {
     /// What every node is sent.
     pub(super) catalogue: Catalogue,
     /// What only replicas hold. Each entry is a [`Fact`].
@@ -22,7 +22,7 @@ pub(super) struct Logs {
 impl Logs {
     pub(super) const FOLDERS: [&str; 2] = ["catalogue", "facts"];
 
-    pub(super) fn open(folder: &Path) -> io::Result<Self> {
+    pub(crate) fn open(folder: &Path) -> io::Result<Self> {
         let [catalogue, facts] = Self::FOLDERS.map(|name| folder.join(name));
         Ok(Self {
             catalogue: Catalogue::open_archive(&catalogue)?,
@@ -31,7 +31,7 @@ impl Logs {
     }
 
     /// Drops what came after `ledger`.
-    pub(super) fn cut_back_to(&self, ledger: &Ledger) -> io::Result<()> {
+    pub(crate) fn cut_back_to(&self, ledger: &Ledger) -> io::Result<()> {
         self.catalogue.truncate(ledger.catalogue.size)?;
         self.facts.truncate(ledger.sections.facts.size)?;
         self.check_heads(ledger)
@@ -68,13 +68,20 @@ impl Logs {
         Ok(())
     }
 
+    /// Durably appends what an image adds to both.
+    pub(crate) fn append_image(&self, image: impl Read) -> io::Result<()> {
+        let ledger = image::read(image, self, |_, _| Ok(()))?;
+        self.check_heads(&ledger)?;
+        self.sync()
+    }
+
     pub(super) fn sync(&self) -> io::Result<()> {
         self.catalogue.sync()?;
         self.facts.sync()
     }
 
     /// Compresses what a saved ledger covers.
-    pub(super) fn pack(&self, saved: &Ledger) -> io::Result<()> {
+    pub(crate) fn pack(&self, saved: &Ledger) -> io::Result<()> {
         self.catalogue.pack(saved.catalogue.size)?;
         self.facts.pack(saved.sections.facts.size)
     }

@@ -14,6 +14,7 @@ mod fingerprint;
 mod image;
 mod index;
 mod ledger;
+mod log_hash;
 mod logs;
 mod names;
 mod orders;
@@ -51,12 +52,13 @@ use ridgeline_registry_client::{Refusal, SignedOrder};
 use tempfile::TempPath;
 
 use self::fingerprint::Outline;
-pub(crate) use self::image::{ImageWriter, read_image_ledger};
+pub(crate) use self::image::{ImageWriter, frame, read_frame, read_image_ledger};
 use self::index::Index;
 pub(crate) use self::index::try_redb;
 use self::ledger::Raised;
 pub(crate) use self::ledger::{Ledger, LedgerV1};
-use self::logs::Logs;
+pub(crate) use self::log_hash::log_hash_after;
+pub(crate) use self::logs::Logs;
 pub(crate) use self::names::Names;
 pub(crate) use self::orders::Age;
 pub(crate) use self::proposal::{Action, Encoded, Proposal, Step, Stored};
@@ -124,6 +126,7 @@ struct Applied {
     /// With no nonces.
     bulletin: Bulletin,
     audience: Audience,
+    log_hash: Hash,
     facts: u64,
     at: Time,
 }
@@ -245,6 +248,23 @@ impl State {
         Some((Bulletin { nonces, ..digests[place].bulletin }, digests[place].audience, replaced))
     }
 
+    /// The hash of the log up to this entry, if this replica has had that state lately.
+    pub(crate) fn log_hash_at(&self, sequence: u64) -> Option<Hash> {
+        let digests = self.digests.lock();
+        Some(digests.iter().rfind(|kept| kept.bulletin.sequence == sequence)?.log_hash)
+    }
+
+    /// Whether the catalogue and the facts of `ledger`, which it has had, begin with these.
+    pub(crate) fn continues(&self, ledger: &Ledger, earlier: [Head; 2]) -> io::Result<bool> {
+        let logs = [&self.logs.catalogue, &self.logs.facts];
+        for ((log, own), earlier) in logs.into_iter().zip(ledger.heads()).zip(earlier) {
+            if earlier.size > own.size || Head::of(&log.frontier(earlier.size)?) != earlier {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// The bulletin of the state after this entry and its number of facts, unless it was left over `age` ago.
     pub(crate) fn recent_state(&self, sequence: u64, age: Duration) -> Option<(Bulletin, u64)> {
         let digests = self.digests.lock();
@@ -305,6 +325,7 @@ impl State {
                 }
             }
             ledger.applied = Some(entry.log_id.clone());
+            ledger.hash_entry(&entry);
             ledger.settle_seats();
             self.announce(Arc::new(ledger));
             Ok(outcome)
@@ -395,6 +416,7 @@ impl State {
                 outline,
                 bulletin,
                 audience: ledger.audience(),
+                log_hash: ledger.log_hash(),
                 facts: ledger.sections.facts.size,
                 at: Time::now(),
             });

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{KeyId, Label, Name, NameId, Seats};
+use ridgeline_proof::{Hash, KeyId, Label, Name, NameId, Seats};
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
@@ -41,6 +41,8 @@ pub(crate) struct Sections {
     /// The size of the catalogue when a name was first freed under the rules of level 3. Compactions keep
     /// the freeings from there on. Some seats may have dropped earlier ones, and all must find the same gaps.
     pub(crate) frees_kept_from: Option<u64>,
+    /// Of every entry since the rules of level 4 came into force.
+    pub(super) log_hash: Hash,
 }
 
 /// New variants go at the end.
@@ -58,6 +60,7 @@ enum Section {
     FormerSetters(Arc<BTreeMap<Name, BTreeSet<KeyId>>>),
     ReplacedKeys(Arc<BTreeSet<(KeyId, KeyId)>>),
     FreesKeptFrom(u64),
+    LogHash(Hash),
 }
 
 impl Default for Sections {
@@ -75,6 +78,7 @@ impl Default for Sections {
             fences: Arc::default(),
             barred: Arc::default(),
             frees_kept_from: None,
+            log_hash: Hash::ZERO,
         }
     }
 }
@@ -93,6 +97,7 @@ impl From<Vec<Section>> for Sections {
                 Section::Fences(fences) => sections.fences = fences,
                 Section::Barred(names) => sections.barred = names,
                 Section::FreesKeptFrom(size) => sections.frees_kept_from = Some(size),
+                Section::LogHash(hash) => sections.log_hash = hash,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -138,6 +143,9 @@ impl From<Sections> for Vec<Section> {
             stored.push(Section::ReplacedKeys(sections.replaced_keys));
         }
         stored.extend(sections.frees_kept_from.map(Section::FreesKeptFrom));
+        if sections.log_hash != Hash::ZERO {
+            stored.push(Section::LogHash(sections.log_hash));
+        }
         stored
     }
 }

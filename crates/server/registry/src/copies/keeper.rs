@@ -1,0 +1,236 @@
+//! An origin's side: it checks what replicas send, stores it, and gives it back for a recovery.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use ridgeline_control::{Link, LinkError, OUTGOING, within};
+use ridgeline_durable::blocking;
+use ridgeline_metrics::{Counter, Gauge, metrics};
+use ridgeline_proof::{PublicKey, Role};
+use ridgeline_witness::Witness;
+
+use super::message::{Description, Holdings, Offer, Request};
+use super::store::{Reading, Store};
+use super::tail::Batch;
+use super::{Milestone, Position};
+use crate::limits::{TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX};
+use crate::raft::{LogEntry, length_of};
+use crate::state::ImageWriter;
+use crate::transfer::{receive_file, send_end, send_piece, send_pieces};
+
+metrics! {
+    /// The counters and gauges of an origin's copy of the log.
+    pub struct Metrics {
+        /// The last entry of the registry's log that the copy has, or -1 if there is none.
+        last_entry: Gauge,
+        /// Checkpoints that it has stored.
+        checkpoints: Counter,
+        /// Writes of entries.
+        syncs: Counter,
+    }
+}
+
+/// Keeps an origin's copy of the registry's log.
+pub struct Keeper {
+    store: Arc<Store>,
+    /// Held while the checkpoint's logs are written or read, even by work whose link has ended.
+    logs: Arc<tokio::sync::Mutex<()>>,
+    /// The era and the last entry that are synced.
+    synced: Arc<Mutex<Option<(u64, u64)>>>,
+    is_filling: AtomicBool,
+    metrics: Arc<Metrics>,
+}
+
+/// The entries that one link has brought, and the latest milestone that has come with them.
+#[derive(Default)]
+struct Pending {
+    entries: Vec<LogEntry>,
+    bytes: usize,
+    milestone: Option<Milestone>,
+}
+
+impl Pending {
+    fn add(&mut self, entries: Vec<LogEntry>) -> Result<(), LinkError> {
+        self.bytes += weight_of(&entries);
+        self.entries.extend(entries);
+        (self.bytes <= UNSIGNED_BYTES_MAX).then_some(()).ok_or(LinkError::Malformed)
+    }
+
+    fn take_signed(&mut self) -> Option<Batch> {
+        let milestone = self.milestone.take()?;
+        let signed = self.entries.partition_point(|it| it.log_id.index <= milestone.sequence());
+        let entries = Vec::from_iter(self.entries.drain(..signed));
+        self.bytes -= weight_of(&entries);
+        Some(Batch { entries, milestone })
+    }
+}
+
+/// About the memory that these take.
+pub(super) fn weight_of(entries: &[LogEntry]) -> usize {
+    entries.iter().map(|entry| size_of::<LogEntry>() + length_of(entry)).sum()
+}
+
+/// Shows a first checkpoint as under way, until it is dropped.
+struct Filling<'a>(&'a AtomicBool);
+
+impl Drop for Filling<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
+}
+
+impl Keeper {
+    /// The name of its folder inside an origin's.
+    pub const FOLDER: &str = "registry-log";
+
+    /// Reads what it has stored. Blocks.
+    pub fn open(anchor: PublicKey, data_dir: &Path, metrics: Metrics) -> io::Result<Self> {
+        let store = Arc::new(Store::open(data_dir.join(Self::FOLDER), anchor)?);
+        metrics.last_entry.set(store.end().map_or(-1, |end| end.sequence() as i64));
+        Ok(Self {
+            store,
+            logs: Arc::default(),
+            synced: Arc::default(),
+            is_filling: AtomicBool::new(false),
+            metrics: Arc::new(metrics),
+        })
+    }
+
+    /// Whether it has no copy, and is being sent one. Its witness helps with no change until then.
+    pub fn is_filling(&self) -> bool {
+        self.is_filling.load(Ordering::Relaxed)
+    }
+
+    /// Serves a replica's link until it ends.
+    pub async fn serve(&self, witness: &Witness, link: Link) {
+        if let Err(error) = self.answer(witness, link).await {
+            tracing::debug!(%error, "a link to the copy of the log has ended");
+        }
+    }
+
+    async fn answer(&self, witness: &Witness, mut link: Link) -> Result<(), LinkError> {
+        let peer = link.peer().member().filter(|peer| peer.role == Role::Registry).cloned();
+        let peer = peer.ok_or(LinkError::Stranger)?;
+        let mut pending = Pending::default();
+        loop {
+            // What has arrived already shares one sync.
+            let may_wait = pending.milestone.is_some() && pending.bytes < UNSIGNED_BYTES_MAX / 4;
+            let request = match may_wait.then(|| link.recv().now_or_never()).flatten() {
+                Some(Ok(request)) => request,
+                // The last words of a leader that has died are kept too.
+                ended => {
+                    self.sync(witness, &mut link, &mut pending).await?;
+                    ended.transpose()?;
+                    link.recv().await?
+                }
+            };
+            if witness.latest().is_some_and(|state| !state.admits(&peer)) {
+                return Err(LinkError::Stranger);
+            }
+            match request {
+                Request::Holdings => {
+                    let holdings = self.change(witness, |_| Ok(())).await?;
+                    within(TRANSFER_TIMEOUT, link.send(&holdings)).await?;
+                }
+                Request::Entries(entries) => pending.add(entries)?,
+                Request::Milestone(milestone) => pending.milestone = Some(*milestone),
+                Request::Checkpoint(era) => self.take_checkpoint(witness, &mut link, era).await?,
+                Request::Describe => {
+                    let store = self.store.clone();
+                    let description = Description {
+                        end: blocking(move || store.end()).await,
+                        seating: witness.seating_in_force(),
+                        revocations: witness.revocations(),
+                    };
+                    link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&description)).await?;
+                }
+                Request::Fetch => self.send_copy(&mut link).await?,
+            }
+        }
+    }
+
+    async fn sync(
+        &self,
+        witness: &Witness,
+        link: &mut Link,
+        pending: &mut Pending,
+    ) -> Result<(), LinkError> {
+        let Some(batch) = pending.take_signed() else { return Ok(()) };
+        let holdings = self.change(witness, move |store| store.append(batch)).await?;
+        self.metrics.syncs.inc();
+        within(TRANSFER_TIMEOUT, link.send(&holdings)).await
+    }
+
+    /// Works on the store, and tells the witness how far that then reaches.
+    async fn change(
+        &self,
+        witness: &Witness,
+        work: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<Holdings> {
+        let store = self.store.clone();
+        let synced = self.synced.clone();
+        let metrics = self.metrics.clone();
+        let note = move |end: Option<Position>| {
+            metrics.last_entry.set(end.map_or(-1, |end| end.sequence as i64));
+            *synced.lock() = end.map(|end| (end.era, end.sequence));
+        };
+        let (outcome, holdings) = blocking(move || (work(&store), store.holdings(note))).await;
+        let synced = self.synced.lock();
+        witness.note_log(*synced);
+        if let Err(error) = &outcome {
+            OUTGOING.warn(format_args!("cannot add to the copy of the registry's log: {error}"));
+        }
+        outcome.map(|()| holdings)
+    }
+
+    async fn take_checkpoint(
+        &self,
+        witness: &Witness,
+        link: &mut Link,
+        era: u64,
+    ) -> Result<(), LinkError> {
+        let ready = async {
+            let owed = witness.owed_entry(era).await;
+            Ok((owed, self.logs.clone().lock_owned().await))
+        };
+        let (owed, logs) = within(TRANSFER_TIMEOUT, ready).await?;
+        let store = self.store.clone();
+        let base = blocking(move || store.base()).await;
+        let offer: Arc<Offer> = Arc::new(within(TRANSFER_TIMEOUT, link.call(&base)).await?);
+        if offer.milestone.position().era != era || offer.milestone.sequence() < owed {
+            return Err(LinkError::Malformed);
+        }
+        let vetted = offer.clone();
+        let holdings = self.change(witness, move |store| store.vet(&vetted)).await?;
+        self.is_filling.store(holdings.end.is_none(), Ordering::Relaxed);
+        let _filling = Filling(&self.is_filling);
+        let image = receive_file(link, self.store.scratch_folder()).await?;
+        let take = move |store: &Store| {
+            let _logs = logs;
+            store.take_checkpoint(&offer, image)
+        };
+        let holdings = self.change(witness, take).await?;
+        self.metrics.checkpoints.inc();
+        within(TRANSFER_TIMEOUT, link.send(&holdings)).await
+    }
+
+    async fn send_copy(&self, link: &mut Link) -> Result<(), LinkError> {
+        let turn = self.logs.clone().lock_owned().await;
+        let store = self.store.clone();
+        let Reading { checkpoint, ledger, logs, tail } = blocking(move || store.read()).await?;
+        within(TRANSFER_TIMEOUT, link.send(&checkpoint)).await?;
+        let mut image = ImageWriter::new(ledger, 0);
+        let next = move || {
+            let _turn = &turn;
+            image.next(&logs)
+        };
+        send_pieces(link, next).await?;
+        send_end(link).await?;
+        send_piece(link, tail).await?;
+        send_end(link).await
+    }
+}

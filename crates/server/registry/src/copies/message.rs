@@ -1,0 +1,55 @@
+//! What a replica and an origin's copy say to each other.
+
+use ridgeline_proof::catalogue::Head;
+use ridgeline_proof::limits::KEYS_MAX;
+use ridgeline_proof::{KeyRow, SignedSeating, codec};
+use serde::{Deserialize, Serialize};
+
+use super::{Milestone, Position};
+use crate::raft::LogEntry;
+
+/// From the replica. An origin that cannot do as asked closes the link.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Gets [`Holdings`].
+    Holdings,
+    /// The next committed entries. There is no reply.
+    Entries(Vec<LogEntry>),
+    /// The seats' word on the entries so far. [`Holdings`] come once it is synced, unless they come for a later one.
+    Milestone(Box<Milestone>),
+    /// For this era. Gets the [`Base`], and then an [`Offer`] and its image get [`Holdings`].
+    Checkpoint(u64),
+    /// Gets a [`Description`].
+    Describe,
+    /// Gets the checkpoint's milestone, its image, and the tail.
+    Fetch,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// `None` if it has no copy, or one that the log does not continue.
+    pub(crate) end: Option<Position>,
+    pub(crate) has_long_tail: bool,
+}
+
+/// The heads of the catalogue and the facts in the origin's checkpoint, if an image may build on those.
+pub(crate) type Base = Option<[Head; 2]>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) milestone: Milestone,
+    /// Whether the image builds on nothing.
+    pub(crate) is_whole: bool,
+}
+
+/// All that a recovery needs in order to choose among copies.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Description {
+    /// The end of its copy, if it has one.
+    pub(crate) end: Option<Milestone>,
+    /// The latest that its witness knows to have been in force.
+    pub(crate) seating: Option<SignedSeating>,
+    /// Its witness's, which the log may lack.
+    #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
+    pub(crate) revocations: Vec<KeyRow>,
+}

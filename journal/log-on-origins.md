@@ -1,0 +1,67 @@
+# The registry's log on the origins
+
+## The problem
+
+After a restore, `registry redo` guessed the lost history from the difference between two states. It grew from 976 lines to 2,988 in one
+release, and 17 of the 39 known losses and wrong results were its own. Yet a change was acknowledged only once witnessing origins had its tables
+and catalogue. They lacked just the facts, the rest of the ledger, and whatever a compaction had dropped.
+
+So origins now keep the log itself. A recovery can then apply the same entries by the same rules, and has nothing to guess.
+
+## The rule
+
+1. An origin holds a change only once its copy has it.
+2. A new copy begins only while the origin's witness counts, and from no earlier state than that holds. Otherwise an origin that has lost its disk
+   could come back with a short copy, and pass for one that has forgotten nothing.
+3. Some copies are enough if the other witnesses could not have acknowledged a change without their origins. That must hold under the furthest
+   copy's seating, and under the latest that any of those origins knows. It comes to all of three origins, or three of four.
+
+`witness/src/rule/copies_model.rs` explores every order of two changes, copies, lost disks and one change of witnesses. In each state it loses
+every replica, and tries every set of origins.
+
+| Origins beside three seats | States |
+|---|--:|
+| Three | 4,152 |
+| Four | 23,121 |
+| Three, and one joins | 86,274 |
+| Four, and one leaves | 85,995 |
+| Three, and one is replaced | 244,738 |
+| Three, and two are replaced | 2,838,346; run once, and too slow for every test run |
+
+Seven weaker rules each lose an acknowledged change: no wait, any checkpoint, a copy that begins before its witness counts, an empty origin as an
+answer, a majority of origins, and ignoring the later seating or its former panels.
+
+The model takes one fact from the older one: a witness that counts again holds every acknowledged change. It does not cover an origin whose disk
+is put back from an image. If that was a change's only holder, and every replica is lost before it has caught up, the change is gone and nothing shows it.
+
+## How the entries travel
+
+The ledger has a running hash of the log. Seats sign it in the call that endorses a state, so there is no further call. The leader has one link to each
+origin. It sends entries as it applies them, which is a round trip before the witnesses are asked, and then the signatures. The origin writes both in one
+frame and syncs, while it fetches the catalogue's page.
+
+| Option | Why not |
+|---|---|
+| No signature: replay, and compare the result with an endorsed bulletin | A bulletin covers the tables and the catalogue. A stolen origin could leave out the end of an expiry, and content would be retired |
+| The hash in the bulletin | Every launcher decodes and checks that |
+| Each seat signs on a stream of its own | Nothing in the endorsement would change. But an origin would have to reach most replicas, where it now needs the leader alone |
+| The origin fetches entries when it hears of a state | A round trip more for a change that has no page. It must also find a replica that has the signatures |
+| The origin's witness holds no *state* before its copy has it | Leases and revocations would then depend on the copy. Only the acknowledgement needs to |
+| Entries are written before they are signed | A new leader's would have to replace a thief's. With signed entries only, the file is never cut |
+| The operator turns the wait on | One more step of an upgrade that can be forgotten. An origin of 0.5 is simply asked the old question |
+
+Every replica keeps its links open, so a new leader's first change waits for one more question and no handshake. A routine checkpoint has a link of its
+own, and carries only what the origin's last one lacks. Only witnessing origins get a copy, unless there are none, so the leader feeds at most four
+however many origins the overlay has.
+
+The time that this adds to a change has not been measured yet. By construction it is one signature at each seat, three checks and one sync at each origin,
+and a second copy of a commit's bytes on the way to it.
+
+## Relays in a new era
+
+A relay emptied its catalogue whenever the era changed. With 2 million names that stopped delivery for 48-54 s. The era's seating already names the catalogue that it
+began from. A relay that has those entries now keeps them, and drops only later ones. One that has fewer fetches a page first, since a page fits only the
+catalogue that it continues. After a recovery with 2,000 names, each node fetched under 10 kB, where it had fetched them all.
+
+A relay that drops entries still empties its memory cache, and keeps its disk cache. One whose compaction is later than the era's beginning starts again,
+since its gaps may hide entries that count again.
