@@ -11,7 +11,8 @@ A link is *streaming* while plain bytes arrive on it at 8 KiB/s or more, in fram
 All others share the 512 places as before. So a newcomer still outlasts 511 later ones, whatever a thief does, and a key can always revoke itself.
 
 A link whose messages add up to over 256 KiB does not count as streaming, since an origin's session remembers what it was offered. That bounds what the new places
-can cost at about 2 GiB for a stolen key, which is less than the 512 places could take in unfinished frames.
+can cost at about 2 GiB for a stolen key, which is less than the 512 places could take in unfinished frames. The count is never reset, so a link that is
+reused for thousands of uploads stops counting. Ending that needs the origin to say when a session has forgotten an upload.
 
 | Option | Why not |
 |---|---|

@@ -22,7 +22,7 @@ Each guess had been patched before, with a search for mappings, an age, and a se
 | **The rest of ten minutes that unseen writers already had, for all** | Taken. `--unchanged-for 0` already meant "files get their names when they are complete" |
 
 A single run waits for the closed files that it finds, as it did for 2 s. Leaving them to a later run would make a script that publishes once, and
-then deletes its folder, lose them with exit 0. A file that is deleted during its rest is logged. A follower does not open a resting file again until it is due.
+then deletes its folder, lose them with exit 0. A file that is deleted during its rest counts as a bad one. A follower does not open a resting file again until it is due.
 
 The cost is that a studio which renames its replays must add the option, or have them ten minutes late. The command says so when it first waits.
 A writer that pauses for longer than the option allows still loses the rest of its file. No rule can tell that from the end.
@@ -33,4 +33,7 @@ A playlist that is there at the start begins a new stream once its length or its
 containers often set those on their folders as they start. A stream that has names already goes on at once, because other bytes under those are refused.
 
 No wait is safe here: a match can begin any time after the command. So a recording needs `--as-found`. The search of other streams and both
-constants of time are gone, which is 70 lines.
+constants of time are gone.
+
+At first a quality's playlist was compared with how it looked when the top one listed it. A review showed that a fast encoder has finished it by then, in a folder that was
+empty at the start. So the folder is searched once, at the start. The top playlist is also watched while its qualities are awaited, since a leftover may list one too many.

@@ -83,7 +83,7 @@ impl<'a> Sender<'a> {
             watched.insert(path);
         }
         for path in self.watch.take_gone(|path| !watched.contains(path)) {
-            warn_of_removal(&path);
+            tracing::warn!("{}", removal_of(&path));
         }
         due
     }
@@ -159,8 +159,8 @@ impl<'a> Sender<'a> {
                 match folder.join(&file).map(|name| (name, Opened::beneath(&path, &file))) {
                     Ok((name, Ok(opened))) => candidates.push(Candidate { file, name, opened }),
                     Ok((_, Err(error))) if error.is_for_absent_file() => {
-                        if watch.forget(&path.join(&file)) {
-                            warn_of_removal(&path.join(&file));
+                        if watch.forget(&path.join(&file)) && unchanged_for > STILL_TIME {
+                            faults.push(removal_of(&path.join(&file)));
                         }
                     }
                     Ok((_, Err(error))) => faults.push(error.to_string()),
@@ -281,6 +281,6 @@ impl<'a> Sender<'a> {
     }
 }
 
-fn warn_of_removal(path: &Path) {
-    tracing::warn!("{path:?} was moved or deleted before it was published; see --unchanged-for");
+fn removal_of(path: &Path) -> String {
+    format!("{path:?} was moved or deleted before it was published; see --unchanged-for")
 }

@@ -91,6 +91,9 @@ pub const EAGER_BYTES_MAX: u64 = 64 << 20;
 /// How often a live playlist is read. It is published once two readings agree.
 pub const PLAYLIST_PAUSE: Duration = Duration::from_millis(15);
 
+/// How deep a stream's folder is searched for playlists at the start. A deeper one must change after it is first listed.
+pub const LEFTOVER_DEPTH_MAX: usize = 3;
+
 /// The pieces of one playlist that are open at once. Eight qualities then fit the usual 1,024 descriptors.
 pub const OPEN_PIECES_MAX: usize = 64;
 

@@ -164,10 +164,13 @@ fn a_file_that_is_deleted_while_it_rests_is_reported() {
     let overlay = start(&[]);
     for options in ["", " --follow"] {
         overlay.write("replays/1.dem", "short-lived");
-        let _run =
+        let mut run =
             Follower::of(&overlay, &format!("publish --each replays /studio/replays{options}"));
         eventually("it waits", || has_said(&overlay, "--unchanged-for 0"));
         fs::remove_file(overlay.path("replays/1.dem")).unwrap();
         eventually("it says so", || has_said(&overlay, "1.dem\" was moved or deleted"));
+        if options.is_empty() {
+            assert_eq!(run.0.wait().unwrap().code(), Some(1));
+        }
     }
 }

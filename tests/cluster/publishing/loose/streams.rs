@@ -190,3 +190,54 @@ fn a_new_mode_does_not_make_a_leftover_new() {
     });
     assert_eq!(overlay.listed("names"), 0);
 }
+
+fn list_qualities(overlay: &Overlay, qualities: &[&str]) {
+    let line = |quality| format!("#EXT-X-STREAM-INF:BANDWIDTH=1\n{quality}/index.m3u8\n");
+    overlay.write(
+        "out/index.m3u8",
+        format!("#EXTM3U\n{}", String::from_iter(qualities.iter().map(line))),
+    );
+}
+
+/// Follows `out/index.m3u8`, and has the encoder `write` once the command has looked at the folder.
+fn follow_and_then(overlay: &Overlay, write: impl FnOnce()) -> Outcome {
+    std::thread::scope(|scope| {
+        let follower = scope
+            .spawn(|| overlay.line("publish --follow out/index.m3u8 /studio/live --timeout 40"));
+        eventually("it has asked about a leftover", || {
+            let metrics = overlay.metrics("registry-0").unwrap();
+            metrics.sum_where("registry_requests_total", "kind", "channel") > 0.0
+        });
+        write();
+        follower.join().unwrap()
+    })
+}
+
+#[test]
+fn qualities_that_have_ended_before_they_are_listed_are_new_and_a_leftover_list_holds_up_none() {
+    let overlay = start(&[]);
+    overlay.encode("out/old", 0, END);
+    list_qualities(&overlay, &["old"]);
+    let followed = follow_and_then(&overlay, || {
+        overlay.encode("out/hd", 0, END);
+        overlay.encode("out/sd", 0, END);
+        list_qualities(&overlay, &["hd", "sd"]);
+    });
+    assert_eq!(followed.succeeds()["pieces"], 2);
+    assert_eq!(overlay.get("/studio/live/old/0.ts", &[]), Err(3));
+}
+
+#[test]
+fn a_new_list_does_not_make_a_leftover_quality_new() {
+    let overlay = start(&[]);
+    overlay.encode("out/hd", 0, END);
+    std::thread::scope(|scope| {
+        let follower = scope.spawn(|| follow_by_default(&overlay, "/studio/live"));
+        eventually("it has given up", || {
+            list_qualities(&overlay, &["hd"]);
+            follower.is_finished()
+        });
+        assert!(follower.join().unwrap().fails_with(1).contains("hd/index.m3u8 has not changed"));
+    });
+    assert_eq!(overlay.listed("names"), 0);
+}

@@ -24,6 +24,7 @@ use ridgeline_release::Stamp;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::leftover::Leftovers;
 use self::location::Location;
 use self::playlist::Playlist;
 pub use self::playlist::Unfit;
@@ -79,28 +80,30 @@ impl Publisher {
     ///
     /// A playlist that is there already begins a new stream only once it has changed.
     pub async fn follow(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
-        self.follow_from(Beginning::NextChange, path, folder).await
+        let top = path.to_owned();
+        let leftovers = blocking(move || Leftovers::beside(&top)).await;
+        self.follow_from(Some(Arc::new(leftovers)), path, folder).await
     }
 
     /// Like [`follow`](Self::follow), for a playlist that is known to be this stream's, such as a recording.
     pub async fn follow_as_found(&self, path: &Path, folder: &Name) -> Result<Followed, LiveError> {
-        self.follow_from(Beginning::AsFound, path, folder).await
+        self.follow_from(None, path, folder).await
     }
 
     async fn follow_from(
         &self,
-        beginning: Beginning,
+        leftovers: Option<Arc<Leftovers>>,
         path: &Path,
         folder: &Name,
     ) -> Result<Followed, LiveError> {
-        let mut pass = Pass { era: self.era(), beginning, pieces: Arc::default() };
+        let mut pass = Pass { era: self.era(), leftovers, pieces: Arc::default() };
         loop {
             match self.follow_in(&pass, path, folder).await {
                 Err(LiveError::Restored) => {
                     tracing::warn!(
                         "the registry has been restored, so {folder} is published again"
                     );
-                    pass = Pass { era: self.era(), beginning: Beginning::AsFound, ..pass };
+                    pass = Pass { era: self.era(), leftovers: None, ..pass };
                 }
                 followed => return followed,
             }
@@ -128,14 +131,22 @@ impl Publisher {
                 }
             };
             let mut added = Vec::new();
-            for variant in &version.playlist.variants {
-                if followed.insert(variant.clone()) {
-                    let channel = join(folder, variant)?;
-                    added.push(Stream::open(self, pass, at(Some(variant.clone())), channel).await?);
-                }
+            let listed = BTreeSet::from_iter(version.playlist.variants.iter().cloned());
+            let new = &listed - &followed;
+            for variant in &new {
+                let channel = join(folder, variant)?;
+                added.push(Stream::open(self, pass, at(Some(variant.clone())), channel).await?);
             }
-            // Viewers who find the top playlist must find the others.
-            try_join_all(added.iter_mut().map(Stream::advance)).await?;
+            // Viewers who find the top playlist must find the others. A leftover may list some that never come.
+            tokio::select! {
+                biased;
+                begun = try_join_all(added.iter_mut().map(Stream::advance)) => begun?,
+                dropped = top.until_it_drops_any(&new) => {
+                    dropped?;
+                    continue;
+                }
+            };
+            followed.extend(new);
             for variant in added {
                 running.spawn(variant.finish());
             }
@@ -145,18 +156,12 @@ impl Publisher {
     }
 }
 
-/// Which version of a playlist may be the first of a new stream.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Beginning {
-    NextChange,
-    AsFound,
-}
-
 /// Following a stream within one era of the registry. What an earlier pass has published may be lost.
 #[derive(Clone)]
 struct Pass {
     era: Option<u64>,
-    beginning: Beginning,
+    /// `None` if every playlist is known to be this stream's.
+    leftovers: Option<Arc<Leftovers>>,
     /// How many all passes have published.
     pieces: Arc<AtomicUsize>,
 }
@@ -205,8 +210,11 @@ impl Stream {
             stamps: Stamps::new(),
             pass: pass.clone(),
         };
-        if pass.beginning == Beginning::NextChange {
-            stream.found = Some(stream.read().await?.1);
+        if let Some(leftovers) = &pass.leftovers {
+            stream.found = match leftovers.stamp_of(&stream.location.path()) {
+                Some(stamp) => Some(stamp),
+                None => Some(stream.read().await?.1),
+            };
         }
         Ok(stream)
     }
@@ -233,6 +241,21 @@ impl Stream {
             Some((_, playlist)) if playlist.variants.is_empty() => playlist.is_ended,
             Some((last, _)) => last.starts_with(&self.read().await?.0),
         })
+    }
+
+    async fn until_it_drops_any(&self, variants: &BTreeSet<String>) -> Result<(), LiveError> {
+        let mut earlier = Vec::new();
+        loop {
+            sleep(PLAYLIST_PAUSE).await;
+            let (bytes, _) = self.read().await?;
+            if bytes == earlier
+                && let Some(playlist) = self.parse(&bytes)?
+                && variants.iter().any(|variant| !playlist.variants.contains(variant))
+            {
+                return Ok(());
+            }
+            earlier = bytes;
+        }
     }
 
     /// Publishes the next version. After an outage that is the latest one.
