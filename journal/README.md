@@ -60,6 +60,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Lanes: seats listed in the filter, instead of a keyed hash](lanes.md) | Overtaken |
 | [Shares for bots that act like players](shares.md) | Overtaken |
 | [Letting players in while bots flood the HTTP port](http-under-floods.md) | Overtaken |
+| [A turn within a bound for every debtor that is let in](debtors-line.md) | Stands |
 
 ## The registry and the catalogue
 
@@ -79,6 +80,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A replica that is wrong](registry-rot.md) | Stands |
 | [A registry is founded once](founding.md) | Stands in part |
 | [The formats of 0.6](formats-0.6.md) | Stands |
+| [The registry's log on the origins](log-on-origins.md) | Stands |
 
 ## Origins and publishing
 
