@@ -13,6 +13,7 @@ use std::fmt::Display;
 use ridgeline_bench::scale::{deployed, local};
 use ridgeline_bench::{link, main_job, overload, peers, registry, relays, replays, rows};
 use serde::Serialize;
+use serde_json::json;
 
 use crate::context::Context;
 use crate::output::Report;
@@ -44,7 +45,7 @@ pub enum Command {
     Sim(sim::Args),
     /// Measure the registry while it is filled, flooded and killed
     Registry(registry::Args),
-    /// Measure relays with failing parents, millions of trees, or a launch
+    /// Measure relays with failing parents or millions of trees
     Relay(relays::Args),
     /// Measure game servers that publish replays and live video
     Replays(replays::Args),
@@ -75,7 +76,10 @@ impl Command {
 /// Of several machines, only the first has figures to print.
 fn launch(args: &ridgeline_launch::Args) -> anyhow::Result<Report> {
     let table = ridgeline_launch::run(args)?;
-    Ok(table.map_or_else(Report::silent, |table| Report::new(&table, &table)))
+    Ok(match table {
+        Some(table) => Report::new(&table, &table),
+        None => Report::new("The first machine has the figures.", json!({"leads": false})),
+    })
 }
 
 fn hold_to_floors(args: &rows::Args, context: &Context) -> anyhow::Result<Report> {

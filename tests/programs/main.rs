@@ -10,6 +10,7 @@ mod far_origin;
 mod far_outages;
 mod far_registry;
 mod lag;
+mod launch;
 mod link;
 mod loss;
 mod memory;

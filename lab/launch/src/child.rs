@@ -1,6 +1,8 @@
 //! Programs and threads that cannot outlive the launch.
 
-use std::fs::File;
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::fs::{self, File};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -14,8 +16,10 @@ use ridgeline_traffic::cores;
 use rustix::process::{Pid, PidfdFlags, Signal, kill_process, pidfd_open};
 use serde_json::Value;
 
-/// Jobs of the set-up that a machine does side by side. They mostly wait.
-const JOBS_AT_ONCE: usize = 32;
+use crate::limits::JOBS_AT_ONCE;
+
+/// How often the threads of a process that is awaited are looked at.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A command whose process is killed when the thread that starts it ends.
 pub fn command(program: &Path) -> Command {
@@ -39,6 +43,27 @@ pub struct Exit {
     pub status: Option<ExitStatus>,
     pub at: Time,
     pub processor_time: Duration,
+    pub queued: Queued,
+}
+
+/// How long each thread of a process has been ready to run and had no processor, in nanoseconds.
+#[derive(Default)]
+pub struct Queued(BTreeMap<OsString, u64>);
+
+impl Queued {
+    /// The second field of `schedstat`, by the kernel's Documentation/scheduler/sched-stats.rst.
+    pub fn of(pid: u32) -> Self {
+        let one = |thread: fs::DirEntry| {
+            let text = fs::read_to_string(thread.path().join("schedstat")).ok()?;
+            Some((thread.file_name(), text.split(' ').nth(1)?.parse().ok()?))
+        };
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        Self(threads.filter_map(one).collect())
+    }
+
+    pub fn seconds(&self) -> f64 {
+        self.0.values().sum::<u64>() as f64 / 1e9
+    }
 }
 
 impl Process {
@@ -65,11 +90,19 @@ impl Process {
     }
 
     pub fn finish(mut self, deadline: Time) -> Result<Exit> {
-        let has_ended = self.ends_by(deadline)?;
+        let mut queued = Queued::default();
+        let has_ended = loop {
+            let has_ended = self.ends_by(deadline.min(Time::now() + LOOK_EVERY))?;
+            // The kernel forgets a thread that has ended.
+            queued.0.append(&mut Queued::of(self.id()).0);
+            if has_ended || Time::now() >= deadline {
+                break has_ended;
+            }
+        };
         let at = Time::now();
         let processor_time = cores::time_used(self.id())?;
         let status = if has_ended { Some(self.0.wait()?) } else { None };
-        Ok(Exit { status, at, processor_time })
+        Ok(Exit { status, at, processor_time, queued })
     }
 }
 
@@ -83,7 +116,7 @@ impl Drop for Process {
 impl Exit {
     /// The object that `ridgeline --json` printed, or else the cause of its failure.
     pub fn outcome(&self, log: &Path) -> Result<Value, String> {
-        let text = std::fs::read_to_string(log).unwrap_or_default();
+        let text = fs::read_to_string(log).unwrap_or_default();
         let objects = text.lines().rev().filter(|line| line.starts_with('{'));
         let json: Value = objects.flat_map(serde_json::from_str).next().unwrap_or_default();
         match self.status {
@@ -98,7 +131,7 @@ impl Exit {
 }
 
 pub fn last_words(log: &Path) -> String {
-    let text = std::fs::read_to_string(log).unwrap_or_default();
+    let text = fs::read_to_string(log).unwrap_or_default();
     text.lines().last().unwrap_or("no message").chars().take(300).collect()
 }
 
@@ -113,9 +146,9 @@ pub fn at_once<I: Sync, T: Send>(
 }
 
 /// The same, with a thread for each item.
-pub fn all_at_once<I: Sync, T: Send>(
-    items: &[I],
-    work: impl Fn(&I) -> Result<T> + Sync,
+pub fn all_at_once<'a, I: Sync, T: Send>(
+    items: &'a [I],
+    work: impl Fn(&'a I) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
     thread::scope(|scope| {
         let threads: Vec<_> = items.iter().map(|item| scope.spawn(|| work(item))).collect();

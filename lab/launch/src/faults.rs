@@ -10,9 +10,9 @@ use ridgeline_traffic::attack::{self, Flood, Plan, Stream};
 use rustix::process::Signal;
 
 use crate::cast::Kind;
-use crate::child::sleep_until;
-use crate::limit::{Fault, fault_of};
+use crate::child::{all_at_once, sleep_until};
 use crate::nodes::{CONTROL_PORT, DATA_PORT, Node};
+use crate::roofline::{Fault, Limit, fault_of};
 use crate::site::Site;
 
 /// It goes to the edge's loopback, so it costs the edge its time, and takes none of the links'.
@@ -25,34 +25,36 @@ const FLOOD: [Stream; 2] = [
 const FLOOD_NICENESS: i32 = 10;
 
 /// What was done to a node.
+#[derive(Default)]
 pub struct Blow {
-    pub fault: Fault,
+    pub fault: Option<Fault>,
     /// The packets that a flood sent it in a second.
     pub flood_rate: Option<f64>,
 }
 
-/// Does what the faults hold for a node `at` that time, and returns when that is over. It takes a
-/// thread of its own.
-pub fn strike(site: &Site, node: &Node, at: Time, flood_for: Duration) -> Result<Option<Blow>> {
-    let mut fault = fault_of(site.cast, node.host);
-    if fault.is_none() && node.host.kind != Kind::Registry {
-        return Ok(None);
-    }
-    sleep_until(at);
-    if node.host.kind == Kind::Registry && node.metric("registry_leader") == Some(1.0) {
-        fault = Some(Fault::Killed);
-    }
-    let Some(fault) = fault else { return Ok(None) };
-    let mut flood_rate = None;
+/// Does what the shape holds for each node, and returns when that is over.
+pub fn strike_all(site: &Site, nodes: &[Node], start: Time) -> Result<Vec<Blow>> {
+    let at = Limit::of(site.cast).faults_at.map(Duration::from_secs_f64);
+    all_at_once(nodes, |node| at.map_or(Ok(Blow::default()), |at| strike(site, node, start, at)))
+}
+
+/// It takes a thread of its own. A flood lasts about as long as the calm launch's limit.
+fn strike(site: &Site, node: &Node, start: Time, after: Duration) -> Result<Blow> {
+    sleep_until(start + after);
+    let leads = node.host.kind == Kind::Registry && node.metric("registry_leader") == Some(1.0);
+    let fault = if leads { Some(Fault::Killed) } else { fault_of(site.cast, node.host) };
+    let mut blow = Blow { fault, flood_rate: None };
     match fault {
-        Fault::Killed => node.process.signal(Signal::KILL)?,
-        Fault::Frozen => node.process.signal(Signal::STOP)?,
-        Fault::Flooded => {
-            let sent = site.net.at(node.host, || flood(site, node, flood_for))??;
-            flood_rate = Some(sent as f64 / flood_for.as_secs_f64());
+        None => {}
+        Some(Fault::Killed) => node.process.signal(Signal::KILL)?,
+        Some(Fault::Frozen) => node.process.signal(Signal::STOP)?,
+        Some(Fault::Flooded) => {
+            let duration = (4 * after).max(Duration::from_secs(1));
+            let sent = site.net.at(node.host, || flood(site, node, duration))??;
+            blow.flood_rate = Some(sent as f64 / duration.as_secs_f64());
         }
     }
-    Ok(Some(Blow { fault, flood_rate }))
+    Ok(blow)
 }
 
 fn flood(site: &Site, node: &Node, duration: Duration) -> Result<u64> {

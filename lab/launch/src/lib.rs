@@ -3,8 +3,8 @@
 //! and where the rest went. See journal/a-launch-as-a-command.md.
 //!
 //! ```text
-//! what is run     options -> shape -> game, cast -> limit      pure, and alike on every machine
-//! what runs it    child, net, team, gauge -> site -> nodes, nginx, studio, players, faults -> machine
+//! what is run     options -> shape -> game, cast -> roofline   pure, and alike on every machine
+//! what runs it    child, net, team, gauge -> site -> nodes, nginx, studio, players, faults -> steps -> machine
 //! what it found   record -> table                              pure
 //! ```
 //!
@@ -16,7 +16,7 @@ mod child;
 mod faults;
 mod game;
 mod gauge;
-mod limit;
+mod limits;
 mod machine;
 mod net;
 mod nginx;
@@ -24,8 +24,10 @@ mod nodes;
 mod options;
 mod players;
 mod record;
+mod roofline;
 mod shape;
 mod site;
+mod steps;
 mod studio;
 mod table;
 mod team;

@@ -1,35 +1,28 @@
-//! The steps of a launch. Every machine takes them all, for the hosts that it has.
+//! A launch from start to end. Every machine takes each step, for the hosts that it has.
 
-use std::collections::BTreeMap;
-use std::io::Write;
-use std::net::SocketAddr;
 use std::path::{Component, Path};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use ridgeline_proof::Time;
 use ridgeline_traffic::cores;
 
 use crate::cast::Cast;
-use crate::child::all_at_once;
+use crate::child::{Queued, all_at_once};
 use crate::game::{self, Files};
-use crate::gauge::{self, Gauge};
-use crate::limit::Limit;
+use crate::limits::{CLOCK_SET_WITHIN, STEP_TIME_MAX};
 use crate::net::{Net, Trunk};
 use crate::nodes::{self, Node};
 use crate::options::Args;
 use crate::players::Players;
-use crate::record::{Played, Record, Served, Shipping};
+use crate::record::{Record, Served, Shipping};
 use crate::shape::Shape;
-use crate::site::{Folders, Programs, STEP_TIME_MAX, Site};
+use crate::site::{Folders, Programs, Site};
+use crate::steps::Steps;
 use crate::studio::{MOVE_TAKES_HOLD, Studio};
 use crate::table::{Findings, Table};
-use crate::team::{Offer, Roster, Team};
 use crate::{faults, nginx};
-
-/// How long a machine waits to be told the time over the trunk.
-const CLOCK_SET_WITHIN: Duration = Duration::from_secs(20);
 
 /// Runs `ridgeline lab launch`. Of several machines, only the first gets the table.
 pub fn run(args: &Args) -> Result<Option<Table>> {
@@ -84,8 +77,11 @@ fn through_nginx(steps: &mut Steps, site: &Site) -> Result<Record> {
     let start = steps.set_start(site)?;
     let mut record = steps.launch(site, start, || Ok(()))?.0;
     for (host, server) in &servers {
-        let used = server.pids()?.into_iter().flat_map(cores::time_used).sum::<Duration>();
-        let served = Served { processor_seconds: used.as_secs_f64(), ..Served::default() };
+        let mut served = Served::default();
+        for pid in server.pids()? {
+            served.processor_seconds += cores::time_used(pid)?.as_secs_f64();
+            served.queued_seconds += Queued::of(pid).seconds();
+        }
         record.servers.insert(host.index, served);
     }
     Ok(record)
@@ -116,36 +112,38 @@ fn through_ridgeline(
         steps.take("installing it", || Players::of(site).install(version))?;
     }
     let published = steps.take("publishing the patch", || by_studio(&|it| it.publish(newest)))?;
-    let before = steps.take("reading the nodes", || {
+    let entries = steps.take("reading the nodes", || {
         // The publish has then reached every relay, and is not taken for the move.
         sleep(MOVE_TAKES_HOLD);
-        all_at_once(&nodes, |node| Ok((node.entries(), node.totals()?)))
+        all_at_once(&nodes, |node| Ok((node, node.entries())))
     })?;
-    let before: BTreeMap<_, _> = nodes.iter().map(|node| node.host.index).zip(before).collect();
-
     let began = Time::now();
-    let listen = |node: &Node| Ok(node.hears_of_move(before[&node.host.index].0, began));
-    let (moved, heard) = thread::scope(|scope| {
-        let heard = scope.spawn(|| all_at_once(&nodes, listen));
-        let moved = steps.take("moving the channel", || by_studio(&|it| it.move_channel(newest)));
-        let start = moved.and_then(|moved| Ok((moved, steps.set_start(site)?)));
-        let launched = start.and_then(|(moved, start)| {
-            Ok((moved, steps.launch(site, start, || strike_all(site, &nodes, start))?))
-        });
-        (launched, heard.join().expect("listening does not panic"))
-    });
-    let (moved, (mut record, blows)) = moved?;
+    let listen = |(node, entries): &(&Node, _)| {
+        let heard_of_move = node.hears_of_move(*entries, began);
+        Ok(Served { heard_of_move, ..node.totals()? })
+    };
+    let (moved, before) = steps.take("moving the channel", || {
+        thread::scope(|scope| {
+            let heard = scope.spawn(|| all_at_once(&entries, listen));
+            let moved = by_studio(&|studio| studio.move_channel(newest))?;
+            Ok((moved, heard.join().expect("listening does not panic")?))
+        })
+    })?;
 
-    let totals = all_at_once(&nodes, Node::totals)?;
-    for (((node, mut served), heard), blow) in nodes.iter().zip(totals).zip(heard?).zip(blows) {
-        let earlier = &before[&node.host.index].1;
-        served.processor_seconds -= earlier.processor_seconds;
-        served.turned_away = (served.turned_away - earlier.turned_away).max(0.0);
-        served.heard_of_move = heard;
-        if let Some(blow) = blow {
-            served.fault = Some(blow.fault);
-            served.flood_rate = blow.flood_rate;
-        }
+    let start = steps.set_start(site)?;
+    let (mut record, blows) =
+        steps.launch(site, start, || faults::strike_all(site, &nodes, start))?;
+    let after = all_at_once(&nodes, Node::totals)?;
+    for (((node, before), after), blow) in nodes.iter().zip(before).zip(after).zip(blows) {
+        let served = Served {
+            processor_seconds: after.processor_seconds - before.processor_seconds,
+            queued_seconds: (after.queued_seconds - before.queued_seconds).max(0.0),
+            turned_away: (after.turned_away - before.turned_away).max(0.0),
+            heard_of_move: before.heard_of_move,
+            fault: blow.fault,
+            flood_rate: blow.flood_rate,
+            died: after.died,
+        };
         record.servers.insert(node.host.index, served);
     }
     let shipping = published.zip(moved).map(|(published, moved)| Shipping {
@@ -161,126 +159,4 @@ fn unpack(site: &Site, kit: &Files) -> Result<()> {
         ensure!(is_within, "the overlay has a file outside its folder: {path:?}");
     }
     game::write(site.folders.scratch(), kit)
-}
-
-/// A flood lasts until the limit has passed, and a little longer.
-fn strike_all(site: &Site, nodes: &[Node], start: Time) -> Result<Vec<Option<faults::Blow>>> {
-    let Some(at) = Limit::of(site.cast).faults_at.map(Duration::from_secs_f64) else {
-        return Ok(nodes.iter().map(|_| None).collect());
-    };
-    let flood_for = (4 * at).max(Duration::from_secs(1));
-    all_at_once(nodes, |node| faults::strike(site, node, start + at, flood_for))
-}
-
-/// Takes steps together with the other machines.
-struct Steps {
-    team: Team,
-    roster: Roster,
-    /// This machine's place in the roster.
-    me: usize,
-    began: Time,
-}
-
-impl Steps {
-    /// `None` for a machine that is left out.
-    fn join(args: &Args, cast: &Cast) -> Result<Option<Self>> {
-        let began = Time::now();
-        let Args { peer, launchers, node_programs, via, settings, give_up, machines, .. } = args;
-        let version = env!("CARGO_PKG_VERSION");
-        let terms = (version, &cast.shape, peer, launchers, node_programs, via, settings, give_up);
-        let processors = thread::available_parallelism()?.get();
-        let speed = if machines.spare > 0 { gauge::speed(processors)? } else { 0.0 };
-        let place = machines.place.unwrap_or(0);
-        let offer = Offer { place, processors, speed };
-        let (team, roster) = Team::join(machines, &format!("{terms:?}"), offer)?;
-        if machines.addresses.len() > 1 {
-            say(
-                began,
-                &format!(
-                    "{} of {} machines take part",
-                    roster.members.len(),
-                    machines.addresses.len()
-                ),
-            );
-        }
-        let me = roster.members.iter().position(|member| member.place == place);
-        Ok(me.map(|me| Self { team, roster, me, began }))
-    }
-
-    fn open_trunk(&self, args: &Args) -> Result<Option<Trunk>> {
-        if self.roster.members.len() == 1 {
-            return Ok(None);
-        }
-        let address = |member: &Offer| {
-            let address = args.machines.addresses.get(member.place);
-            let address = address.ok_or_else(|| anyhow!("the first machine has a longer list"))?;
-            Ok(SocketAddr::new(*address, args.machines.port))
-        };
-        let machines = self.roster.members.iter().map(address).collect::<Result<_>>()?;
-        Trunk::open(machines, self.me, self.roster.launch).map(Some)
-    }
-
-    /// It returns once every machine has done the work, and fails if any has failed.
-    fn take<T>(&mut self, name: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        say(self.began, name);
-        self.team.agree(&self.roster, work(), STEP_TIME_MAX)
-    }
-
-    /// The time from which players start, by this machine's clock.
-    fn set_start(&mut self, site: &Site) -> Result<Time> {
-        let own = Time::now() + MOVE_TAKES_HOLD;
-        let shared = self.team.deal(Duration::ZERO, |_| own.as_nanos() as i64)?;
-        Ok(site.net.trunk().map_or(own, |trunk| trunk.own_time(shared)))
-    }
-
-    /// Runs the players, and `meanwhile`. From here on the rest carry on without a lost machine.
-    fn launch<T: Send>(
-        &mut self,
-        site: &Site,
-        start: Time,
-        meanwhile: impl FnOnce() -> Result<T> + Send,
-    ) -> Result<(Record, T)> {
-        let limit = Limit::of(site.cast).seconds();
-        let give_up = site.args.give_up.map_or(4.0 * limit + 60.0, |seconds| seconds as f64);
-        let give_up = Duration::from_secs_f64(give_up);
-        say(self.began, &format!("launching, with a limit of {limit:.0} s"));
-        site.net.count_from(start);
-        let gauge = Gauge::start(start, site.folders.scratch())?;
-        let players = Players::of(site);
-        let (played, outcome) = thread::scope(|scope| {
-            let other = scope.spawn(meanwhile);
-            let played = players
-                .play(start, give_up)
-                .and_then(|played| self.wait_for_all(start + give_up).map(|()| played));
-            (played, other.join().expect("the work does not panic"))
-        });
-        let mut played: BTreeMap<usize, Played> = played?;
-        let (traffic, carrying) = site.net.take_counts()?;
-        let usage = gauge.finish()?;
-        say(self.began, "checking every install");
-        players.check(&mut played);
-        let record = Record {
-            processor: cores::processor()?,
-            hosts: site.hosts.iter().map(|host| host.index).collect(),
-            usage,
-            carrying,
-            traffic,
-            servers: BTreeMap::new(),
-            players: played,
-        };
-        Ok((record, outcome?))
-    }
-
-    /// Keeps this machine's servers and links up until every machine's players have ended.
-    fn wait_for_all(&mut self, deadline: Time) -> Result<()> {
-        let within = (deadline - Time::now()) + STEP_TIME_MAX / 4;
-        self.team.gather((), within)?;
-        self.team.deal(within, |_| ())
-    }
-}
-
-fn say(began: Time, step: &str) {
-    let seconds = (Time::now() - began).as_secs_f64();
-    // The launch does not depend on its reader.
-    let _ = writeln!(std::io::stderr(), "{seconds:5.1} s  {step}");
 }

@@ -12,9 +12,10 @@ use ridgeline_watch::probe::{self, Health};
 use toml::{Table, Value};
 
 use crate::cast::{Host, Kind};
-use crate::child::{self, Process, all_at_once, last_words};
+use crate::child::{self, Process, Queued, all_at_once, last_words};
+use crate::limits::{MOVE_WATCHED_FOR, STEP_TIME_MAX};
 use crate::record::Served;
-use crate::site::{STEP_TIME_MAX, Site};
+use crate::site::Site;
 
 /// A node's ports, where the layout names none.
 pub const CONTROL_PORT: u16 = 7400;
@@ -23,9 +24,6 @@ const ADMIN_PORT: u16 = CONTROL_PORT + 5;
 
 /// How often a node is asked while something is awaited of it.
 const POLL: Duration = Duration::from_millis(200);
-
-/// The longest that a relay is watched for a channel's move.
-const MOVE_WATCHED_FOR: Duration = Duration::from_secs(10);
 
 /// Dropping it kills it.
 pub struct Node<'a> {
@@ -116,6 +114,7 @@ impl<'a> Node<'a> {
     pub fn totals(&self) -> Result<Served> {
         Ok(Served {
             processor_seconds: cores::time_used(self.process.id())?.as_secs_f64(),
+            queued_seconds: Queued::of(self.process.id()).seconds(),
             turned_away: self.metric("serve_turned_away_total").unwrap_or(0.0),
             died: self.died()?,
             ..Served::default()

@@ -14,8 +14,9 @@ use walkdir::WalkDir;
 
 use crate::cast::{Host, Kind};
 use crate::child::{self, Exit, Process, all_at_once, at_once, sleep_until};
+use crate::limits::STEP_TIME_MAX;
 use crate::record::{Ending, Played};
-use crate::site::{CHANNEL, STEP_TIME_MAX, Site};
+use crate::site::{CHANNEL, Site};
 use crate::{game, nginx};
 
 /// The share of its line's rate that a launcher has seen arrive as content.
@@ -80,6 +81,7 @@ impl<'a> Players<'a> {
                 began: (began - start).as_secs_f64(),
                 ended: (exit.at - start).as_secs_f64(),
                 processor_seconds: exit.processor_time.as_secs_f64(),
+                queued_seconds: exit.queued.seconds(),
                 launcher: self.launcher_number(player),
                 bytes: if edges.is_some() {
                     need

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::limit::Fault;
+use crate::roofline::Fault;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Record {
@@ -13,11 +13,23 @@ pub struct Record {
     pub hosts: Vec<usize>,
     /// One for each second.
     pub usage: Vec<Usage>,
-    pub carrying: Carrying,
+    pub carrying: ByPath<Carrying>,
     /// These three are by the host's place in the cast.
     pub traffic: BTreeMap<usize, Traffic>,
     pub servers: BTreeMap<usize, Served>,
     pub players: BTreeMap<usize, Played>,
+}
+
+impl Record {
+    /// The mean share of the time for which its servers waited for a processor, or its players if
+    /// that is more.
+    pub fn queued_share(&self) -> f64 {
+        let seconds = self.usage.len().max(1) as f64;
+        let servers = self.servers.values().map(|it| it.queued_seconds / seconds).sum::<f64>();
+        let players = self.players.values().map(|it| it.queued_seconds / (it.ended - it.began));
+        let servers = servers / self.servers.len().max(1) as f64;
+        servers.max(players.sum::<f64>() / self.players.len().max(1) as f64)
+    }
 }
 
 /// Shares of a machine's time.
@@ -30,6 +42,31 @@ pub struct Usage {
     pub disk: f64,
 }
 
+/// Whose packets are meant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Path {
+    /// To or from a player.
+    Players,
+    /// Between servers. Their links are so fast that a burst fills the machines' own.
+    Backbone,
+}
+
+/// One for each path.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ByPath<T> {
+    pub players: T,
+    pub backbone: T,
+}
+
+impl<T> ByPath<T> {
+    pub fn on(&mut self, path: Path) -> &mut T {
+        match path {
+            Path::Players => &mut self.players,
+            Path::Backbone => &mut self.backbone,
+        }
+    }
+}
+
 /// How well a machine has stood in for the links, in packets.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Carrying {
@@ -38,6 +75,22 @@ pub struct Carrying {
     pub late: u64,
     /// Those that the machine lost, or that were lost on the way to it. No link's queue was full.
     pub lost: u64,
+}
+
+impl Carrying {
+    pub fn absorb(&mut self, other: Self) {
+        self.delivered += other.delivered;
+        self.late += other.late;
+        self.lost += other.lost;
+    }
+
+    pub fn late_share(&self) -> f64 {
+        self.late as f64 / (self.delivered + self.lost).max(1) as f64
+    }
+
+    pub fn lost_share(&self) -> f64 {
+        self.lost as f64 / (self.delivered + self.lost).max(1) as f64
+    }
 }
 
 /// What has passed one host's link. Bytes count Ethernet's header.
@@ -95,6 +148,8 @@ impl Series {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Served {
     pub processor_seconds: f64,
+    /// How long its threads waited for a processor.
+    pub queued_seconds: f64,
     /// When a relay knew that the channel had moved, from the start of the command that moved it.
     pub heard_of_move: Option<f64>,
     /// Its refusals as busy.
@@ -113,6 +168,8 @@ pub struct Played {
     pub ended: f64,
     pub ending: Ending,
     pub processor_seconds: f64,
+    /// How long its threads waited for a processor.
+    pub queued_seconds: f64,
     /// Which of the launchers' programs it ran.
     pub launcher: usize,
     /// What it says it received, without the headers of IP, UDP, TCP and HTTP.

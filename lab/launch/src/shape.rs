@@ -4,6 +4,8 @@ use anyhow::{Result, ensure};
 use ridgeline_traffic::options::within;
 use serde::Serialize;
 
+use crate::limits::PLAYERS_MAX;
+
 /// The regions, in the order in which they are used.
 pub const REGIONS: [&str; 5] = ["eu", "us-east", "us-west", "asia", "mid-east"];
 
@@ -15,9 +17,6 @@ pub const ROUND_TRIP_MS: [[u64; 5]; 5] = [
     [200, 200, 130, 20, 150],
     [100, 170, 230, 150, 20],
 ];
-
-/// Each host has a /24 in 10.0.0.0/8, and a process and several descriptors on its machine.
-const PLAYERS_MAX: usize = 50_000;
 
 /// A shape with a name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]

@@ -1,7 +1,6 @@
 //! What all the parts of a launch on one machine share: its hosts, their links, and its folders.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
@@ -10,9 +9,6 @@ use ridgeline_traffic::scratch::Scratch;
 use crate::cast::{Cast, Host, Kind};
 use crate::net::Net;
 use crate::options::Args;
-
-/// The longest that a step of the set-up may take.
-pub const STEP_TIME_MAX: Duration = Duration::from_secs(120);
 
 pub const PUBLISHER: &str = "studio";
 pub const CHANNEL: &str = "/studio/stable";

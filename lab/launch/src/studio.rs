@@ -11,8 +11,9 @@ use ridgeline_proof::Time;
 use crate::cast::{Host, Kind};
 use crate::child::{self, Process};
 use crate::game::{self, Files};
+use crate::limits::STEP_TIME_MAX;
 use crate::shape::REGIONS;
-use crate::site::{CHANNEL, PUBLISHER, STEP_TIME_MAX, Site};
+use crate::site::{CHANNEL, PUBLISHER, Site};
 
 /// A request that begins this long after a channel has moved gets the new release.
 pub const MOVE_TAKES_HOLD: Duration = Duration::from_secs(2);

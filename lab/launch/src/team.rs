@@ -14,21 +14,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
+use crate::limits::{CROSSING_TIME, GREETING_TIME, MESSAGE_BYTES_MAX, SILENCE_MAX, SPARE_WAIT};
 use crate::options::Machines;
 
-/// A machine's record of a launch of an hour is smaller.
-const MESSAGE_BYTES_MAX: usize = 256 << 20;
-
-/// The time for a message that is ready to cross.
-const CROSSING_TIME: Duration = Duration::from_secs(30);
-
-/// A machine that has been silent to the kernel's probes for this long is lost.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
-
-/// How long the leader waits for the rest, once it has as many machines as it will use.
-const SPARE_WAIT: Duration = Duration::from_secs(5);
-
-const GREETING_TIME: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// What a machine brings.

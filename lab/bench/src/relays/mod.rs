@@ -1,9 +1,8 @@
-//! Relays under stress: crowds, failing parents and disks, millions of trees and launches.
+//! Relays under stress: crowds, failing parents and disks, and millions of trees.
 
 mod crowd;
 mod faults;
 mod hung_disk;
-mod launch;
 mod trees;
 
 use std::fmt;
@@ -36,8 +35,6 @@ enum Scenario {
     Faults(faults::Args),
     /// Players ask for very many trees, before and after every relay restarts
     Trees(trees::Args),
-    /// Every edge is asked for a new file at once
-    Launch(launch::Args),
 }
 
 /// Runs `ridgeline lab relay`.
@@ -47,7 +44,6 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Table> {
         Scenario::HungDisk(own) => hung_disk::run(own, &args.settings, step),
         Scenario::Faults(own) => faults::run(own, &args.settings, step),
         Scenario::Trees(own) => trees::run(own, &args.settings, step),
-        Scenario::Launch(own) => launch::run(own, &args.settings, step),
     }
 }
 

@@ -23,7 +23,7 @@ use tun_rs::SyncDevice;
 
 use super::trunk::{Outbox, Parcel, Trunk};
 use crate::cast::{Host, Kind};
-use crate::record::{Carrying, Traffic};
+use crate::record::{ByPath, Carrying, Path, Traffic};
 use crate::shape::ROUND_TRIP_MS;
 
 /// How often a lane looks at its devices, so that no host has to wake it. Packets that cross a line
@@ -71,7 +71,7 @@ pub struct Route {
 pub struct Books {
     start: Option<Time>,
     pub traffic: HashMap<usize, Traffic>,
-    pub carrying: Carrying,
+    pub carrying: ByPath<Carrying>,
 }
 
 impl Books {
@@ -183,7 +183,9 @@ impl Lane {
             let round_trip = ROUND_TRIP_MS[switch.routes[from].region][route.region];
             // It has waited half a tick for this read, and will wait as long at the other end.
             let due = now + (Duration::from_millis(round_trip) / 2 - TICK);
-            let parcel = Parcel { from, to, due, bytes: Bytes::copy_from_slice(bytes) };
+            let has_player = [switch.routes[from].kind, route.kind].contains(&Kind::Player);
+            let path = if has_player { Path::Players } else { Path::Backbone };
+            let parcel = Parcel { from, to, path, due, bytes: Bytes::copy_from_slice(bytes) };
             match &switch.trunk {
                 Some(trunk) if route.machine != switch.me => {
                     self.outbox.add(trunk, route.machine, parcel);
@@ -198,7 +200,7 @@ impl Lane {
         if let Some(trunk) = &switch.trunk {
             self.outbox.flush(trunk);
             if self.number == 0 {
-                books.carrying.lost += trunk.receive(&mut self.buffer, |parcel| {
+                trunk.receive(&mut self.buffer, &mut books.carrying, |parcel| {
                     let route = switch.routes.get(parcel.to).filter(|it| it.machine == switch.me);
                     if let Some(route) = route {
                         self.for_lanes[route.lane].push(parcel);
@@ -260,7 +262,7 @@ impl Lane {
         let Some((traffic, at)) = books.page(parcel.to, now) else { return };
         let count = packets.len() as u64;
         if !is_taken {
-            books.carrying.lost += count;
+            books.carrying.on(parcel.path).lost += count;
             return;
         }
         let bytes = frame_bytes(&send, packets);
@@ -271,9 +273,9 @@ impl Lane {
             traffic.fetched.add(at, bytes);
         }
         *traffic.sources.entry(parcel.from).or_default() += bytes as u64;
-        books.carrying.delivered += count;
+        books.carrying.on(parcel.path).delivered += count;
         if now - parcel.due > LATE_AFTER {
-            books.carrying.late += count;
+            books.carrying.on(parcel.path).late += count;
         }
     }
 }

@@ -27,8 +27,8 @@ use self::lane::{Books, Lane, Route, Switch};
 pub use self::trunk::Trunk;
 use crate::cast::{Cast, Host, Kind};
 use crate::child::at_once;
-use crate::limit::FRAME_BYTES;
-use crate::record::{Carrying, Traffic};
+use crate::record::{ByPath, Carrying, Path, Traffic};
+use crate::roofline::FRAME_BYTES;
 
 const DEVICE: &str = "eth0";
 const MTU: u16 = 1500;
@@ -105,17 +105,18 @@ impl Net {
     }
 
     /// Ends the counting.
-    pub fn take_counts(&self) -> Result<(BTreeMap<usize, Traffic>, Carrying)> {
-        let (mut traffic, mut all) = (BTreeMap::new(), Carrying::default());
+    pub fn take_counts(&self) -> Result<(BTreeMap<usize, Traffic>, ByPath<Carrying>)> {
+        let (mut traffic, mut all) = (BTreeMap::new(), ByPath::<Carrying>::default());
         for books in &self.switch.books {
             let books = std::mem::take(&mut *books.lock());
             traffic.extend(books.traffic);
-            all.delivered += books.carrying.delivered;
-            all.late += books.carrying.late;
-            all.lost += books.carrying.lost;
+            all.players.absorb(books.carrying.players);
+            all.backbone.absorb(books.carrying.backbone);
         }
-        for namespace in self.namespaces.values() {
-            all.lost += namespace.sent_by(|name| name == DEVICE)?.dropped;
+        for (&host, namespace) in &self.namespaces {
+            let faces_players = matches!(self.switch.routes[host].kind, Kind::Edge | Kind::Player);
+            let path = if faces_players { Path::Players } else { Path::Backbone };
+            all.on(path).lost += namespace.sent_by(|name| name == DEVICE)?.dropped;
         }
         Ok((traffic, all))
     }

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 use std::net::{SocketAddr, UdpSocket};
+use std::ops::Range;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
@@ -18,9 +19,11 @@ use ridgeline_proof::Time;
 use ridgeline_traffic::rig::LargeSend;
 use serde::{Deserialize, Serialize};
 
+use crate::record::{ByPath, Carrying, Path};
+
 /// The most that a datagram carries, with [`PARCEL_HEADER_BYTES`] for each parcel.
 const DATAGRAM_BYTES_MAX: usize = 56_000;
-const PARCEL_HEADER_BYTES: usize = 24;
+const PARCEL_HEADER_BYTES: usize = 32;
 
 /// A send of more packets is cut, so that it fits.
 const PARCEL_PACKETS_MAX: usize = 32;
@@ -44,8 +47,21 @@ pub struct Parcel {
     /// These two are places in the cast.
     pub from: usize,
     pub to: usize,
+    pub path: Path,
     pub due: Time,
     pub bytes: Bytes,
+}
+
+/// The same in a datagram.
+#[derive(Serialize, Deserialize)]
+struct Packed {
+    from: usize,
+    to: usize,
+    path: Path,
+    due: i64,
+    bytes: Bytes,
+    /// How many this lane has sent this machine on that path, so that a gap shows a loss.
+    packets_before: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,19 +73,9 @@ struct Datagram {
 
 #[derive(Serialize, Deserialize)]
 enum Body {
-    /// `packets_before` is how many this lane has sent to this machine, so a gap shows a loss.
-    Parcels {
-        lane: usize,
-        packets_before: u64,
-        parcels: Vec<(usize, usize, i64, Bytes)>,
-    },
-    WhatTime {
-        asked: u64,
-    },
-    Time {
-        asked: u64,
-        answered: u64,
-    },
+    Parcels { lane: usize, parcels: Vec<Packed> },
+    WhatTime { asked: u64 },
+    Time { asked: u64, answered: u64 },
 }
 
 pub struct Trunk {
@@ -84,9 +90,8 @@ pub struct Trunk {
 
 #[derive(Default)]
 struct Heard {
-    /// For each machine's each lane, the packets that it had sent and those that came.
-    packets: HashMap<(SocketAddr, usize), (u64, u64)>,
-    lost: u64,
+    /// For each lane of each machine, the packets that it is known to have sent.
+    packets: HashMap<(SocketAddr, usize), ByPath<u64>>,
     asked_at: Time,
     /// Each one's round trip and offset.
     answers: VecDeque<(u64, i64)>,
@@ -118,8 +123,13 @@ impl Trunk {
         own.as_nanos() as i64 + self.offset.load(Ordering::Relaxed)
     }
 
-    /// Hands over what has come, and returns how many more packets are known to be lost.
-    pub fn receive(&self, buffer: &mut [u8], mut take: impl FnMut(Parcel)) -> u64 {
+    /// Hands over what has come, and counts the packets that are missing before it.
+    pub fn receive(
+        &self,
+        buffer: &mut [u8],
+        counts: &mut ByPath<Carrying>,
+        mut take: impl FnMut(Parcel),
+    ) {
         let heard = &mut *self.heard.lock();
         if self.me != 0 && Time::now() - heard.asked_at >= ASK_THE_TIME_EVERY {
             heard.asked_at = Time::now();
@@ -139,21 +149,16 @@ impl Trunk {
                 Body::Time { asked, answered } => {
                     self.offset.store(heard.set_clock(asked, answered, now), Ordering::Relaxed);
                 }
-                Body::Parcels { lane, packets_before, parcels } => {
-                    let packets: u64 = parcels.iter().map(|parcel| packets_in(&parcel.3)).sum();
-                    let (sent, came) = heard.packets.entry((sender, lane)).or_default();
-                    *sent = (packets_before + packets).max(*sent);
-                    *came += packets;
-                    for (from, to, due, bytes) in parcels {
-                        take(Parcel { from, to, due: self.own_time(due), bytes });
+                Body::Parcels { lane, parcels } => {
+                    let sent = heard.packets.entry((sender, lane)).or_default();
+                    for Packed { from, to, path, due, bytes, packets_before } in parcels {
+                        let packets = packets_before..packets_before + packets_in(&bytes);
+                        count_gap(sent.on(path), packets, &mut counts.on(path).lost);
+                        take(Parcel { from, to, path, due: self.own_time(due), bytes });
                     }
                 }
             }
         }
-        let lost: u64 = heard.packets.values().map(|(sent, came)| sent.saturating_sub(*came)).sum();
-        let more = lost.saturating_sub(heard.lost);
-        heard.lost += more;
-        more
     }
 
     /// The receiver counts a datagram that could not be sent as lost.
@@ -176,6 +181,16 @@ impl Heard {
     }
 }
 
+/// Packets that were overtaken were counted as lost, and are not.
+fn count_gap(next: &mut u64, packets: Range<u64>, lost: &mut u64) {
+    if packets.start >= *next {
+        *lost += packets.start - *next;
+        *next = packets.end;
+    } else {
+        *lost = lost.saturating_sub(packets.end - packets.start);
+    }
+}
+
 fn packets_in(bytes: &[u8]) -> u64 {
     LargeSend::parse(bytes).map_or(0, |send| send.packets() as u64)
 }
@@ -188,10 +203,10 @@ pub struct Outbox {
 
 #[derive(Default)]
 struct Bag {
-    parcels: Vec<(usize, usize, i64, Bytes)>,
+    parcels: Vec<Packed>,
     bytes: usize,
     opened: Time,
-    packets_sent: u64,
+    packets_sent: ByPath<u64>,
 }
 
 impl Outbox {
@@ -210,7 +225,11 @@ impl Outbox {
                 bag.opened = Time::now();
             }
             bag.bytes += room;
-            bag.parcels.push((parcel.from, parcel.to, trunk.shared_time(parcel.due), bytes));
+            let Parcel { from, to, path, .. } = parcel;
+            let packets_before = *bag.packets_sent.on(path);
+            *bag.packets_sent.on(path) += packets_in(&bytes);
+            let due = trunk.shared_time(parcel.due);
+            bag.parcels.push(Packed { from, to, path, due, bytes, packets_before });
         }
     }
 
@@ -228,10 +247,8 @@ impl Outbox {
 impl Bag {
     fn send(&mut self, trunk: &Trunk, machine: usize, lane: usize) {
         let parcels = std::mem::take(&mut self.parcels);
-        let packets_before = self.packets_sent;
-        self.packets_sent += parcels.iter().map(|parcel| packets_in(&parcel.3)).sum::<u64>();
         self.bytes = 0;
-        trunk.send(trunk.machines[machine], Body::Parcels { lane, packets_before, parcels });
+        trunk.send(trunk.machines[machine], Body::Parcels { lane, parcels });
     }
 }
 
@@ -252,6 +269,16 @@ fn pieces(bytes: Bytes) -> Vec<Bytes> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gap_is_a_loss_unless_its_packets_come_later() {
+        let [mut next, mut lost] = [0; 2];
+        let mut lost_after = |packets| {
+            count_gap(&mut next, packets, &mut lost);
+            lost
+        };
+        assert_eq!([0..3, 5..6, 10..12, 3..5, 12..13].map(&mut lost_after), [0, 2, 6, 4, 4]);
+    }
 
     #[test]
     fn the_clock_follows_the_quickest_recent_answer() {

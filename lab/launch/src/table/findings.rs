@@ -5,19 +5,20 @@ use std::sync::LazyLock;
 
 use crate::cast::{Cast, Host, Kind};
 use crate::options::Peer;
-use crate::record::{Ending, Played, Record, Served, Shipping, Traffic};
+use crate::record::{ByPath, Ending, Played, Record, Served, Shipping, Traffic};
 
-/// A machine is slow if it brought more than this share of its packets late,
-const LATE_SHARE_MAX: f64 = 0.05;
+/// A machine is slow if it brought more than this share of packets late. Between servers, TCP sends
+/// until the machines' own network is full, so some lateness and loss there limit nothing.
+const LATE_SHARE_MAX: ByPath<f64> = ByPath { players: 0.05, backbone: 0.5 };
 
-/// or lost more than this share,
-const LOST_SHARE_MAX: f64 = 0.005;
+/// Or if it lost more than this share.
+const LOST_SHARE_MAX: ByPath<f64> = ByPath { players: 0.005, backbone: 0.2 };
 
-/// or had its processors or its disk this full,
+/// Or if its players or servers waited for a processor for more than this share of the time.
+const QUEUED_SHARE_MAX: f64 = 0.25;
+
+/// Or if its disk was this busy for more than that share of the time.
 const FULL: f64 = 0.95;
-
-/// for more than this share of the launch.
-const FULL_SHARE_MAX: f64 = 0.2;
 
 pub struct Findings<'a> {
     pub cast: &'a Cast,
@@ -67,16 +68,22 @@ impl Findings<'_> {
     }
 }
 
-fn slowness(Record { usage, carrying, .. }: &Record) -> Option<String> {
-    let packets = (carrying.delivered + carrying.lost).max(1) as f64;
+fn slowness(record: &Record) -> Option<String> {
+    let Record { usage, carrying, .. } = record;
+    let ByPath { players, backbone } = carrying;
     let seconds = usage.len().max(1) as f64;
-    let full_processors = usage.iter().filter(|it| it.computing + it.stolen > FULL).count();
     let full_disk = usage.iter().filter(|it| it.disk > FULL).count();
     let signs = [
-        (carrying.late as f64 / packets, LATE_SHARE_MAX, "of its packets came late"),
-        (carrying.lost as f64 / packets, LOST_SHARE_MAX, "of its packets were lost, by no link"),
-        (full_processors as f64 / seconds, FULL_SHARE_MAX, "of the time its processors were full"),
-        (full_disk as f64 / seconds, FULL_SHARE_MAX, "of the time its disk was full of work"),
+        (players.late_share(), LATE_SHARE_MAX.players, "of players' packets came late"),
+        (players.lost_share(), LOST_SHARE_MAX.players, "of players' packets were lost, by no link"),
+        (backbone.late_share(), LATE_SHARE_MAX.backbone, "of packets between servers came late"),
+        (backbone.lost_share(), LOST_SHARE_MAX.backbone, "of packets between servers were lost"),
+        (
+            record.queued_share(),
+            QUEUED_SHARE_MAX,
+            "of the time its programs waited for a processor",
+        ),
+        (full_disk as f64 / seconds, QUEUED_SHARE_MAX, "of the time its disk was busy"),
     ];
     let shown = signs.iter().filter(|(share, most, _)| share > most);
     let shown: Vec<_> =

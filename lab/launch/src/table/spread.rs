@@ -1,6 +1,11 @@
-//! How a figure is spread over players or relays.
+//! The forms that figures take.
+
+use std::collections::BTreeMap;
 
 use serde::Serialize;
+
+/// Named figures, in the order in which they are shown.
+pub type Rows<T> = Vec<(String, T)>;
 
 /// The least values that half, 90%, 99% and all do not exceed. With no values, they are not numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
@@ -31,4 +36,17 @@ pub fn mean(values: impl IntoIterator<Item = f64>) -> f64 {
 /// Zero of nothing.
 pub fn percent(part: f64, whole: f64) -> f64 {
     if whole > 0.0 { 100.0 * part / whole + 0.0 } else { 0.0 }
+}
+
+pub fn rows<T>(rows: impl IntoIterator<Item = (&'static str, T)>) -> Rows<T> {
+    rows.into_iter().map(|(name, value)| (name.to_owned(), value)).collect()
+}
+
+/// How often each name occurs.
+pub fn count(names: impl IntoIterator<Item = String>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for name in names {
+        *counts.entry(name).or_default() += 1;
+    }
+    counts
 }

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::findings::Seen;
-use super::spread::mean;
-use super::{Launch, SPELL_SECONDS, count};
-use crate::limit::wire_need;
+use super::launch::{Launch, SPELL_SECONDS};
+use super::spread::{count, mean};
+use crate::roofline::wire_need;
 use crate::shape::REGIONS;
 
 /// The tail is the slowest 1%, and at least so many players. As many are shown one by one.

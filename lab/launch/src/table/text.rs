@@ -2,8 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::spread::Spread;
-use super::{Rows, Table};
+use super::Table;
+use super::spread::{Rows, Spread};
 
 /// The width of a row's name.
 const NAME: usize = 38;
@@ -77,16 +77,17 @@ impl Table {
     fn machines(&self, f: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             f,
-            "\nMachines, in percent  Count  Computing  Busiest  Stolen  Disk  Late packets  Lost"
+            "\nMachines, in percent  Count  Computing  Busiest  Stolen  Queued  Disk  Late packets  Lost"
         )?;
         for (name, it) in &self.machines {
             writeln!(
                 f,
-                "  {name:18}{:7}{:11.0}{:9.0}{:8.0}{:6.0}{:14.2}{:6.2}",
+                "  {name:18}{:7}{:11.0}{:9.0}{:8.0}{:8.0}{:6.0}{:14.2}{:6.2}",
                 it.count,
                 it.computing_percent,
                 it.busiest_computing_percent,
                 it.stolen_percent,
+                it.queued_percent,
                 it.disk_percent,
                 it.late_percent,
                 it.lost_percent
