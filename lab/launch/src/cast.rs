@@ -150,12 +150,13 @@ impl Cast {
     /// players, ten edges or two cores.
     fn weight(&self, host: &Host) -> f64 {
         let Shape { edges_per_region, players_per_edge, .. } = self.shape;
-        let edge = players_per_edge as f64 / 2.0;
+        let edge = (players_per_edge as f64 / 2.0).max(1.5);
+        let edges_per_core = edges_per_region as f64 / self.shape.cores_per_region() as f64;
         match host.kind {
             Kind::Player => 1.0,
             Kind::Edge => edge,
-            Kind::Core => 1.4 * edges_per_region as f64 / self.shape.cores_per_region() as f64,
-            _ => (self.shape.edges() as f64 / 30.0).clamp(1.0, 15.0),
+            Kind::Core => 0.47 * edge * edges_per_core,
+            _ => (self.shape.edges() as f64 / 30.0).clamp(2.0, 15.0),
         }
     }
 }

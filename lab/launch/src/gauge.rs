@@ -31,8 +31,7 @@ impl Gauge {
         let device = fs::metadata(folder)?.dev();
         let disk =
             PathBuf::from(format!("/sys/dev/block/{}:{}/stat", major(device), minor(device)));
-        let mask = sched_getaffinity(None)?;
-        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| mask.is_set(core)).collect();
+        let cores = processors()?;
         let (stop, stopped) = mpsc::channel();
         let watch = move || {
             sleep_until(start);
@@ -63,6 +62,12 @@ impl Gauge {
         drop(self.stop);
         self.thread.join().expect("a gauge does not panic")
     }
+}
+
+/// Those that this thread may use.
+pub fn processors() -> Result<Vec<usize>> {
+    let mask = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).filter(|&processor| mask.is_set(processor)).collect())
 }
 
 /// `io_ticks`, the tenth field in the kernel's Documentation/block/stat.rst.

@@ -75,6 +75,8 @@ pub struct Carrying {
     pub late: u64,
     /// Those that the machine lost, or that were lost on the way to it. No link's queue was full.
     pub lost: u64,
+    /// How late the latest was. Senders wait out a stall, so few packets show it.
+    pub latest_seconds: f64,
 }
 
 impl Carrying {
@@ -82,6 +84,7 @@ impl Carrying {
         self.delivered += other.delivered;
         self.late += other.late;
         self.lost += other.lost;
+        self.latest_seconds = self.latest_seconds.max(other.latest_seconds);
     }
 
     pub fn late_share(&self) -> f64 {

@@ -17,12 +17,14 @@ use foldhash::HashMap;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
+use ridgeline_traffic::cores;
 use ridgeline_traffic::line::{Line, Tally, time_on_line};
 use ridgeline_traffic::rig::{Calendar, LargeSend};
 use tun_rs::SyncDevice;
 
 use super::trunk::{Outbox, Parcel, Trunk};
 use crate::cast::{Host, Kind};
+use crate::gauge;
 use crate::record::{ByPath, Carrying, Path, Traffic};
 use crate::shape::ROUND_TRIP_MS;
 
@@ -152,8 +154,13 @@ impl Lane {
             }
             self.exchange(switch, &mut books);
             let now = Time::now();
+            let mut came_here = now;
             while let Some(events) = self.due.take(now).map(Vec::from_iter) {
                 for event in events {
+                    if Time::now() - came_here > LATE_AFTER {
+                        step_aside();
+                        came_here = Time::now();
+                    }
                     match event {
                         Event::AtLine(parcel) => self.cross(parcel, switch, &mut books),
                         Event::AtHost(parcel, packets) => {
@@ -273,10 +280,25 @@ impl Lane {
             traffic.fetched.add(at, bytes);
         }
         *traffic.sources.entry(parcel.from).or_default() += bytes as u64;
-        books.carrying.on(parcel.path).delivered += count;
-        if now - parcel.due > LATE_AFTER {
-            books.carrying.on(parcel.path).late += count;
-        }
+        let lateness = now - parcel.due;
+        books.carrying.on(parcel.path).absorb(Carrying {
+            delivered: count,
+            late: if lateness > LATE_AFTER { count } else { 0 },
+            lost: 0,
+            latest_seconds: lateness.as_secs_f64(),
+        });
+    }
+}
+
+/// Moves this thread to another processor. The kernel never moves a real-time thread that does not
+/// sleep, and each write to a device first does the network's work that waits on that processor. So
+/// another program's flood there would hold a lane for as long as it lasted.
+fn step_aside() {
+    let mut others = gauge::processors().unwrap_or_default();
+    others.retain(|&processor| processor != rustix::thread::sched_getcpu());
+    if let Some(other) = fastrand::choice(others) {
+        // If it cannot, it stays.
+        let _ = cores::on(&[other], || ());
     }
 }
 

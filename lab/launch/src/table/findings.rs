@@ -14,6 +14,9 @@ const LATE_SHARE_MAX: ByPath<f64> = ByPath { players: 0.05, backbone: 0.5 };
 /// Or if it lost more than this share.
 const LOST_SHARE_MAX: ByPath<f64> = ByPath { players: 0.005, backbone: 0.2 };
 
+/// Or if it held a player's packet up for this many seconds.
+const STALL_SECONDS_MAX: f64 = 2.0;
+
 /// Or if its players or servers waited for a processor for more than this share of the time.
 const QUEUED_SHARE_MAX: f64 = 0.25;
 
@@ -86,8 +89,11 @@ fn slowness(record: &Record) -> Option<String> {
         (full_disk as f64 / seconds, QUEUED_SHARE_MAX, "of the time its disk was busy"),
     ];
     let shown = signs.iter().filter(|(share, most, _)| share > most);
-    let shown: Vec<_> =
+    let mut shown: Vec<_> =
         shown.map(|(share, _, what)| format!("{:.1}% {what}", 100.0 * share)).collect();
+    if players.latest_seconds > STALL_SECONDS_MAX {
+        shown.push(format!("a link stood still for {:.1} s", players.latest_seconds));
+    }
     (!shown.is_empty()).then(|| shown.join(", and "))
 }
 

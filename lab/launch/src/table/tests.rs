@@ -15,7 +15,7 @@ fn cast() -> Cast {
 /// Player `n` ends after `n + 1` seconds, in the last of which it gets all from its region's first
 /// edge. The edges are on machine 0, and each later machine has five players.
 fn records(cast: &Cast) -> Vec<Record> {
-    let sound = Carrying { delivered: 1000, late: 0, lost: 0 };
+    let sound = Carrying { delivered: 1000, ..Carrying::default() };
     let carrying = ByPath { players: sound, backbone: Carrying { late: 100, lost: 30, ..sound } };
     let usage = vec![Usage { computing: 0.5, stolen: 0.1, disk: 0.0 }; 100];
     let mut records = vec![Record { carrying, usage, ..Record::default() }; 21];
@@ -110,7 +110,8 @@ fn a_player_who_fails_never_finishes_and_wrong_bytes_void_the_launch() {
 
 #[test]
 fn one_slow_machine_is_reported_apart_and_many_void_the_launch() {
-    let signs: [(fn(&mut Record), _); 5] = [
+    let signs: [(fn(&mut Record), _); 6] = [
+        (|it| it.carrying.players.latest_seconds = 20.0, "a link stood still for 20.0 s"),
         (|it| it.carrying.backbone.lost = 1000, "50.0% of packets between servers"),
         (|it| it.carrying.players.late = 100, "10.0% of players' packets came late"),
         (|it| it.carrying.players.lost = 1000, "50.0% of players' packets were lost"),
