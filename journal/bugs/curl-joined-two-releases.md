@@ -30,7 +30,8 @@ Found by: a review.
 
 A download manager asks for the rest by its first and last byte, and was served. Refusing only ranges that reach the file's end would not do, since the
 new release's file may be longer. So the rule is now the other way round: every range that begins past byte 0 needs a validator, unless a browser or a
-known player sends it. That ended the special case for aria2. Browsers were refused in a replay with no extension, and now count as players do.
+known player sends it. That ended the special case for aria2. Browsers were refused in a replay with no extension, and may now seek in one. Letting them seek in all opaque bytes, as players
+may, let a launcher that is built on a browser join two packs.
 
 A script that reads a part of a file through a channel must now name the version or the release. What is left is a limit of HTTP, which the guide states.
 Tests: `a_downloader_resumes_by_no_range_with_an_end_through_a_channel` and

@@ -10,12 +10,15 @@ pub(super) fn of(asked: &Name, own: &Name) -> &'static str {
     by_extension(asked).or_else(|| by_extension(own)).unwrap_or(OCTETS)
 }
 
+/// Digits are a version. The general table takes some, such as 123, for old formats.
+pub(super) fn extension(name: &Name) -> Option<&str> {
+    let (_, extension) = name.as_str().rsplit_once('.')?;
+    let is_version = extension.bytes().all(|byte| byte.is_ascii_digit());
+    (!is_version && !extension.contains('/')).then_some(extension)
+}
+
 fn by_extension(name: &Name) -> Option<&'static str> {
-    let extension = name.as_str().rsplit_once('.')?.1.to_ascii_lowercase();
-    // Digits are a version. The general table takes some, such as 123, for old formats.
-    if extension.bytes().all(|byte| byte.is_ascii_digit()) {
-        return None;
-    }
+    let extension = extension(name)?.to_ascii_lowercase();
     for_streaming(&extension).or_else(|| new_mime_guess::from_ext(&extension).first_raw())
 }
 

@@ -43,7 +43,7 @@ pub(crate) async fn respond<B>(
     {
         return answer;
     }
-    if resuming::is_blind_resume(request, content_type)
+    if resuming::is_blind_resume(request, &file.name, content_type)
         && connection.directory().was_freed(file.name_id())
     {
         return Err(StatusCode::PRECONDITION_REQUIRED);

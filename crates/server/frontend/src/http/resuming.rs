@@ -9,7 +9,7 @@ use hyper::{Method, Request, StatusCode};
 use percent_encoding::{AsciiSet, CONTROLS, NON_ALPHANUMERIC, utf8_percent_encode};
 use ridgeline_proof::Name;
 
-use super::content_type::OCTETS;
+use super::content_type::{OCTETS, extension};
 use super::file::text;
 use super::range;
 use super::routes::{Response, failure};
@@ -42,7 +42,7 @@ pub(super) fn divert<B>(
     file: &Name,
     content_type: &str,
 ) -> Option<Result<Response, StatusCode>> {
-    if is_blind_resume(request, content_type) {
+    if is_blind_resume(request, file, content_type) {
         return Some(Err(StatusCode::PRECONDITION_REQUIRED));
     }
     if !is_wget(request) || !is_unconditional_get(request) {
@@ -62,12 +62,12 @@ pub(super) fn divert<B>(
 }
 
 /// Whether the request may go on from bytes whose version it does not name.
-pub(super) fn is_blind_resume<B>(request: &Request<B>, content_type: &str) -> bool {
+pub(super) fn is_blind_resume<B>(request: &Request<B>, file: &Name, content_type: &str) -> bool {
     let headers = request.headers();
     let Some(range) = text(headers, header::RANGE) else { return false };
     range::begins_past_the_start(range)
         && is_unconditional_get(request)
-        && !may_be_a_seek(headers, range, content_type)
+        && !may_be_a_seek(headers, range, file, content_type)
 }
 
 fn is_wget<B>(request: &Request<B>) -> bool {
@@ -84,7 +84,7 @@ fn is_unconditional_get<B>(request: &Request<B>) -> bool {
 }
 
 /// Browsers and players seek with no validator, and nothing tells that from a resume but who sends it.
-fn may_be_a_seek(headers: &HeaderMap, range: &str, content_type: &str) -> bool {
+fn may_be_a_seek(headers: &HeaderMap, range: &str, file: &Name, content_type: &str) -> bool {
     let destination = text(headers, HeaderName::from_static("sec-fetch-dest"));
     if matches!(destination, Some("video" | "audio"))
         || PLAYERS_HEADERS.iter().any(|header| headers.contains_key(*header))
@@ -93,11 +93,19 @@ fn may_be_a_seek(headers: &HeaderMap, range: &str, content_type: &str) -> bool {
     }
     let agent = text(headers, header::USER_AGENT).unwrap_or_default().to_ascii_lowercase();
     let product = agent.split(['/', ' ']).next().unwrap_or_default();
-    // Without HTTPS a browser does not say that it plays. Its downloads name their version.
+    let is_player = PLAYERS.contains(&product);
     let is_browser = product == "mozilla" && agent.contains("gecko");
-    // A replay may have no extension, and players then look at its bytes.
-    let is_playable =
-        ["video/", "audio/", OCTETS].iter().any(|kind| content_type.starts_with(kind));
-    // They read other files in parts too, such as the pages of a document.
-    (is_browser || PLAYERS.contains(&product)) && (is_playable || !range.ends_with('-'))
+    // Both read other files in parts too, such as the pages of a document.
+    if !range.ends_with('-') {
+        return is_player || is_browser;
+    }
+    let is_media = content_type.starts_with("video/") || content_type.starts_with("audio/");
+    // A replay may have no extension, and is then known by its bytes.
+    let is_opaque = content_type == OCTETS;
+    if is_player {
+        return is_media || is_opaque;
+    }
+    // Only without HTTPS does a browser not say what it wants bytes for. Launchers that are built on one
+    // fetch a game's packs under its name.
+    is_browser && (is_media || (is_opaque && extension(file).is_none() && destination.is_none()))
 }

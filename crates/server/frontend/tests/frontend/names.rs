@@ -150,7 +150,7 @@ fn a_downloader_resumes_by_no_range_with_an_end_through_a_channel() {
 #[test]
 fn a_browser_seeks_through_a_channel_in_whatever_it_may_play_and_reads_parts_of_the_rest() {
     let edge = Edge::start();
-    for file in ["final", "final.mp4", "rules.pdf"] {
+    for file in ["final", "final.mp4", "rules.pdf", "data.pak"] {
         edge.publish(&format!("/studio/v2/{file}"), 100);
     }
     edge.shelf.state().point("/studio/stable", "/studio/v2");
@@ -162,11 +162,14 @@ fn a_browser_seeks_through_a_channel_in_whatever_it_may_play_and_reads_parts_of_
         ("final.mp4", "40-49", 206),
         ("rules.pdf", "40-49", 206),
         ("rules.pdf", "40-", 428),
+        ("data.pak", "40-", 428),
     ] {
         let range = format!("Range: bytes={range}");
         let reply = edge.get(&format!("/studio/stable/{file}"), &[firefox, &range]);
         assert_eq!(reply.status, status, "{file} {range}");
     }
+    let by_script = [firefox, "Sec-Fetch-Dest: empty", "Range: bytes=40-"];
+    assert_eq!(edge.get("/studio/stable/final", &by_script).status, 428);
 }
 
 #[test]
