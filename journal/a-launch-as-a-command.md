@@ -71,3 +71,7 @@ carries less, and the launch still ended at 1.12 times the limit. Slower cores w
 **One lane stood still for 20 s,** four times, while other tests ran on the same machine. Once it was seen on processor 1, using 15 times as much time as its fellows. The likely cause is the rig's flood,
 which is steered to the first processors. Each write to a device first does the network's work that waits there, and a real-time thread that never sleeps is never moved.
 A lane that falls behind now moves itself. That cause was not reproduced. Senders wait out a stall, so few packets are late in one: the latest packet is now a sign by itself.
+
+## A second question for a cluster
+
+Do those rules pass a sound launch, when each machine talks with as many others as at full size? One whole region of 110 edges on 39 machines has that load.
