@@ -30,10 +30,16 @@ Only the chosen rule and the first two rows were built.
 | Option | Why not |
 |---|---|
 | Put every connection that has had a turn ahead, in no order | In the tests' model one player in eleven took 6.5 s, behind later ones. Keeping its place cured that |
-| Go on counting a refusal as waste | In one run of two, 4 of 40 players at one address failed beside 12,000 bots' connections a second. By reading, their own retries kept the address in debt |
+| Go on counting a refusal as waste | Players who try again keep their own address in debt, as a test of the ledger shows |
 | Put sessions first that have returned a challenge | It does nothing for TCP, and a bot returns one as cheaply as a player |
 | Serve the newest first, and close those that have waited too long | The same odds as the door's, but each try takes 1.5 s, and costs a socket |
 | Bill what happens between turns at the next turn | A bot closes before it, or saves up a bill that stops the line |
+
+## What went wrong
+
+Beside 12,000 slow readers a second, up to 4 of 40 players at a clean address then failed in about half of the runs. We first blamed their own retries. But most of the bots
+were not in debt. One that reset its connection before its turn was handed content that could not be written, so "all that was written is acknowledged" held, and it earned credit.
+The old test of spent credit had hidden that. Content now counts only once as much has been acknowledged (`content_that_a_reset_keeps_from_being_written_earns_nothing`).
 
 ## Tickets
 

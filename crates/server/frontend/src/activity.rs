@@ -87,11 +87,11 @@ impl Activity {
     }
 
     /// The kernel takes the first bytes whether or not the peer reads, so until it is established
-    /// only acknowledgements count.
+    /// only acknowledgements count. Content that could not even be written has had none.
     fn delivery(&self, Handed { content, sender, is_established }: Handed) -> Progress {
         let acknowledged = if is_established { sender.written() } else { sender.acknowledged() };
         let before = self.acknowledged.replace(acknowledged);
-        if acknowledged == sender.written() {
+        if acknowledged == sender.written() && (is_established || acknowledged >= content) {
             self.taken.set(content);
             Progress::Taken
         } else if acknowledged > before {

@@ -249,3 +249,20 @@ fn a_reader_who_slows_to_a_trickle_is_not_taken_to_have_stalled() {
     client.0.read_exact(rest).unwrap();
     assert!(body == bytes);
 }
+
+#[test]
+fn content_that_a_reset_keeps_from_being_written_earns_nothing() {
+    let edge = Edge::start();
+    edge.publish("/studio/bait", 1 << 20);
+    for _ in 0..100 {
+        let mut bot = Client::over(dial_with_buffer(edge.http(), 4096));
+        socket2::SockRef::from(bot.0.get_ref()).set_linger(Some(Duration::ZERO)).unwrap();
+        bot.send("GET", "/studio/bait", &[]);
+    }
+    eventually(|| {
+        edge.metric("http_accepted_total") == 100 && edge.metric("http_connections") == 0
+    });
+    let _next = edge.connect();
+    eventually(|| edge.metric("http_accepted_total") == 101);
+    eventually(|| edge.metric("serve_debtors") == 1);
+}
