@@ -51,8 +51,10 @@ pub(crate) enum Standing {
 enum Lane {
     Probation,
     Main,
-    /// On probation too.
+    /// Debtors' pieces, which are on probation too.
     Rationed,
+    /// So are those that were moved for a late reader. Among new ones, they would keep those too.
+    Late,
 }
 
 impl Lane {
@@ -116,7 +118,7 @@ pub(super) struct Blocks {
     queued: HashMap<usize, Queued, RandomState>,
     queues: [VecDeque<usize>; 2],
     /// The blocks being filled: for each lane, one with small runs and one with large.
-    open: [[Option<usize>; 2]; 3],
+    open: [[Option<usize>; 2]; 4],
     /// The blocks of the rationed lane that may still be waiting for a fetch.
     rationed: Vec<usize>,
     /// By content, a large run whose bytes another name can use.
@@ -388,11 +390,11 @@ impl Blocks {
         while self.pool.in_use() >= self.limit() && search.now >= self.full_until {
             let new = self.len(Queue::Probation);
             let is_long = new * PROBATION_PARTS > self.queued.len();
-            let is_spent = |queued: &Queued| !queued.is_owed(search.now);
+            let is_spent = |queued: &Queued| queued.is_spent(search.now);
             let evicted = (is_long
                 && self.evict_if(search, Queue::Probation, new.min(OWED_TRIES), is_spent))
                 || (self.newcomers_may_grow() && self.evict_least_read(search))
-                || self.evict(search, Queue::Probation);
+                || self.evict_least_owed(search);
             if !evicted {
                 self.full_until = search.now + FULL_PAUSE;
             }
@@ -405,7 +407,7 @@ impl Blocks {
         let new = self.len(Queue::Probation);
         if new >= EARLY_EVICTION_BLOCKS_MIN && self.pool.should_not_grow() {
             let is_stored = |queued: &Queued| {
-                !queued.is_owed(search.now) && queued.runs.iter().all(|run| run.is_on_disk())
+                queued.is_spent(search.now) && queued.runs.iter().all(|run| run.is_on_disk())
             };
             self.evict_if(search, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored);
         }
@@ -437,6 +439,17 @@ impl Blocks {
             }
         }
         true
+    }
+
+    /// The last resort, when more has been read ahead than fits.
+    fn evict_least_owed(&mut self, search: Search) -> bool {
+        let probation = &mut self.queues[Queue::Probation as usize];
+        let blocks = probation.iter().map(|number| &self.queued[number]).take(OWED_TRIES);
+        let idle = blocks.enumerate().filter(|(_, queued)| !queued.is_in_use(search.now));
+        if let Some((at, _)) = idle.min_by_key(|(_, queued)| queued.owed_bytes(search.now)) {
+            probation.swap(0, at);
+        }
+        self.evict(search, Queue::Probation)
     }
 
     fn evict(&mut self, search: Search, queue: Queue) -> bool {
@@ -481,17 +494,19 @@ impl Blocks {
     /// than their own bytes.
     fn empty(&mut self, search: Search, number: usize) {
         let index = search.index;
-        let Queued { runs, .. } = self.queued.remove(&number).expect("it was in a queue");
+        let queued = self.queued.remove(&number).expect("it was in a queue");
+        let keeps_owed = queued.is_spent(search.now);
         for open in self.open.as_flattened_mut() {
             open.take_if(|at| *at == number);
         }
         // By old offset, where a whole large run went, so that its twins follow it.
         let mut moved = HashMap::<usize, Extent>::new();
-        for run in runs {
+        for run in queued.runs {
             let id = self.unlist(index, &run);
             let old = run.extent.as_ref().expect("it was in a block");
             // A run that shares memory is either whole, or of no use without its twin.
-            let lane = search.place_for(&run).filter(|_| run.is_whole() || !old.shared);
+            let if_owed = (keeps_owed && run.is_owed(search.now)).then_some(Lane::Late);
+            let lane = search.place_for(&run).or(if_owed).filter(|_| run.is_whole() || !old.shared);
             let twin = moved.get(&old.offset).map(|at| Extent { shared: true, ..at.clone() });
             let shape = Shape::of(&run);
             let place = |lane| twin.or_else(|| self.extent(lane, shape, self.limit() + 1));
@@ -518,8 +533,13 @@ fn is_held(run: &Arc<Run>) -> bool {
 }
 
 impl Queued {
-    fn is_owed(&self, now: Time) -> bool {
-        self.runs.iter().any(|run| run.is_owed(now))
+    fn owed_bytes(&self, now: Time) -> usize {
+        self.runs.iter().filter(|run| run.is_owed(now)).map(|run| run.length()).sum()
+    }
+
+    /// Whether its readers have taken all but what is quickly moved. A few of a crowd are always late.
+    fn is_spent(&self, now: Time) -> bool {
+        self.owed_bytes(now) <= MOVED_BYTES_MAX.min(self.used / 4)
     }
 
     /// Whether evicting it would free nothing, or take a long copy.
@@ -536,7 +556,7 @@ impl Search<'_> {
     fn place_for(&self, run: &Arc<Run>) -> Option<Lane> {
         match run.is_popular() {
             true => Some(Lane::Main),
-            false => run.is_awaited(self.now).then_some(Lane::Probation),
+            false => run.is_awaited(self.now).then_some(Lane::Late),
         }
     }
 }

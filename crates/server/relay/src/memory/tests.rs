@@ -97,6 +97,24 @@ fn what_is_read_ahead_stays_until_it_is_taken() {
     }
 }
 
+/// Every block has a piece whose reader is late, and the whole cache turns over twice meanwhile.
+#[test]
+fn a_few_late_readers_lose_nothing_and_keep_no_blocks() {
+    let ((cache, popular), files) = (cache_of_favourites(), samples(100..220, MIB));
+    for sample in &files {
+        for first in (0..64).step_by(4) {
+            let piece = sample.fill(&cache, first..first + 4);
+            piece.note_owed();
+            if first > 0 {
+                piece.note_taken(&piece.room());
+            }
+        }
+    }
+    assert!(files.iter().all(|sample| cache.get(&sample.file, 0).is_some()));
+    let kept = popular.iter().filter(|sample| cache.get(&sample.file, 0).is_some()).count();
+    assert!(kept >= 36, "{kept} MiB");
+}
+
 #[test]
 fn readers_who_never_take_what_was_read_ahead_leave_a_third_to_others_and_nothing_for_long() {
     let (cache, popular) = cache_of_favourites();
