@@ -269,6 +269,45 @@ fn new_names_under_a_prewarm_prefix_are_fetched_unasked() {
     assert_eq!(count(&overlay, "edge-0", "relay_upstream_segments"), 3 * 64);
 }
 
+/// Text that packs to about a half, and whose chunks are all different.
+fn packable(seed: u64, length: usize) -> Vec<u8> {
+    noise(seed, length).into_iter().map(|byte| b'a' + byte % 16).collect()
+}
+
+#[test]
+fn prewarming_fetches_what_launchers_ask_for_of_a_release_and_no_more() {
+    let overlay = start(|plan| {
+        plan.tweaks.push(Tweak::settings("edge", r#"relay.prewarm = ["/studio/game"]"#));
+    });
+    let fetched = || count(&overlay, "edge-0", "relay_fetched_bytes");
+    let write =
+        |path, bytes: &[u8]| std::fs::write(overlay.path("build").join(path), bytes).unwrap();
+    std::fs::create_dir(overlay.path("build")).unwrap();
+    overlay.line("secret new secret").succeeds();
+    for (game, secret) in [("open", ""), ("hidden", " --secret secret")] {
+        let mut text = packable(game.len() as u64, 6 * MIB);
+        write("sound.ogg", &noise(game.len() as u64 + 1, 2 * MIB));
+        for version in [1, 2] {
+            text[MIB..MIB + 100].fill(version);
+            write("text.pak", &text);
+            write("map.pak", &packable(100 * game.len() as u64 + u64::from(version), MIB));
+            let (before, channel) = (fetched(), format!("/studio/{game}"));
+            let publish =
+                format!("publish build /studio/game/{game}-{version} --channel {channel}");
+            let said = &overlay.line(&format!("{publish}{secret}")).succeeds()["downloads"];
+            let said =
+                if version == 1 { &said["install_bytes"] } else { &said["updates"][0]["bytes"] };
+            let said = said.as_u64().unwrap() as usize;
+            eventually("the edge is warm", || fetched() - before >= said * 9 / 10);
+
+            // Had it warmed other bytes, the launcher's would come on top.
+            overlay.line(&format!("update {channel} {game}{secret}")).succeeds();
+            let bytes = fetched() - before;
+            assert!(bytes <= said * 11 / 10 + 100_000, "{game}-{version}: {bytes} for {said}");
+        }
+    }
+}
+
 #[test]
 fn a_running_edge_leaves_a_draining_core_and_returns_to_it() {
     let (overlay, mut seeds) = (start(|_| {}), 0..);

@@ -363,6 +363,15 @@ pub const BEHIND_MAX: Duration = LEASE;
 /// Names that wait to be pre-warmed: 32 MiB at most. Past it, a name is fetched on demand.
 pub const PREWARM_NAMES_MAX: usize = 1 << 20;
 
+/// So many new names at once, with no manifest among them, may be the start of a large release.
+pub const PREWARM_BULK_NAMES: usize = 256;
+
+/// Pre-warming then waits this long for the manifest, which says which of them launchers will ask for.
+pub const PREWARM_BULK_WAIT: Duration = Duration::from_secs(10);
+
+/// The longest manifest that pre-warming reads: that of about 25 GB. Past it, all of a release is warmed.
+pub const PREWARM_MANIFEST_BYTES_MAX: u64 = 64 << 20;
+
 /// Runs that a worker pre-warms at once.
 pub const PREWARM_RUNS: usize = 16;
 
