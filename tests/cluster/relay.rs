@@ -3,10 +3,13 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crate::common::cache::RawLink;
 use crate::common::{Overlay, eventually, noise, text};
 use ridgeline_overlay::local::{Plan, Tweak};
+use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
+use ridgeline_wire::Ask;
 
 const MIB: usize = 1 << 20;
 
@@ -267,6 +270,30 @@ fn new_names_under_a_prewarm_prefix_are_fetched_unasked() {
     eventually("the patch is warm", || count(&overlay, "edge-0", "relay_prewarmed") >= 3 * 64);
     assert_serves(&overlay, "/studio/game/patch", &bytes);
     assert_eq!(count(&overlay, "edge-0", "relay_upstream_segments"), 3 * 64);
+}
+
+#[test]
+fn an_edge_that_is_a_round_behind_a_players_bulletin_waits_for_it_and_does_not_refuse() {
+    let overlay = start(|plan| plan.edges = 2);
+    let config = ridgeline_config::Config::load(&overlay.path("cluster/ridgeline.toml")).unwrap();
+    let link = |id| RawLink::open([127, 0, 0, 1], overlay.node(id).unwrap().udp.unwrap(), b"");
+    let (mut proved, mut refused_at_once) = (0, 0);
+    for number in 0..10 {
+        let name = format!("/studio/{number}");
+        overlay.publish(&name, b"bytes");
+        let nonce = Nonce { value: Hash::of(name.as_bytes()), drawn: Time::now() };
+        let bulletin = link("edge-0").ask(Ask::Bulletin { nonce: nonce.value }).unwrap();
+        let bulletin = codec::decode::<Attestation>(&bulletin).unwrap();
+        let catalogue_size =
+            bulletin.check(&config.anchor, &nonce).unwrap().bulletin().catalogue.size;
+        let (name, asked) = (name.parse::<Name>().unwrap().id(), Instant::now());
+        match link("edge-1").ask(Ask::Entry { name, catalogue_size, page: 0 }) {
+            Ok(_) => proved += 1,
+            Err(_) => refused_at_once += usize::from(asked.elapsed() < Duration::from_millis(500)),
+        }
+    }
+    // An edge that the machine has held up for seconds does refuse.
+    assert!(proved > 0 && refused_at_once <= 2, "{proved} proved, {refused_at_once} refused");
 }
 
 /// Text that packs to about a half, and whose chunks are all different.

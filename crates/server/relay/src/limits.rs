@@ -151,6 +151,15 @@ pub const LOOKUP_TIME_MAX: Duration = LEASE;
 /// Reads of the catalogue that may wait. Past it, `Busy`.
 pub const LOOKUPS_WAITING_MAX: usize = 65_536;
 
+/// Asks that wait for an edge's next round, since their bulletin is ahead of it. Further ones are refused.
+pub const HELD_ASKS_MAX: usize = 8192;
+
+/// The longest that one waits: a round and a page, across the world.
+pub const HOLD_TIME_MAX: Duration = Duration::from_millis(700);
+
+/// An edge whose catalogue was last complete longer ago than this is not just a round behind.
+pub const HOLD_IF_COMPLETE_WITHIN: Duration = Duration::from_secs(3);
+
 /// The signature checks that may run back to back, as the time it takes to earn them.
 pub const SIGNATURE_BURST: Duration = Duration::from_millis(20);
 

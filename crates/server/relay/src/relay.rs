@@ -76,7 +76,7 @@ impl Relay {
         registry: &mut Registry,
     ) -> io::Result<Arc<Self>> {
         let metrics = Metrics::register(registry.sub_registry_with_prefix("relay"));
-        let followed = Arc::new(Followed::new(follower.clone(), parts.data_dir, &metrics));
+        let followed = Followed::new(follower.clone(), parts.data_dir, &metrics);
         let relay = Self::new(followed.clone(), parts, metrics)?;
         let relay = Self { followed: Some(followed.clone()), ..relay }.run()?;
         for followed in std::iter::repeat_n(followed, LOOKUP_THREADS) {

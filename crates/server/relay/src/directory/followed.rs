@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -18,7 +18,9 @@ use ridgeline_proof::{
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
-use tokio::sync::oneshot;
+use tokio::runtime::Handle;
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::timeout;
 
 use super::freed::Freed;
 use super::lookups::Lookups;
@@ -27,6 +29,7 @@ use super::progress::Progress;
 use super::withdrawn::Withdrawn;
 use super::{Directory, Lag, Listed, Lookup};
 use crate::Metrics;
+use crate::limits::{HELD_ASKS_MAX, HOLD_IF_COMPLETE_WITHIN, HOLD_TIME_MAX};
 
 pub(crate) struct Followed {
     pub follower: Follower,
@@ -37,11 +40,16 @@ pub(crate) struct Followed {
     edition: AtomicU64,
     progress: Mutex<Progress>,
     is_edge: bool,
+    /// Places for asks that wait for the next page.
+    held: Arc<Semaphore>,
+    this: Weak<Self>,
 }
 
 impl Followed {
-    pub fn new(follower: Follower, data_dir: &Path, metrics: &Metrics) -> Self {
-        Self {
+    pub fn new(follower: Follower, data_dir: &Path, metrics: &Metrics) -> Arc<Self> {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
+            held: Arc::new(Semaphore::new(HELD_ASKS_MAX)),
             is_edge: follower.identity().member().is_some_and(|me| me.role == Role::Edge),
             follower,
             names: Names::new(metrics.lookups.clone()),
@@ -50,7 +58,7 @@ impl Followed {
             withdrawn: Mutex::default(),
             edition: 0.into(),
             progress: Mutex::default(),
-        }
+        })
     }
 
     /// Whether the catalogue has been complete since the start, or since it was last emptied.
@@ -100,6 +108,31 @@ impl Followed {
             }
             found => found.map_err(Refusal::from).into(),
         }
+    }
+
+    /// Answers after the next round and its pages, for an asker whose bulletin is a moment ahead of this
+    /// edge. A refusal would cost it a pause, and beside a busy publisher the edge would be behind again.
+    /// One that is further behind, or holds many asks already, answers at once.
+    fn after_next_round(
+        &self,
+        now: Time,
+        answer: impl FnOnce(&Self, Time) -> Lookup<Bytes> + Send + 'static,
+    ) -> Lookup<Bytes> {
+        let is_recent = |then: Time| now.counting_pauses() < then + HOLD_IF_COMPLETE_WITHIN;
+        if self.is_edge
+            && self.follower.complete_as_of().is_some_and(is_recent)
+            && let (Some(this), Ok(runtime)) = (self.this.upgrade(), Handle::try_current())
+            && let Ok(place) = self.held.clone().try_acquire_owned()
+        {
+            let (deliver, answered) = oneshot::channel();
+            runtime.spawn(async move {
+                // If the round is late, the asker is refused as it would have been.
+                let _ = timeout(HOLD_TIME_MAX, this.follower.catch_up()).await;
+                drop((deliver.send(answer(&this, Time::now()).await), place));
+            });
+            return Lookup::Later(answered);
+        }
+        answer(self, now)
     }
 
     fn listed(&self, now: Time, name: &NameId, reach: Reach) -> Result<Listed, Lack> {
@@ -326,15 +359,23 @@ impl Directory for Followed {
         match ask {
             Ask::Binding { name, catalogue_size, page }
             | Ask::Entry { name, catalogue_size, page } => {
-                self.consult(now, move |this, now, reach| {
-                    let (proof, binds) = this.entry_proof(now, &name, catalogue_size, reach)?;
-                    if !binds && matches!(ask, Ask::Binding { .. }) {
-                        return Err(Refusal::NotFound.into());
-                    }
-                    let start = usize::from(page) * BINDING_PAGE_BYTES;
-                    let end = proof.len().min(start + BINDING_PAGE_BYTES);
-                    Ok((start <= end).then(|| proof.slice(start..end)).ok_or(Refusal::PastEnd)?)
-                })
+                let answer = move |this: &Self, now| {
+                    this.consult(now, move |this, now, reach| {
+                        let (proof, binds) = this.entry_proof(now, &name, catalogue_size, reach)?;
+                        if !binds && matches!(ask, Ask::Binding { .. }) {
+                            return Err(Refusal::NotFound.into());
+                        }
+                        let start = usize::from(page) * BINDING_PAGE_BYTES;
+                        let end = proof.len().min(start + BINDING_PAGE_BYTES);
+                        Ok((start <= end)
+                            .then(|| proof.slice(start..end))
+                            .ok_or(Refusal::PastEnd)?)
+                    })
+                };
+                match catalogue_size > self.follower.applied() {
+                    true => self.after_next_round(now, answer),
+                    false => answer(self, now),
+                }
             }
             Ask::Bulletin { nonce } => self.attest(Scope::Full, Signers::One, nonce, priority),
             Ask::LocalBulletin { nonce } => {
