@@ -340,8 +340,9 @@ pub const SWEPT_SHARDS: usize = 32;
 /// The records that are found of one run's bytes. The proofs of further names come from a parent.
 pub const RECORDS_OF_CONTENT_MAX: usize = 256;
 
-/// The threads that read the disk cache's files at the start.
-pub const LOADING_THREADS: usize = 8;
+/// The threads that read the disk cache's files at the start, or delete a revoked key's. One alone took
+/// 21 s to delete 10,000.
+pub const FILE_THREADS: usize = 16;
 
 /// Past the budget of writes, this many fetched runs are remembered for each MiB of the disk cache.
 pub const PASSED_RUNS_PER_MIB: u64 = 4;

@@ -5,13 +5,9 @@
 
 use std::fs::File;
 use std::io::{self, Read};
-use std::thread;
-
-use parking_lot::Mutex;
 
 use super::record::{self, Header, LogId, MAGIC};
-use super::{Disk, list};
-use crate::limits::LOADING_THREADS;
+use super::{Disk, list, threads};
 
 impl Disk {
     /// Counts the folder's files against the quota, and gives them, oldest first.
@@ -28,23 +24,11 @@ impl Disk {
 
     /// Puts the records of these files into the index, unless the cache is closed first.
     pub(super) fn load(&self, logs: Vec<LogId>) {
-        let helpers = logs.len().min(LOADING_THREADS).saturating_sub(1);
-        let logs = Mutex::new(logs);
-        let work = || {
-            let next = || logs.lock().pop().filter(|_| !self.is_closed());
-            std::iter::from_fn(next).for_each(|log| self.load_one(log));
-        };
-        thread::scope(|scope| {
-            for _ in 0..helpers {
-                // With fewer threads it only takes longer.
-                let _ = thread::Builder::new().name("cache-load".into()).spawn_scoped(scope, work);
-            }
-            work();
-        });
+        threads::for_each("cache-load", logs, |log| self.load_one(log));
     }
 
     fn load_one(&self, log: LogId) {
-        if self.index.log(log.number) != Some(log) {
+        if self.is_closed() || self.index.log(log.number) != Some(log) {
             return;
         }
         let has_room = self.index.usage().memory < self.limit().memory;

@@ -19,6 +19,7 @@ mod pieces;
 mod purge;
 mod record;
 mod table;
+mod threads;
 mod upkeep;
 mod writer;
 

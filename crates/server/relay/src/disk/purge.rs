@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs::File;
 use std::io;
 
+use parking_lot::Mutex;
 use ridgeline_proof::{KeyId, NameId, Time};
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::record::{HEADER_BYTES, Header, LogId, MAGIC};
 use super::table::Place;
-use super::{Disk, list};
+use super::{Disk, list, threads};
 use crate::limits::{RETIRED_WATCHED_FOR, UPKEEP_EVERY};
 
 /// Knows which names are live.
@@ -40,8 +41,14 @@ impl Disk {
         self.note_usage();
         self.until_done("delete a revoked key's files", || {
             // The folder is listed, because a file from before a restart may not be indexed yet.
-            let mut doomed = self.list()?.into_iter().filter(|log| keys.contains(&log.key));
-            doomed.try_for_each(|log| self.delete(log))
+            let doomed = self.list()?.into_iter().filter(|log| keys.contains(&log.key));
+            let outcome = Mutex::new(Ok(()));
+            threads::for_each("cache-purge", doomed.collect(), |log| {
+                if let Err(error) = self.delete(log) {
+                    *outcome.lock() = Err(error);
+                }
+            });
+            outcome.into_inner()
         });
     }
 
