@@ -161,6 +161,7 @@ impl Misses {
     ) -> Poll<Result<(), Refusal>> {
         // The cache keeps a proof only beside some of its run.
         let mut indexes = job.span().indexes();
+        let least = if job.is_repair || indexes.is_empty() { 1 } else { MISS_SEGMENTS_MIN };
         indexes.end = indexes.end.max(indexes.start + 1);
         if reading.is_none() {
             let span = Span::starting(indexes.clone());
@@ -172,7 +173,6 @@ impl Misses {
             None => {
                 let has_fallen_behind = self.intents.has(&job.listed.file, indexes.start);
                 let ask = (&*job.listed, indexes);
-                let least = if job.is_repair { 1 } else { MISS_SEGMENTS_MIN };
                 let opened = self.intents.open_due(now, &Paced(session), ask, least)?;
                 *own = weight(&opened);
                 *under_way += *own;

@@ -446,7 +446,9 @@ impl Blocks {
         let probation = &mut self.queues[Queue::Probation as usize];
         let blocks = probation.iter().map(|number| &self.queued[number]).take(OWED_TRIES);
         let idle = blocks.enumerate().filter(|(_, queued)| !queued.is_in_use(search.now));
-        if let Some((at, _)) = idle.min_by_key(|(_, queued)| queued.owed_bytes(search.now)) {
+        // By its share, or the block that has just been opened would always be the one.
+        let share = |queued: &Queued| queued.owed_bytes(search.now) * 64 / queued.used.max(1);
+        if let Some((at, _)) = idle.min_by_key(|(_, queued)| share(queued)) {
             probation.swap(0, at);
         }
         self.evict(search, Queue::Probation)
