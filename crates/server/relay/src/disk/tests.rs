@@ -328,6 +328,32 @@ fn bytes_that_stayed_for_another_name_go_with_it_though_its_record_was_evicted()
 }
 
 #[test]
+fn a_cache_reads_writes_and_erases_at_once() {
+    let folder = tempdir().unwrap();
+    let files: Vec<_> = (0..60).map(|number| file(number as u32 % 3, number, 200_000)).collect();
+    let (old, new) = files.split_at(40);
+    fill(folder.path(), 32 * MIB, old);
+    let [missed, heard] = [3, 30].map(|at| old[at].file.name_id());
+    let disk = open(folder.path(), 32 * MIB);
+    let is_settled = |file: &Sample| match [missed, heard].contains(&file.file.name_id()) {
+        true => !has(&disk, file, 0),
+        false => holds(&disk, file),
+    };
+    let began = std::time::Instant::now();
+    std::thread::scope(|scope| {
+        scope.spawn(|| disk.run(&Withdrawn(&[missed, heard])));
+        disk.retire(Time::now(), &[heard]);
+        new.iter().for_each(|file| offer(&disk, file, 0..file.file.segments()));
+        while !files.iter().all(is_settled) && began.elapsed() < Duration::from_secs(60) {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        disk.close();
+    });
+    assert!(files.iter().all(is_settled));
+    assert!([3, 30].iter().all(|at| !has_bytes(folder.path(), &old[*at].signed.bytes)));
+}
+
+#[test]
 fn a_start_reads_only_the_lists() {
     let (folder, files) = (tempdir().unwrap(), files_of_many_shapes());
     for path in paths(&fill(folder.path(), 64 * MIB, &files)) {

@@ -476,11 +476,12 @@ impl Blocks {
                 rooms.sum::<usize>() > oldest.used * 3 / 4
             };
             let is_in_use = oldest.is_in_use(search.now);
+            let is_spent = !is_in_use && oldest.is_spent(search.now);
             // Most blocks of a cache that is short are being filled, which is quick to see.
             if (!is_in_use || oldest.block.is_on_loan()) && is_mostly(&|run| run.is_popular()) {
                 self.queues[Queue::Main as usize].push_back(number);
             } else if is_in_use
-                || is_mostly(&|run| search.place_for(run).is_some())
+                || is_mostly(&|run| search.place_for(run, is_spent).is_some())
                 || !may_go(oldest)
             {
                 self.queues[queue as usize].push_back(number);
@@ -497,7 +498,7 @@ impl Blocks {
     fn empty(&mut self, search: Search, number: usize) {
         let index = search.index;
         let queued = self.queued.remove(&number).expect("it was in a queue");
-        let keeps_owed = queued.is_spent(search.now);
+        let is_spent = queued.is_spent(search.now);
         for open in self.open.as_flattened_mut() {
             open.take_if(|at| *at == number);
         }
@@ -507,8 +508,7 @@ impl Blocks {
             let id = self.unlist(index, &run);
             let old = run.extent.as_ref().expect("it was in a block");
             // A run that shares memory is either whole, or of no use without its twin.
-            let if_owed = (keeps_owed && run.is_owed(search.now)).then_some(Lane::Late);
-            let lane = search.place_for(&run).or(if_owed).filter(|_| run.is_whole() || !old.shared);
+            let lane = search.place_for(&run, is_spent).filter(|_| run.is_whole() || !old.shared);
             let twin = moved.get(&old.offset).map(|at| Extent { shared: true, ..at.clone() });
             let shape = Shape::of(&run);
             let place = |lane| twin.or_else(|| self.extent(lane, shape, self.limit() + 1));
@@ -536,7 +536,7 @@ fn is_held(run: &Arc<Run>) -> bool {
 
 impl Queued {
     fn owed_bytes(&self, now: Time) -> usize {
-        self.runs.iter().filter(|run| run.is_owed(now)).map(|run| run.length()).sum()
+        self.runs.iter().filter(|run| run.is_owed(now)).map(|run| Shape::of(run).room).sum()
     }
 
     /// Whether its readers have taken all but what is quickly moved. A few of a crowd are always late.
@@ -554,11 +554,12 @@ impl Queued {
 }
 
 impl Search<'_> {
-    /// Where a run goes when its block does, if it is to stay.
-    fn place_for(&self, run: &Arc<Run>) -> Option<Lane> {
-        match run.is_popular() {
-            true => Some(Lane::Main),
-            false => run.is_awaited(self.now).then_some(Lane::Late),
+    /// Where a run goes when its block does, if it is to stay. One that is owed stays if that block
+    /// [is spent](Queued::is_spent).
+    fn place_for(&self, run: &Arc<Run>, is_spent: bool) -> Option<Lane> {
+        if run.is_popular() {
+            return Some(Lane::Main);
         }
+        (run.is_awaited(self.now) || (is_spent && run.is_owed(self.now))).then_some(Lane::Late)
     }
 }

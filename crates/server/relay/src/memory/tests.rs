@@ -115,6 +115,21 @@ fn a_few_late_readers_lose_nothing_and_keep_no_blocks() {
     assert!(kept >= 36, "{kept} MiB");
 }
 
+/// A piece of a few bytes takes more room than its length, and could be moved from block to block for ever.
+#[test]
+fn a_search_for_room_ends_whatever_is_owed() {
+    for length in [0, 1, 15, 5000, LARGE_BYTES_MIN + 1] {
+        let cache = cache(16);
+        Sample::new(0, 100, length)
+            .fill(&cache, 0..length.div_ceil(SEGMENT_BYTES).max(1) as u32)
+            .note_owed();
+        // With all else in use, only its block can go.
+        let files = samples(0..20, MIB);
+        let add = |sample: &Sample| cache.get_or_add(Time::ZERO, &sample.file, 0..64).ok();
+        assert!(files.iter().map_while(add).collect::<Vec<_>>().len() >= 8);
+    }
+}
+
 #[test]
 fn readers_who_never_take_what_was_read_ahead_leave_a_third_to_others_and_nothing_for_long() {
     let (cache, popular) = cache_of_favourites();
