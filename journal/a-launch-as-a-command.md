@@ -75,3 +75,27 @@ A lane that falls behind now moves itself. That cause was not reproduced. Sender
 ## A second question for a cluster
 
 Do those rules pass a sound launch, when each machine talks with as many others as at full size? One whole region of 110 edges on 39 machines has that load.
+
+| One run each | Half | 90% | Last | Slow machines | Players that they touched |
+|---|--:|--:|--:|--:|--:|
+| nginx | 66.8 | 69.2 | 77.6 | 2 | 120 of 660 |
+| The first form of the new choice of edges, in a debug build | 70.5 | 73.7 | 78.2 | 6 | 194 |
+
+**They do not: both launches were called not valid.** No machine lost a player's packet, but hosts took 8 to 17% of the time of edges' and players' machines, and the worst brought 28% of packets late.
+In the first run the last six players were all touched by slow machines. In the second, those who were touched finished with the rest: at 70.2 s against 70.6 in the median.
+So the rules are strict for a launcher that can change its edge. We left them as they were, since they were right about nginx. The full size probably needs a third processor on such machines.
+
+## The other shapes
+
+Each is one run on a busy machine, with `--shrink 5 --megabytes 25`, and was valid. The launcher is that same first form. Lines of 2 to 8 Mbit/s make these a first look only.
+
+| Shape | Server | Limit | Half | 90% | Last | From abroad |
+|---|---|--:|--:|--:|--:|--:|
+| `one-region` | Ours | 32 | 84 | 88 | 90 | 16% |
+| The same | nginx | 32 | 33 | 34 | 36 | 67% |
+| `untold` | Ours | 32 | 45 | 51 | 60 | 10% |
+| `unequal` | Ours | 32 | 34 | 42 | 53 | 1% |
+| `dense` | Ours, with half of the launchers from 0.5.0 | 63 | 75 | 87 | 100 | 24% |
+| `real-patch` | nginx | 47 | 33 | 45 | 56 | 0 |
+
+In `herd`, the busiest edge of 0.5.0 met all 880 launchers, which is 34 times the median edge's number.
