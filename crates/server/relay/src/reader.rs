@@ -88,10 +88,11 @@ impl Reader {
     /// that one of its misses should be. Both shrink with the memory, so that they are sent before they
     /// are evicted.
     pub fn paced_least(&self, now: Time) -> Allowance {
-        let ahead = self.stated_bytes_in(self.worker.relay.cache.read_ahead_time(now));
+        // A piece stays for both, and a player states about one and a half times what it takes.
+        let piece = self.stated_bytes_in(self.worker.relay.cache.paced_time(now) * 3 / 2);
         Allowance {
-            ahead: ahead.min(SLOW_PAYLOAD_BYTES),
-            piece: ahead.saturating_mul(2).min(SLOW_PAYLOAD_BYTES),
+            ahead: (piece / 2).min(SLOW_PAYLOAD_BYTES),
+            piece: piece.min(SLOW_PAYLOAD_BYTES),
             is_on_trust: false,
         }
     }

@@ -228,7 +228,17 @@ impl Cache {
 
     /// How far every reader may be read ahead of, for all of that to fit its part of the cache.
     pub(crate) fn read_ahead_time(&self, now: Time) -> Duration {
-        let seconds = self.read_ahead_bytes() / self.turnover.lock().get(now);
+        self.time_to_turn_over(now, self.read_ahead_bytes())
+    }
+
+    /// The same for its part of the blocks alone, which framed runs and connections may have made few.
+    pub(crate) fn paced_time(&self, now: Time) -> Duration {
+        let bytes = (self.pool.limit() * BLOCK_BYTES).max(self.bytes_max() / SHRUNK_PARTS);
+        self.time_to_turn_over(now, (bytes / READ_AHEAD_PARTS) as f64)
+    }
+
+    fn time_to_turn_over(&self, now: Time, bytes: f64) -> Duration {
+        let seconds = bytes / self.turnover.lock().get(now);
         Duration::from_secs_f64(seconds.min(READ_AHEAD_TIME_MAX.as_secs_f64()))
     }
 

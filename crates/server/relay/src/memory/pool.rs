@@ -102,6 +102,11 @@ impl Pool {
         self.state.lock().in_use
     }
 
+    /// How many may, as of the last one that was taken.
+    pub fn limit(&self) -> usize {
+        self.limit.load(Relaxed)
+    }
+
     /// How many of them sends are using.
     pub fn on_loan(&self) -> usize {
         self.on_loan.load(Relaxed)
