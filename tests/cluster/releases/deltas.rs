@@ -5,7 +5,7 @@ mod promotions;
 
 use std::fs;
 
-use ridgeline_client::{Client, Config};
+use ridgeline_client::{Client, Config, Via};
 use ridgeline_install::{Install, Step};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -16,6 +16,7 @@ use ridgeline_release::{
 };
 use serde_json::Value;
 
+use super::secret_files::gate;
 use super::{CHANNEL, MIB, Thing, downloaded, listing, make, rot, small};
 use crate::common::{Overlay, eventually, noise};
 
@@ -183,6 +184,49 @@ fn an_install_that_is_behind_follows_a_chain_or_a_delta_that_was_asked_for() {
     assert_eq!(release("6", 6, "--delta-from /studio/1")["new_names"], 1);
     assert!(update("third") < chained / 2);
     overlay.line("publish 6 /studio/7 --delta-from /studio/never").fails_with(3);
+}
+
+/// The edge hears nothing more, from the first ask for one of those deltas until the last.
+#[test]
+fn the_deltas_of_a_chain_are_all_asked_for_before_any_answer() {
+    let overlay = small();
+    let mut asks = Vec::new();
+    for version in 1..=6 {
+        publish(&overlay, &version.to_string(), &[("game", program(1, version))], "");
+        let [base, release]: [Name; 2] =
+            [version - 1, version].map(|it| format!("/studio/{it}").parse().unwrap());
+        match version {
+            1 => _ = overlay.update(),
+            _ => asks.push(delta_name(&release, Some(&base)).unwrap().id().0),
+        }
+    }
+    let mut heard = Vec::new();
+    let passes = move |bytes: &[u8]| {
+        heard.extend_from_slice(bytes);
+        let count = asks.iter().filter(|id| heard.windows(id.len()).any(|it| it == *id)).count();
+        count == 0 || count == asks.len()
+    };
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.edges.iter_mut().for_each(|edge| edge.udp = gate(edge.udp, passes.clone()));
+    (config.via, config.learn_edges) = (Some(Via::Direct), false);
+    let client = Client::new(config).unwrap();
+    let install = Install::new(client.clone(), overlay.path("game"));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(install.update(&CHANNEL.parse().unwrap())).unwrap();
+    overlay.assert_installed("6");
+    assert!(client.bytes_downloaded() < MIB as u64 / 8, "{}", client.bytes_downloaded());
+}
+
+#[test]
+fn progress_comes_as_lines_of_json_on_a_pipe() {
+    let overlay = small();
+    publish(&overlay, "1", &[("game", program(1, 1))], "");
+    for (command, step) in [("update /studio/stable", "downloading"), ("verify", "scanning")] {
+        let stderr = overlay.line(&format!("{command} game --progress json")).stderr;
+        let lines = stderr.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let last = lines.rev().find(|line| line["step"] == step).unwrap();
+        assert_eq!([&last["done"], &last["total"]], [MIB + 100; 2], "{stderr}");
+    }
 }
 
 #[test]

@@ -108,7 +108,18 @@ fn publish_unstated(overlay: &Overlay, folder: &str, release: &str, secret: &str
 
 /// Passes connections on to `edge`, and tells what players send, before the edge hears it. Each
 /// has its own clone of `hear`.
-pub fn tap(edge: SocketAddr, hear: impl FnMut(&[u8]) + Clone + Send + 'static) -> SocketAddr {
+pub fn tap(edge: SocketAddr, mut hear: impl FnMut(&[u8]) + Clone + Send + 'static) -> SocketAddr {
+    gate(edge, move |bytes| {
+        hear(bytes);
+        true
+    })
+}
+
+/// The same, but what players send is held back until `hear` says true.
+pub fn gate(
+    edge: SocketAddr,
+    hear: impl FnMut(&[u8]) -> bool + Clone + Send + 'static,
+) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
     std::thread::spawn(move || {
@@ -117,10 +128,12 @@ pub fn tap(edge: SocketAddr, hear: impl FnMut(&[u8]) + Clone + Send + 'static) -
             let (from, to, mut hear) = (edge.clone(), player.clone(), hear.clone());
             std::thread::spawn(move || io::copy(&mut &*from, &mut &*to));
             std::thread::spawn(move || {
-                let mut bytes = [0; 4096];
+                let (mut bytes, mut held) = ([0; 4096], Vec::new());
                 while let Ok(length @ 1..) = (&*player).read(&mut bytes) {
-                    hear(&bytes[..length]);
-                    let _ = (&*edge).write_all(&bytes[..length]);
+                    held.extend_from_slice(&bytes[..length]);
+                    if hear(&bytes[..length]) {
+                        let _ = (&*edge).write_all(&std::mem::take(&mut held));
+                    }
                 }
             });
         }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use ridgeline_release::limits::{PATCH_SOURCE_BYTES_MAX, PATCH_TARGET_BYTES_MAX};
+
 /// The bytes of a file that are read, hashed and written at once. They fit a core's cache.
 pub const BATCH_BYTES: u64 = 512 << 10;
 
@@ -22,7 +24,7 @@ pub const WRITE_BACK_BYTES: u64 = 8 << 20;
 /// How often a download looks whether it has written enough short files to sync them.
 pub const WRITE_BACK_PAUSE: Duration = Duration::from_millis(200);
 
-/// Threads that copy into one file. Its writes take turns, so more would only wait.
+/// Threads that copy into one file. They read and hash side by side, and take turns to write.
 pub const COPIERS_MAX: usize = 4;
 
 /// A publisher is told of a file that players write whole, if that is so many times what differs.
@@ -32,8 +34,12 @@ const _: () = assert!(SECTION_BYTES.is_power_of_two() && BATCH_BYTES.is_multiple
 // So a chunk is in at most two sections.
 const _: () = assert!(SECTION_BYTES > u16::MAX as u64);
 
-/// The memory for all that is being downloaded, unpacked or patched. Downloads wait for it.
-pub const WORKING_BYTES_MAX: u64 = 136 << 20;
+/// The memory for downloaded bytes until they are written. Downloads wait for it. It is apart from
+/// [`WORKING_BYTES_MAX`], so that the line stays busy while the largest patches are applied.
+pub const ARRIVED_BYTES_MAX: u64 = 48 << 20;
+
+/// The memory for unpacking and patching: enough for three of the largest patches. Writers wait for it.
+pub const WORKING_BYTES_MAX: u64 = 3 * (PATCH_SOURCE_BYTES_MAX + 2 * PATCH_TARGET_BYTES_MAX);
 
 /// A download begins once those before it lack no more than the line brings in this time. That outlasts
 /// the first byte of a name that is far away and in no cache, so the line stays busy.

@@ -103,11 +103,7 @@ impl Request {
                 mode: self.mode,
                 trust,
             };
-            let outcome = call.run(watcher).await?;
-            if self.mode.commits() {
-                notice::send(&self.options.client, folder, &outcome.release).await;
-            }
-            Ok(outcome)
+            call.run(watcher).await
         };
         match carry_out.await {
             Err(error) if site.is_some() => Err(self.say_if_mixed(error).await),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures_util::future::{join, try_join};
 use ridgeline_client::{File, Status};
 use ridgeline_proof::{KeyId, Kind, Name};
-use ridgeline_release::{Chunk, Header, Manifest, ManifestError, Secret};
+use ridgeline_release::{Chunk, Header, Manifest, ManifestError, Secret, delta_name, game_name};
 
 use crate::base::error::{Error, at};
 use crate::base::limits::{PRELOAD_KEPT_ONE_IN, PRELOAD_SPENT_ONE_IN, PRELOADS_MAX};
@@ -130,7 +130,7 @@ impl Call {
         }
         let mut fetcher = Fetcher::new(self.options.client.clone(), self.options.rate.clone());
         fetcher.is_background = self.options.is_background;
-        let opened = fetcher.open(&self.release).await;
+        let (opened, ()) = join(fetcher.open(&self.release), self.look_ahead(&fetcher)).await;
         if let Ok(file) = &opened {
             let chosen =
                 crate::fetch::secrets::choose(&self.options.secrets, &fetcher, file).await?;
@@ -147,6 +147,25 @@ impl Call {
             Ok(file) if self.mode == Mode::Preload => self.preload(fetcher, file, watcher).await,
             Ok(file) => self.bring(fetcher, file, watcher).await,
         }
+    }
+
+    /// An update to another release begins with its label and a delta, whose names are known already.
+    async fn look_ahead(&self, fetcher: &Fetcher) {
+        if self.mode != Mode::Update {
+            return;
+        }
+        let mut installed = None;
+        if let Some(site) = &self.site {
+            let guess =
+                |site: &Site| (Record::guess_release(&site.root), site.has_nothing_pending());
+            match blocking(site, guess).await {
+                (Some(release), true) if release != self.release => installed = Some(release),
+                // It may need neither.
+                _ => return,
+            }
+        }
+        let names = [game_name(&self.release), delta_name(&self.release, installed.as_ref())];
+        names.into_iter().flatten().for_each(|name| fetcher.look_ahead(name));
     }
 
     /// Brings the folder to the release, or says what that would take.
@@ -238,7 +257,7 @@ impl Call {
         let stage = Arc::new(stage);
         supply::fill(&remote, &work, (plan, gaps), &stage).await?;
         let prepared = self.check(&remote, &work, stage).await?;
-        let signer = Some(remote.valid_key().await?);
+        let signer = remote.valid_key().await?;
         let is_new = findings.before.record.release.as_ref() != Some(&self.release);
         if is_new {
             // A call that had nothing more to download would not notice a retire.
@@ -249,13 +268,18 @@ impl Call {
         (self.options.before_commit)();
         // The commit may be held up for any time, so the key's lease must hold at its end too.
         let (confirm, answer) = Ask::new(async { Ok(remote.bound.file().check_key().await?) });
+        let client = self.options.client.clone();
         let commit = move |work: &Work| {
             let others = preload.others.iter().zip(spent);
             let spent = others.filter_map(|(log, is_spent)| is_spent.then_some(log));
             let spent = preload.of_release().into_iter().filter(|_| !has_more_to_come).chain(spent);
-            self.commit(work, findings, prepared, confirm, signer, spent)
+            self.commit(work, findings, prepared, confirm, Some(signer), spent)
         };
-        Ok(outcome.after(join(blocking(&work, commit), answer).await.0?))
+        let committed = join(blocking(&work, commit), answer).await.0?;
+        let folder = work.site.root.clone();
+        drop(work);
+        notice::send(&client, &folder, &outcome.release, signer).await;
+        Ok(outcome.after(committed))
     }
 
     /// Compares the staged files with the manifest, and prepares their commit.

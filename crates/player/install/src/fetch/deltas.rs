@@ -2,6 +2,7 @@
 //!
 //! A delta is only ever a short cut. One that is absent, revoked or unsound counts as none.
 
+use futures_util::future::{try_join, try_join_all, try_join3};
 use ridgeline_client::File;
 use ridgeline_proof::Name;
 use ridgeline_release::{
@@ -121,10 +122,13 @@ pub(crate) async fn chain(
     if hops.is_empty() {
         return Ok(Vec::new());
     }
+    let read = |(release, file): (File, File)| async move {
+        Ok::<_, Error>((Delta::read(fetcher, &release, file, secret).await?, release))
+    };
     let mut legs = Vec::new();
     let mut encoded = start.kept.encoded();
-    for (release, file) in hops.into_iter().rev() {
-        let leg = Delta::read(fetcher, &release, file, secret).await?.and_then(|delta| {
+    for (delta, release) in try_join_all(hops.into_iter().rev().map(read)).await? {
+        let leg = delta.and_then(|delta| {
             encoded = delta.manifest(&release, &encoded, secret)?.into_encoded();
             let previous = std::mem::replace(&mut base, Manifest::decode(&encoded).ok()?.into());
             delta.into_leg([&previous, &base], secret)
@@ -146,19 +150,24 @@ async fn hops(
     if name == installed {
         return Ok(Vec::new());
     }
-    if let Some(delta) = find(fetcher, name, Some(installed)).await? {
+    let (direct, ancestors) =
+        try_join(find(fetcher, name, Some(installed)), ancestors(fetcher, name)).await?;
+    if let Some(delta) = direct {
         return Ok(vec![(release.clone(), delta)]);
     }
-    let ancestors = ancestors(fetcher, name).await?;
     let Some(between) = ancestors.iter().position(|it| it == installed) else {
         return Ok(Vec::new());
     };
-    let (mut hops, mut release) = (Vec::new(), release.clone());
-    for base in &ancestors[..between] {
-        let step = find(fetcher, &release.binding().name, Some(base)).await?;
-        let (Some(step), Some(next)) = (step, fetcher.open_shortcut(base).await?) else { break };
+    // The list gives every name, so all are looked up at once.
+    let later = [name].into_iter().chain(&ancestors);
+    let look_ups = later.zip(&ancestors[..between]).map(|(later, base)| {
         // Any release on the way may have a delta straight from the installed one.
-        let last = find(fetcher, base, Some(installed)).await?;
+        let last = find(fetcher, base, Some(installed));
+        try_join3(find(fetcher, later, Some(base)), fetcher.open_shortcut(base), last)
+    });
+    let (mut hops, mut release) = (Vec::new(), release.clone());
+    for (step, next, last) in try_join_all(look_ups).await? {
+        let (Some(step), Some(next)) = (step, next) else { break };
         let bytes = step.len() + last.as_ref().map_or(0, File::len);
         if bytes > bytes_left || Manifest::check_length(next.len()).is_err() {
             break;

@@ -1,6 +1,6 @@
 //! Reads published bytes: from what is preloaded if it can, and otherwise within the rate limit.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -27,6 +27,9 @@ const HEAD_BYTES_MAX: usize = 4 * SEGMENT_BYTES;
 /// The first segments of a file, as they were downloaded for its header.
 type Head = (Binding, Arc<[u8]>);
 
+/// A look-up that runs before anything waits for it.
+type EarlyLookUp = AbortOnDropHandle<Result<File, ridgeline_client::Error>>;
+
 /// A published file to read.
 #[derive(Clone, Debug)]
 pub(crate) enum Origin {
@@ -50,13 +53,23 @@ pub(crate) struct Fetcher {
     spent: Arc<AtomicU64>,
     /// Edges count downloads by the bytes of manifests and deltas, so these are not asked for again.
     heads: Arc<Mutex<Vec<Head>>>,
+    early: Arc<Mutex<HashMap<Name, EarlyLookUp>>>,
 }
 
 impl Fetcher {
     pub fn new(client: Client, limit: RateLimit) -> Self {
         let pacer = Pacer::new(limit);
-        let (spent, heads) = Default::default();
-        Self { client, pacer, preload: None, preloading: false, is_background: false, spent, heads }
+        let (spent, heads, early) = Default::default();
+        Self {
+            client,
+            pacer,
+            preload: None,
+            preloading: false,
+            is_background: false,
+            spent,
+            heads,
+            early,
+        }
     }
 
     /// About how many bytes this call has downloaded, counted as [`read_cost`] does.
@@ -118,7 +131,22 @@ impl Fetcher {
 
     /// The same for a name that only saves work, which is not long waited for.
     pub async fn open_shortcut(&self, name: &Name) -> Result<Option<File>, Error> {
-        optional(self.open_by(self.client.open_shortcut(name)).await)
+        let early = self.early.lock().unwrap().remove(name);
+        let look_up = async {
+            match early {
+                Some(early) => early.await.expect("it is aborted only when dropped"),
+                None => self.client.open_shortcut(name).await,
+            }
+        };
+        optional(self.open_by(look_up).await)
+    }
+
+    /// Begins the look-up for the next [`Fetcher::open_shortcut`] of `name`, so that its round trips pass beside others.
+    pub fn look_ahead(&self, name: Name) {
+        self.early.lock().unwrap().entry(name).or_insert_with_key(|name| {
+            let (client, name) = (self.client.clone(), name.clone());
+            AbortOnDropHandle::new(tokio::spawn(async move { client.open_shortcut(&name).await }))
+        });
     }
 
     /// Reads `ranges` in order.

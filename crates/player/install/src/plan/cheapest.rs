@@ -122,7 +122,7 @@ impl Plan {
                 needs.extend(piece.source().iter().filter(|it| !local.has(it)).map(Chunk::id));
                 jobs.push(Job {
                     range,
-                    working_bytes: total_length(piece.source()) + 4 * made,
+                    working_bytes: total_length(piece.source()) + 2 * made,
                     purpose: Application { piece, secret: secret.clone(), keep },
                 });
             }

@@ -5,15 +5,18 @@ use std::fs;
 use std::io::Write;
 use std::sync::Arc;
 
-use futures_util::future::try_join3;
+use futures_util::TryStreamExt;
+use futures_util::future::{try_join, try_join3};
+use futures_util::stream::FuturesOrdered;
 use ridgeline_durable::if_present;
 use ridgeline_release::{Chunk, Packing, Places, Run, placed, route, total_length};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::base::error::{Error, at};
 use crate::base::files::create_anew;
-use crate::base::limits::WRITE_BACK_PAUSE;
+use crate::base::limits::{ARRIVED_BYTES_MAX, WRITE_BACK_PAUSE};
 use crate::base::progress::{Meter, Step};
 use crate::base::threads::blocking;
 use crate::fetch::download::{self, Source};
@@ -73,6 +76,23 @@ impl Target {
     fn write(&self, chunks: &[Chunk], bytes: &[u8]) -> Result<bool, Error> {
         self.stage.receive(&self.wanted, chunks, bytes)
     }
+
+    /// Writes what a piece makes of its `stored` bytes. One that is unsound is left out.
+    fn apply(&self, application: Application, stored: &[u8], local: &Places) -> Result<(), Error> {
+        let Application { piece, secret, keep } = application;
+        let make = |source: Option<Vec<u8>>| piece.make(&source?, stored, secret.as_ref());
+        // The source is hashed only if the target comes out wrong, or is kept for another delta.
+        if keep.is_none()
+            && let Some(made) = make(local.gather_unchecked(piece.source()))
+            && self.write(piece.target(), &made)?
+        {
+            return Ok(());
+        }
+        let Some(made) = make(local.gather(piece.source())) else { return Ok(()) };
+        self.write(piece.target(), &made)?;
+        let Some(path) = keep else { return Ok(()) };
+        create_anew(&path).and_then(|mut file| file.write_all(&made)).map_err(at(&path))
+    }
 }
 
 /// Keeps the disk busy during the download. The system would wait until the last sync.
@@ -104,30 +124,57 @@ async fn follow(
         local.extend(plan.kept.iter().map(|(path, chunks)| (path.clone(), placed(chunks))));
     }
     let local = Arc::new(local);
+    // Short stages are downloaded side by side, since each would otherwise wait for its own round trips.
+    let ahead = Semaphore::new(ARRIVED_BYTES_MAX as usize);
+    let admit = |bytes: u64| ahead.acquire_many(bytes.min(ARRIVED_BYTES_MAX) as u32);
+    let mut stages = FuturesOrdered::new();
+    let mut last = Milestones::passed();
     for sources in in_stages(plan.pieces) {
-        let local = local.clone();
-        let wanted = target.clone();
-        let apply = move |Application { piece, secret, keep }, stored: Vec<u8>| {
-            let make = |source: Option<Vec<u8>>| piece.make(&source?, &stored, secret.as_ref());
-            // The source is hashed only if the target comes out wrong, or is kept for another delta.
-            if keep.is_none()
-                && let Some(target) = make(local.gather_unchecked(piece.source()))
-                && wanted.write(piece.target(), &target)?
-            {
-                return Ok(());
-            }
-            let Some(target) = make(local.gather(piece.source())) else { return Ok(()) };
-            wanted.write(piece.target(), &target)?;
-            let Some(path) = keep else { return Ok(()) };
-            create_anew(&path).and_then(|mut file| file.write_all(&target)).map_err(at(&path))
-        };
-        optional(download::run(&release.fetcher, sources, meter, apply).await)?;
+        let (local, target) = (local.clone(), target.clone());
+        let apply = move |application, stored: Vec<u8>| target.apply(application, &stored, &local);
+        let own = Milestones::default();
+        let earlier = std::mem::replace(&mut last, own.clone());
+        stages.push_back(async move {
+            // A stage that took its place out of turn could keep out one that it waits for.
+            earlier.admitted.cancelled().await;
+            let _place = admit(sources.iter().map(Source::bytes).sum()).await;
+            own.admitted.cancel();
+            let turn = earlier.ended.cancelled();
+            optional(download::run_after(turn, &release.fetcher, sources, meter, apply).await)?;
+            own.ended.cancel();
+            Ok::<_, Error>(())
+        });
     }
-    let scratch =
-        blocking(work, |work| if_present(fs::remove_dir_all(work.site.chain_folder()))).await;
-    scratch.map_err(at(&work.site.chain_folder()))?;
-    let target = target.clone();
-    release.download(plan.runs, meter, move |chunks, bytes| target.write(chunks, bytes)).await
+    let patches = async {
+        stages.try_collect::<()>().await?;
+        let remove = |work: &Work| if_present(fs::remove_dir_all(work.site.chain_folder()));
+        blocking(work, remove).await.map_err(at(&work.site.chain_folder()))
+    };
+    let runs = async {
+        last.admitted.cancelled().await;
+        let _place = admit(plan.runs.iter().map(Source::bytes).sum()).await;
+        let target = target.clone();
+        let write = move |chunks: &[Chunk], bytes: &[u8]| target.write(chunks, bytes);
+        // If this fails, the patches that have come are still applied.
+        Ok(release.download(plan.runs, meter, write).await)
+    };
+    try_join(patches, runs).await?.1
+}
+
+/// How far a stage has come. Each token is cancelled as the stage gets there.
+#[derive(Clone, Default)]
+struct Milestones {
+    admitted: CancellationToken,
+    ended: CancellationToken,
+}
+
+impl Milestones {
+    fn passed() -> Self {
+        let all = Self::default();
+        all.admitted.cancel();
+        all.ended.cancel();
+        all
+    }
 }
 
 /// A patch may need what came before it, so each delta has a stage to itself. Runs need nothing.

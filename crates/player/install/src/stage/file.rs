@@ -4,7 +4,6 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use rayon::prelude::*;
@@ -40,7 +39,8 @@ pub(crate) struct StagedFile {
     /// With [`Method::InPlace`], the hashes of the old file, once that has been read.
     pub old_hashes: OnceLock<Vec<SectionHash>>,
     slots: Mutex<Vec<Slot>>,
-    written: AtomicU64,
+    /// The bytes written so far. Writers sleep on this lock, where in the file system they would spin on the file's.
+    written: Mutex<u64>,
     access: Mutex<Access>,
 }
 
@@ -80,7 +80,7 @@ impl StagedFile {
             is_resumed: false,
             old_hashes: OnceLock::new(),
             slots,
-            written: AtomicU64::new(0),
+            written: Mutex::new(0),
             access: Mutex::new(Access::Unopened),
         }
     }
@@ -120,15 +120,18 @@ impl StagedFile {
 
     /// Writes through `file`, which [`StagedFile::open`] has given.
     pub fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        write_at(file, offset, bytes)?;
         let length = bytes.len() as u64;
+        let mut written = self.written.lock().expect("nothing panics under the lock");
+        write_at(file, offset, bytes)?;
+        let before = *written;
+        *written += length;
+        drop(written);
         if matches!(*self.access(), Access::Guarded(_)) {
             for (slot, part) in sections::cut(offset..offset + length, SECTION_BYTES) {
                 let bytes = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
                 self.note(slot, (part.start % SECTION_BYTES) as usize, bytes);
             }
         }
-        let before = self.written.fetch_add(length, Ordering::Relaxed);
         if before / WRITE_BACK_BYTES != (before + length) / WRITE_BACK_BYTES {
             begin_sync(file);
         }

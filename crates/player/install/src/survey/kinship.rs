@@ -3,7 +3,7 @@
 //! It goes by what the studio has said: where a channel points, and which game a release names. That one
 //! release has a delta from another says nothing. Where a doubt is left, nothing is deleted without a copy.
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{try_join_all, try_join3};
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{assumed_game_name, game_name};
 
@@ -82,7 +82,12 @@ impl Game {
         theirs: Option<Hash>,
     ) -> Result<Relation, Error> {
         let Some(theirs) = theirs else { return Ok(Relation::Unstated) };
-        let served = id_of(fetcher, installed).await?;
+        let (served, ours_is_assumed, theirs_is_assumed) = try_join3(
+            id_of(fetcher, installed),
+            is_assumed(fetcher, installed),
+            is_assumed(fetcher, release),
+        )
+        .await?;
         if served.or(self.id).is_none() {
             // The studio may use those channels for another game by now, so their labels prove no kinship.
             let followed = self.ids_of_channels(fetcher).await?;
@@ -92,9 +97,7 @@ impl Game {
         if ![served, self.id].contains(&Some(theirs)) {
             return Ok(Relation::OtherGame);
         }
-        let assumed =
-            try_join(is_assumed(fetcher, installed), is_assumed(fetcher, release)).await?;
-        Ok(match assumed {
+        Ok(match (ours_is_assumed, theirs_is_assumed) {
             (false, false) if served.is_some() => Relation::SameGame,
             // Nothing shows any more how the installed release came by its label.
             (false, false) => Relation::Admitted,

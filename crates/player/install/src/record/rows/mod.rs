@@ -5,11 +5,12 @@ mod first_format;
 
 use std::collections::BTreeMap;
 use std::fs::{self, Metadata};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Read};
 use std::path::{Component, Path};
 use std::time::UNIX_EPOCH;
 
 use ridgeline_durable::state_file;
+use ridgeline_proof::limits::NAME_BYTES_MAX;
 use ridgeline_proof::{Hash, KeyId, Label, Name};
 use ridgeline_release::{Manifest, Node, STATE_FOLDER};
 use serde::de::DeserializeOwned;
@@ -182,6 +183,15 @@ impl Record {
         Ok(record)
     }
 
+    /// The release that [`Record::read`] will probably give, from the record's first bytes alone. Nothing is checked.
+    pub fn guess_release(root: &Path) -> Option<Name> {
+        let header = state_file::encode(FORMAT, &()).len();
+        let file = fs::File::open(root.join(STATE_FOLDER).join(RECORD)).ok()?;
+        let mut start = Vec::new();
+        file.take((header + 2 * NAME_BYTES_MAX) as u64).read_to_end(&mut start).ok()?;
+        postcard::from_bytes(start.get(header..)?).ok()?
+    }
+
     pub fn write(&self, root: &Path) -> Result<(), Error> {
         let own = root.join(STATE_FOLDER);
         replace_file(&own.join(RECORD), &state_file::encode(FORMAT, self))?;
@@ -251,6 +261,16 @@ where
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_release_is_guessed_from_the_start_of_a_long_record() {
+        let root = tempfile::tempdir().unwrap();
+        fs::create_dir(root.path().join(STATE_FOLDER)).unwrap();
+        let release: Option<Name> = "/studio/1".parse().ok();
+        let rows = (0..10_000).map(|number| (number.to_string(), Row::default())).collect();
+        Record { release: release.clone(), rows, ..Record::default() }.write(root.path()).unwrap();
+        assert_eq!(Record::guess_release(root.path()), release);
+    }
 
     #[test]
     fn a_forged_record_gives_no_path_outside_the_install() {
