@@ -23,6 +23,7 @@ mod paid_folders;
 mod parts;
 mod paywall;
 mod pool;
+mod progress;
 pub(crate) mod publish;
 mod publish_checks;
 mod publish_loose;

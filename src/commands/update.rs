@@ -13,6 +13,7 @@ use ridgeline_release::ManifestError;
 use serde_json::{Value, json};
 
 use super::get::PlayerArgs;
+use super::progress::ProgressArgs;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::identity;
@@ -64,6 +65,8 @@ pub struct Args {
     #[arg(long)]
     background: bool,
     #[command(flatten)]
+    progress: ProgressArgs,
+    #[command(flatten)]
     player: PlayerArgs,
 }
 
@@ -73,7 +76,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let (client, secrets) = (args.player.client(context)?, args.player.secrets()?);
     let update = async |install: Install| {
-        let install = install.replacing(args.replace).with_launcher(args.launcher);
+        let install =
+            args.progress.apply(install).replacing(args.replace).with_launcher(args.launcher);
         let install = install.with_secrets(secrets).with_rate_limit(args.limit_rate.unwrap_or(0));
         let install = install.with_rollout_id(args.rollout_id).in_background(args.background);
         let mut install = install.first_parts_only(args.first_parts);

@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use ridgeline_install::Install;
 
 use super::get::PlayerArgs;
+use super::progress::ProgressArgs;
 use super::update::{carry_out, failed};
 use crate::context::Context;
 use crate::output::Report;
@@ -21,14 +22,16 @@ pub struct Args {
     #[arg(long)]
     dry_run: bool,
     #[command(flatten)]
+    progress: ProgressArgs,
+    #[command(flatten)]
     player: PlayerArgs,
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let (client, secrets) = (args.player.client(context)?, args.player.secrets()?);
-    let verify = async |install: Install| match args.dry_run {
-        true => install.with_secrets(secrets).inspect().await.map_err(failed),
-        false => install.with_secrets(secrets).repair().await.map_err(failed),
+    let verify = async |install: Install| {
+        let install = args.progress.apply(install).with_secrets(secrets);
+        if args.dry_run { install.inspect().await } else { install.repair().await }.map_err(failed)
     };
     let done = context.block_on(carry_out(&client, &args.dir, verify))?;
     let wrong: Vec<_> = done.outcome.changed.iter().chain(&done.outcome.removed).collect();

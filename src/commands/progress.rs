@@ -1,0 +1,85 @@
+//! `--progress json`: progress for a program that reads stderr.
+
+use std::io::Write;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use ridgeline_install::{Install, Progress, Step};
+use serde_json::json;
+
+/// Lines within a step are at least this far apart, but for its last.
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(clap::Args)]
+pub struct ProgressArgs {
+    /// Write progress to stderr in this form, also on a pipe
+    #[arg(long, value_name = "FORM")]
+    progress: Option<Form>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Form {
+    /// One object a line, with `step`, `done` and `total`
+    Json,
+}
+
+impl ProgressArgs {
+    /// Has `install` report in the form that was asked for, if any was.
+    pub fn apply(&self, install: Install) -> Install {
+        let Some(Form::Json) = self.progress else { return install };
+        let lines = Mutex::new(Lines::default());
+        install.with_progress(move |now| {
+            let mut lines = lines.lock().expect("nothing panics under the lock");
+            if let Some(line) = lines.next(now, Instant::now()) {
+                // A reader that has gone must not stop the update.
+                let _ = std::io::stderr().write_all(line.as_bytes());
+            }
+        })
+    }
+}
+
+/// What was written last, and when.
+#[derive(Default)]
+struct Lines(Option<(Progress, Instant)>);
+
+impl Lines {
+    fn next(&mut self, progress: Progress, now: Instant) -> Option<String> {
+        let Progress { step, done, total } = progress;
+        let is_due = |(last, then): (Progress, Instant)| {
+            last != progress && (last.step != step || done == total || now - then >= PAUSE)
+        };
+        if !self.0.is_none_or(is_due) {
+            return None;
+        }
+        self.0 = Some((progress, now));
+        let step = match step {
+            Step::Scanning => "scanning",
+            Step::Copying => "copying",
+            Step::Downloading => "downloading",
+            Step::Checking => "checking",
+        };
+        Some(format!("{}\n", json!({"step": step, "done": done, "total": total})))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_steps_first_and_last_report_are_written_and_the_rest_are_spaced() {
+        let (mut lines, began) = (Lines::default(), Instant::now());
+        let reports = [
+            (Step::Scanning, 0, 0, true),
+            (Step::Scanning, 1, 99, false),
+            (Step::Scanning, 2, 100, true),
+            (Step::Scanning, 9, 101, true),
+            (Step::Scanning, 9, 300, false),
+            (Step::Copying, 0, 301, true),
+        ];
+        for (step, done, millis, is_written) in reports {
+            let now = began + Duration::from_millis(millis);
+            assert_eq!(lines.next(Progress { step, done, total: 9 }, now).is_some(), is_written);
+        }
+    }
+}
