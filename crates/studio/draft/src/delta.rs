@@ -1,56 +1,21 @@
-//! Makes the patches from one release to another, and writes them as a delta.
+//! Writes the patches from one release to another as a delta.
 
 use std::collections::HashMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
 
-use rayon::prelude::*;
 use ridgeline_install::Release;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Audience, Chunk, ChunkId, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch,
-    PatchEntry, Run, Secret, Selection, Slot, cost, read_cost, route,
+    Audience, Chunk, ChunkId, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Run,
+    Secret, Slot, cost, read_cost, route,
 };
 
 use crate::blocks::saves;
-use crate::diff;
 use crate::disclosure::{Access, BaseUse};
-use crate::draft::Gauge;
-use crate::material::Material;
-use crate::pairing::{Changes, Target, ids};
-
-/// A patch that waits in a file of its own.
-pub(crate) struct Made {
-    entry: PatchEntry,
-    /// The numbers of its target's chunks.
-    target: Vec<u32>,
-    path: PathBuf,
-}
-
-impl Made {
-    /// Writes the patch to `scratch`. `None` if it is longer than its target, which players refuse.
-    fn store(
-        target: &Target,
-        patch: Vec<u8>,
-        source: &[u32],
-        scratch: &Path,
-    ) -> Result<Option<Self>, DraftError> {
-        if patch.len() as u64 > target.bytes {
-            return Ok(None);
-        }
-        let entry = PatchEntry {
-            source: Selection::of(source),
-            target: Selection::of(&target.numbers),
-            length: patch.len() as u32,
-        };
-        // No two targets share a chunk.
-        let path = scratch.join(target.numbers[0].to_string());
-        fs::write(&path, patch).map_err(DraftError::Temporary)?;
-        Ok(Some(Self { entry, target: target.numbers.clone(), path }))
-    }
-}
+use crate::pairing::ids;
+use crate::patching::Made;
 
 /// How a delta to a release with this `secret` may use `base`. Fails if there may be none.
 pub(crate) fn allowed_use(
@@ -63,66 +28,6 @@ pub(crate) fn allowed_use(
         BaseUse::Any if access == Access::Paid => Ok(BaseUse::CopyOnly),
         allowed => Ok(allowed),
     }
-}
-
-/// Makes a patch for each target that may gain by one. `material` has the chunks of the new release,
-/// and the old ones that [`Changes::gone`] names.
-pub(crate) fn patches(
-    changes: &Changes,
-    material: &Material,
-    secret: Option<&Secret>,
-    base_use: BaseUse,
-    scratch: &Path,
-    gauge: &Gauge,
-) -> Result<Vec<Made>, DraftError> {
-    let samples = changes.sample(material.downloaded);
-    let changed = || {
-        DraftError::Read(scratch.into(), io::Error::other("a file of the build changed meanwhile"))
-    };
-    let source_of = |target: &Target, bytes: &[u8]| {
-        let source = changes.source(target, bytes, &samples, material);
-        let source_bytes = material.gather(&changes.old_chunks(&source)).ok_or_else(changed)?;
-        Ok::<_, DraftError>((source, source_bytes))
-    };
-    let store = |target: &Target, patch, source: &[u32]| {
-        Made::store(target, Patch::store(patch, secret), source, scratch)
-    };
-    let thorough = |target: &Target, bytes: &[u8]| {
-        if bytes.is_empty() {
-            return Ok(None);
-        }
-        let (source, source_bytes) = source_of(target, bytes)?;
-        let cost = target.bytes + target.files * LOOK_UP_BYTES;
-        match diff::best(&source_bytes, bytes, cost, base_use) {
-            Some((patch, uses_source)) => {
-                store(target, patch, if uses_source { &source } else { &[] })
-            }
-            None => Ok(None),
-        }
-    };
-    let one = |target: &Target| {
-        let bytes = material.gather(&target.chunks).ok_or_else(changed)?;
-        if let Some([(noise, noise_bytes), (rest, rest_bytes)]) =
-            target.split_noise(&bytes, &samples)
-        {
-            let (source, source_bytes) = source_of(&noise, &noise_bytes)?;
-            if let Some(patch) = diff::of_noise(&source_bytes, &noise_bytes) {
-                return Ok([store(&noise, patch, &source)?, thorough(&rest, &rest_bytes)?]);
-            }
-        }
-        Ok([thorough(target, &bytes)?, None])
-    };
-    // Longest first, so that the cores finish together.
-    let mut targets = Vec::from_iter(&changes.targets);
-    targets.sort_by_key(|target| std::cmp::Reverse(target.bytes));
-    let made = targets
-        .into_iter()
-        .par_bridge()
-        .map(|target| one(target).inspect(|_| gauge.add(target.bytes)));
-    let made = made.collect::<Result<Vec<_>, DraftError>>()?;
-    let mut made = Vec::from_iter(made.into_iter().flatten().flatten());
-    made.sort_unstable_by_key(|made| made.target[0]);
-    Ok(made)
 }
 
 /// Writes the delta, with those of `patches` that pay. Returns about what it costs to download, and

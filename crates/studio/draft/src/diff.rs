@@ -1,58 +1,102 @@
-//! Makes the shortest patch from a source to a target that it can find in reasonable time.
+//! The methods that make a patch from a source to a target: a quick one, and two slow ones.
 
-use std::io::Read;
-
-use bzip2::read::BzDecoder;
-use qbsdiff::{Bsdiff, ParallelScheme};
 use ridgeline_release::estimate_frame;
 use ridgeline_release::limits::PATCH_LEVEL;
-use ridgeline_release::patch::{Step, suits_lzma, with_steps, with_zstd};
+use ridgeline_release::patch::{Step, with_steps, with_zstd};
 
 use crate::blocks::saves;
 use crate::disclosure::BaseUse;
 use crate::limits::{
-    BSDIFF_CLEAR_WIN_PERCENT, BSDIFF_LZMA_CLEAR_WIN_PERCENT, CLEARLY_RESEMBLING_PERCENT,
-    COMPRESSIBLE_PERCENT_MAX, RESEMBLING_PERCENT_MAX, TAKE_BYTES_MIN, TRIAL_LEVEL,
+    CLEARLY_RESEMBLING_PERCENT, COMPRESSIBLE_PERCENT_MAX, DEEP_COST, PACKING_COST,
+    RESEMBLING_PERCENT_MAX, STEPS_CLEAR_WIN_PERCENT, TAKE_BYTES_MIN, TRIAL_LEVEL,
 };
+use crate::matching;
 
-/// The patch, and whether it uses the source. `None` if no patch is worth having beside chunks
-/// that `cost` this much.
-pub(crate) fn best(
-    source: &[u8],
-    target: &[u8],
-    cost: u64,
-    base_use: BaseUse,
-) -> Option<(Vec<u8>, bool)> {
+/// A slow method.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Method {
+    /// Takes the source's bytes with corrections, which suits programs.
+    Steps,
+    /// zstd's slow level, which suits text and new bytes.
+    Deep,
+}
+
+impl Method {
+    pub fn patch(self, source: &[u8], target: &[u8]) -> Option<Vec<u8>> {
+        match self {
+            Self::Steps => {
+                let steps = without_poor(source, target, matching::steps(source, target))?;
+                with_steps(source, target, &steps)
+            }
+            Self::Deep => Some(with_zstd(source, target, PATCH_LEVEL)),
+        }
+    }
+
+    /// About how long it takes, given the lengths of the source, the target and the quick patch.
+    pub fn cost(self, [source, target, quick]: [u64; 3]) -> u64 {
+        match self {
+            Self::Steps => source + target + PACKING_COST * quick,
+            Self::Deep => DEEP_COST * (source + target),
+        }
+    }
+}
+
+/// A quick patch, and what making it has shown.
+pub(crate) struct Quick {
+    pub patch: Vec<u8>,
+    pub uses_source: bool,
+    /// The slow methods that may do better.
+    pub methods: Vec<Method>,
+}
+
+/// `None` if no patch is worth having beside chunks that `cost` this much.
+pub(crate) fn quick(source: &[u8], target: &[u8], cost: u64, base_use: BaseUse) -> Option<Quick> {
     let trial = with_zstd(source, target, TRIAL_LEVEL);
     if !saves(trial.len() as u64, cost) {
         return None;
     }
-    let is_under = |bytes: usize, percent, of: usize| bytes * 100 < of * percent;
     // A trial that is far under a quick estimate without the source needs no closer comparison.
     let estimate = estimate_frame(target);
     let alone = (!is_under(trial.len(), CLEARLY_RESEMBLING_PERCENT, estimate))
         .then(|| with_zstd(&[], target, TRIAL_LEVEL));
     let alone_bytes = alone.as_ref().map_or(estimate, Vec::len);
-    let compresses = is_under(alone_bytes, COMPRESSIBLE_PERCENT_MAX, target.len());
-    let (source, trial) = match alone {
+    let (patch, uses_source) = match alone {
         Some(alone) if !is_under(trial.len(), RESEMBLING_PERCENT_MAX, alone_bytes) => {
-            (&[][..], alone)
+            (alone, false)
         }
-        _ => (source, trial),
+        _ => (trial, !source.is_empty()),
     };
-    let resembles = !source.is_empty();
+    let mut methods = Vec::new();
+    if uses_source && base_use == BaseUse::Any {
+        methods.push(Method::Steps);
+    }
+    if is_under(alone_bytes, COMPRESSIBLE_PERCENT_MAX, target.len()) {
+        methods.push(Method::Deep);
+    }
+    Some(Quick { patch, uses_source, methods })
+}
 
-    let steps = if resembles && base_use == BaseUse::Any { bsdiff(source, target) } else { None };
-    let stepped = steps.as_ref().and_then(|steps| with_steps(source, target, steps));
-    let added: usize = steps.iter().flatten().map(|step| step.add as usize).sum();
-    let clear_win = match suits_lzma(added, target.len()) {
-        true => BSDIFF_LZMA_CLEAR_WIN_PERCENT,
-        false => BSDIFF_CLEAR_WIN_PERCENT,
-    };
-    let is_clear = |patch: &Vec<u8>| is_under(patch.len(), clear_win, trial.len());
-    let thorough = (compresses && !stepped.as_ref().is_some_and(is_clear))
-        .then(|| with_zstd(source, target, PATCH_LEVEL));
-    Some(([Some(trial), stepped, thorough].into_iter().flatten().min_by_key(Vec::len)?, resembles))
+/// The patches of `methods`, in turn, until one is clearly shorter than the `quick` one's length.
+pub(crate) fn slow(
+    source: &[u8],
+    target: &[u8],
+    methods: &[Method],
+    quick: usize,
+) -> Vec<(Method, Vec<u8>)> {
+    let mut patches = Vec::new();
+    for &method in methods {
+        let Some(patch) = method.patch(source, target) else { continue };
+        let is_clear = is_under(patch.len(), STEPS_CLEAR_WIN_PERCENT, quick);
+        patches.push((method, patch));
+        if is_clear {
+            break;
+        }
+    }
+    patches
+}
+
+fn is_under(bytes: usize, percent: usize, of: usize) -> bool {
+    bytes * 100 < of * percent
 }
 
 /// A patch for noise, which can only copy what has moved. `None` if that saves too little.
@@ -61,31 +105,8 @@ pub(crate) fn of_noise(source: &[u8], target: &[u8]) -> Option<Vec<u8>> {
         .filter(|patch| saves(patch.len() as u64, target.len() as u64))
 }
 
-/// The library writes only bsdiff's own file format, so the steps are read back from that: a header
-/// of 32 bytes with the first section's length at 8, then that section in bzip2, three numbers a step.
-fn bsdiff(source: &[u8], target: &[u8]) -> Option<Vec<Step>> {
-    let (mut file, mut numbers) = (Vec::new(), Vec::new());
-    let differ = Bsdiff::new(source, target).parallel_scheme(ParallelScheme::Never);
-    differ.compression_level(1).compare(&mut file).ok()?;
-    let number = |bytes: &[u8; 8]| {
-        let sign_and_size = i64::from_le_bytes(*bytes);
-        if sign_and_size < 0 { -(sign_and_size & i64::MAX) } else { sign_and_size }
-    };
-    let length = number(file.get(8..)?.first_chunk()?) as usize;
-    BzDecoder::new(file.get(32..32 + length)?).read_to_end(&mut numbers).ok()?;
-    let steps = numbers.as_chunks().0.as_chunks().0.iter().map(|step: &[_; 3]| {
-        let [take, add, seek] = step.each_ref().map(number);
-        Step { take: take as u32, add: add as u32, seek: seek as i32 }
-    });
-    without_poor(source, target, steps)
-}
-
 /// Turns each take that is too short to pay for its step and its corrections into new bytes.
-fn without_poor(
-    source: &[u8],
-    mut target: &[u8],
-    steps: impl Iterator<Item = Step>,
-) -> Option<Vec<Step>> {
+fn without_poor(source: &[u8], mut target: &[u8], steps: Vec<Step>) -> Option<Vec<Step>> {
     let (mut kept, mut from) = (Vec::<Step>::new(), 0_usize);
     for step in steps {
         let taken = &target.split_off(..(step.take + step.add) as usize)?[..step.take as usize];
@@ -108,6 +129,13 @@ mod tests {
     use ridgeline_release::patch::apply;
 
     use super::*;
+
+    fn best(source: &[u8], target: &[u8], cost: u64, base_use: BaseUse) -> Option<(Vec<u8>, bool)> {
+        let Quick { patch, uses_source, methods } = quick(source, target, cost, base_use)?;
+        let source = if uses_source { source } else { &[] };
+        let others = slow(source, target, &methods, patch.len()).into_iter().map(|(_, it)| it);
+        Some((others.chain([patch]).min_by_key(Vec::len)?, uses_source))
+    }
 
     fn round_trip(source: &[u8], target: &[u8]) -> Option<usize> {
         let (patch, uses_source) = best(source, target, target.len() as u64, BaseUse::Any)?;

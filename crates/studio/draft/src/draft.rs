@@ -25,6 +25,7 @@ use crate::disclosure::Access;
 use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN, PROGRESS_STEP_BYTES};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
+use crate::patching;
 use crate::{blocks, delta, scan};
 
 /// What a draft is doing.
@@ -213,7 +214,7 @@ impl Draft {
         &mut self,
         base: &Release,
         index: DeltaIndex,
-        patches: Vec<delta::Made>,
+        patches: Vec<patching::Made>,
     ) -> Result<u64, DraftError> {
         let manifests = [&**base.manifest(), &self.manifest];
         let (part, delta, rest) =
@@ -348,7 +349,7 @@ impl Scanned {
     async fn compare(
         self: &Arc<Self>,
         base: &Release,
-    ) -> Result<Result<Vec<delta::Made>, ridgeline_install::Error>, DraftError> {
+    ) -> Result<Result<Vec<patching::Made>, ridgeline_install::Error>, DraftError> {
         let is_paid = self.options.paid_bases.contains(base.name());
         let access = if is_paid { Access::Paid } else { Access::Free };
         let base_use = delta::allowed_use(base, access, self.options.secret.as_ref())?;
@@ -374,8 +375,15 @@ impl Scanned {
             };
             let total = changes.targets.iter().map(|target| target.bytes).sum();
             let gauge = Gauge::new(&report, Stage::Comparing, total);
-            delta::patches(&changes, &material, options.secret.as_ref(), base_use, &scratch, &gauge)
-                .map(Ok)
+            patching::patches(
+                &changes,
+                &material,
+                options.secret.as_ref(),
+                base_use,
+                &scratch,
+                &gauge,
+            )
+            .map(Ok)
         })
         .await
     }
@@ -386,7 +394,7 @@ impl Scanned {
         base: Option<&Name>,
         manifests: [&Manifest; 2],
         index: DeltaIndex,
-        patches: Vec<delta::Made>,
+        patches: Vec<patching::Made>,
     ) -> Result<(Part, u64, u64), DraftError> {
         let name = own(delta_name(&self.name, base))?;
         let write = || {

@@ -15,6 +15,7 @@ use crate::disclosure::Access;
 use crate::draft::{Gauge, Stage, own, private_folder};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
+use crate::patching;
 
 /// A delta that is ready to publish. Dropping it deletes its file.
 pub struct LaterDelta {
@@ -55,7 +56,7 @@ impl LaterDelta {
             let material = Material { build: Places::default(), downloaded: &spool };
             let (secret, path) = (release.secret(), scratch.path().join("delta"));
             let patches =
-                delta::patches(&changes, &material, secret, base_use, scratch.path(), &gauge)?;
+                patching::patches(&changes, &material, secret, base_use, scratch.path(), &gauge)?;
             let index = DeltaIndex::new(base.encoded(), release.encoded(), Vec::new());
             let manifests = [&**base.manifest(), release.manifest()];
             File::create(&path)

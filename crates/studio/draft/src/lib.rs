@@ -8,15 +8,18 @@
 //! saves work on those. It need not be on this machine: what a delta needs of it is downloaded.
 
 mod blocks;
+mod budget;
 mod delta;
 mod diff;
 mod disclosure;
 mod draft;
 mod later;
 mod limits;
+mod matching;
 mod material;
 mod noise;
 mod pairing;
+mod patching;
 mod scan;
 
 pub use disclosure::{Access, BaseUse};

@@ -68,18 +68,40 @@ pub const RESEMBLING_PERCENT_MAX: usize = 98;
 /// That is taken for granted if the trial is under this many hundredths of a quick estimate.
 pub const CLEARLY_RESEMBLING_PERCENT: usize = 60;
 
-/// A step of bsdiff's is kept if it takes this many bytes, and two more for each that it corrects.
+/// A step is kept if it takes this many bytes, and two more for each that it corrects.
 pub const TAKE_BYTES_MIN: usize = 20;
 
 /// zstd's slow level is tried only if the target alone shrinks below this many hundredths.
 pub const COMPRESSIBLE_PERCENT_MAX: usize = 96;
 
-/// Nor is it tried if bsdiff's patch is under this many hundredths of the trial. Where bsdiff did
-/// that well on the builds that were measured, the slow level seldom beat it.
-pub const BSDIFF_CLEAR_WIN_PERCENT: usize = 85;
+/// Nor is it tried if the patch of steps is under this many hundredths of the trial. Where steps did
+/// that well on the builds that were measured, the slow level seldom beat them.
+pub const STEPS_CLEAR_WIN_PERCENT: usize = 90;
 
-/// The same where the new bytes are few enough for LZMA2, which packs them better than that level.
-pub const BSDIFF_LZMA_CLEAR_WIN_PERCENT: usize = 90;
+/// A delta whose targets have no more than this gets every slow method. That takes a few seconds.
+pub const THOROUGH_BYTES_MAX: u64 = 8 << 20;
+
+/// A longer one may spend this much on them, where matching one byte takes 1. That is about 40 processor seconds.
+pub const ALLOWANCE: u64 = 1_500_000_000;
+
+/// Beyond that it spends only until they are expected to save no more than this many hundredths. Probes misjudge,
+/// so the builds that were measured came out up to twice as much longer. See journal/a-budget-for-the-diff.md.
+pub const FORGONE_PERCENT_MAX: u64 = 3;
+
+/// The slow methods are tried on runs of this many of a target's chunks.
+pub const PROBE_RUN_CHUNKS: usize = 2;
+
+/// That is on one run in so many.
+pub const PROBE_ONE_IN: usize = 48;
+
+/// Or on so many runs, if that is more.
+pub const PROBE_RUNS_MIN: usize = 3;
+
+/// The time to compress a patch of steps, for each byte of the quick patch.
+pub const PACKING_COST: u64 = 40;
+
+/// The time of zstd's slow level, for each byte of the source and the target.
+pub const DEEP_COST: u64 = 14;
 
 /// A manifest's compressed copy is published if it saves this many bytes.
 pub const MANIFEST_SAVING_BYTES_MIN: u64 = 4096;
@@ -88,7 +110,7 @@ pub const MANIFEST_SAVING_BYTES_MIN: u64 = 4096;
 /// At 2,000 a zip file passes too: its patch is made ten times faster, but is 1.5% longer.
 pub const NOISE_UNEVENNESS_MAX: u64 = 400;
 
-/// Noise that goes between old bytes and new ones more often than this in a chunk is left to bsdiff.
+/// Noise that goes between old bytes and new ones more often than this in a chunk is left to the other methods.
 pub const NOISE_SWITCHES_MAX: usize = 4;
 
 /// A target's noise gets a quick patch of its own if it is this many hundredths of the target.

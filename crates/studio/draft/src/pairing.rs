@@ -17,8 +17,8 @@ use ridgeline_release::{Chunk, ChunkId, Manifest, Parts, Slot, split};
 
 use crate::limits::{
     DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, NOISE_PERCENT_MIN, NOISE_SWITCHES_MAX,
-    OWN_PATCH_BYTES, SAMPLE_MATCHES_MAX, SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES,
-    SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
+    OWN_PATCH_BYTES, PROBE_ONE_IN, PROBE_RUN_CHUNKS, PROBE_RUNS_MIN, SAMPLE_MATCHES_MAX,
+    SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES, SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
 };
 use crate::material::{Material, Spool};
 use crate::noise::is_noise;
@@ -27,7 +27,7 @@ use crate::noise::is_noise;
 type Number = u32;
 
 /// The chunks that one patch is to make.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Target {
     pub numbers: Vec<Number>,
     pub chunks: Vec<Chunk>,
@@ -231,15 +231,34 @@ impl Target {
         for (number, (chunk, bytes)) in self.numbers.iter().zip(split(&self.chunks, bytes)) {
             let is_plain_noise = is_noise(bytes) && old.switches(bytes) <= NOISE_SWITCHES_MAX;
             let (target, share) = if is_plain_noise { &mut noise } else { &mut rest };
-            target.numbers.push(*number);
-            target.chunks.push(*chunk);
-            target.bytes += u64::from(chunk.length);
+            target.push(*number, *chunk);
             share.extend_from_slice(bytes);
         }
         if noise.0.bytes * 100 < self.bytes * NOISE_PERCENT_MIN {
             return None;
         }
         Some([noise, rest])
+    }
+
+    /// A few of its chunks, evenly spread, with their share of `bytes`.
+    pub fn probe(&self, bytes: &[u8]) -> (Self, Vec<u8>) {
+        let runs = self.chunks.len().div_ceil(PROBE_RUN_CHUNKS);
+        let every = (runs / PROBE_RUNS_MIN).clamp(1, PROBE_ONE_IN);
+        let mut probe = Self { numbers: Vec::new(), chunks: Vec::new(), bytes: 0, ..self.clone() };
+        let mut share = Vec::new();
+        for (at, (chunk, bytes)) in split(&self.chunks, bytes).enumerate() {
+            if at / PROBE_RUN_CHUNKS % every == every / 2 {
+                probe.push(self.numbers[at], *chunk);
+                share.extend_from_slice(bytes);
+            }
+        }
+        (probe, share)
+    }
+
+    fn push(&mut self, number: Number, chunk: Chunk) {
+        self.numbers.push(number);
+        self.chunks.push(chunk);
+        self.bytes += u64::from(chunk.length);
     }
 
     fn add(&mut self, slots: &[(Number, Slot)], nearby: &[Number]) {
