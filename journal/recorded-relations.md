@@ -22,9 +22,10 @@ file which the release ships as any other. An edge that denies it only leaves th
 
 The install now keeps a mark for each path, and not one for all. With one, a later honest release that marked any file would have made a thief's mark its own.
 
-**Vouching went too.** A release used to list up to 512 earlier ones as the studio's own, if this machine's signing record had them. That failed after a rollback,
-a publish with no delta, or on a second build machine. The price is that revoking a key gives today's defaults to players whose unchanged file came from a retired release.
-They have nothing of their own in such a file, and a copy is kept.
+**What failed: deleting vouching.** A release lists earlier ones as the studio's own, which tells their files from a thief's once the key is revoked. Without that,
+a routine change of keys gave today's defaults to every player whose unchanged file came from a retired release. That breaks a promise, so vouching is back. It is a fact that the publisher records, and no guess.
+
+**What failed: a new file in the place of `once`.** A rollback can bring back a launcher of 0.5.0, which then found no notes and reset the settings. So that file keeps its format, and the marks are beside it.
 
 ## Which game
 
@@ -32,10 +33,11 @@ They have nothing of their own in such a file, and a copy is kept.
 |---|---|
 | Refuse `--delta-from` without `--game` | Breaks the documented steps of a rollout and of a launch |
 | Inherit no label from a delta's base | A studio that only rolls out would lose its label, and with it the registry's guard against a mistyped `channel set` |
-| **Inherit it, and record that it is only assumed** | Chosen. An assumed label still keeps other games out, and no longer allows a deletion |
+| Inherit it, and record that it is only assumed | One publish by 0.5.0 erased that record. And where the contents had to resemble each other, the documented rollout got a beta refused |
+| **Inherit it, and record a label that was given** | Chosen. An assumed label still keeps other games out and lets its own in, but allows no deletion |
 
 A shared ancestor proves nothing any more either. So the first switch to a beta of a game with no label keeps copies of what it replaces.
-A sequel that 0.5.0 published has no such record, and still passes for its predecessor.
+So does the first between releases of 0.5.0, whose labels all count as assumed. A sequel with an assumed label still replaces its predecessor unasked, with copies.
 
 ## A path that is typed after a secret release
 

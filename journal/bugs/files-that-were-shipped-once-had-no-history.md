@@ -1,6 +1,6 @@
 # Files that were shipped once had no history
 
-Overtaken by [recorded-relations.md](../recorded-relations.md).
+Overtaken in part by [recorded-relations.md](../recorded-relations.md).
 
 **How it showed.** A rollback to a release that shipped the settings as any file displaced the player's. So did an update during which the game wrote
 its profile. A library that a thief had marked `once` outlived `key undo`, and so did settings that a thief had shipped in place of the studio's.

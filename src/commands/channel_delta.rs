@@ -15,7 +15,7 @@ use ridgeline_publisher::{Item, Publisher};
 use ridgeline_registry_client::{
     Error as RegistryError, Form, NameState, PublishRecord, Refusal, RegistryClient, Secrecy,
 };
-use ridgeline_release::{ManifestError, Secret, ancestors, ancestors_name, delta_name};
+use ridgeline_release::{Manifest, ManifestError, Secret, ancestors, ancestors_name, delta_name};
 
 use super::publish_release::{draft_failed, is_served};
 use super::published::Releases;
@@ -203,6 +203,7 @@ async fn add_delta(
         bar.set_position(done);
     };
     let name = release.name().clone();
+    let manifest = release.manifest().clone();
     let made = LaterDelta::make(base.clone(), access, release, show).await.map_err(draft_failed)?;
     let delta = made.map_err(update::failed)?;
     let item = Item::path(delta.name.clone(), &delta.path);
@@ -214,19 +215,20 @@ async fn add_delta(
         ),
         _ => publish::failed(error),
     })?;
-    if let Err(error) = add_ancestors(publisher, channel, &base, &name).await {
+    if let Err(error) = add_ancestors(publisher, channel, &base, &name, &manifest).await {
         tracing::warn!("players who skip {} will find no chain of deltas: {error:#}", base.name());
     }
     Ok(())
 }
 
 /// Publishes the list by which players find a chain of deltas, unless the release has had one. A way back
-/// gets none, since launchers of 0.5.0 take the listed releases for earlier ones.
+/// gets none, since launchers take the listed releases for earlier ones.
 async fn add_ancestors(
     publisher: &Publisher,
     channel: &Name,
     base: &Release,
     release: &Name,
+    manifest: &Manifest,
 ) -> Result<()> {
     let list = ancestors_name(release)?;
     if let [NameState::Unknown] =
@@ -239,7 +241,10 @@ async fn add_ancestors(
             return Ok(());
         }
         let names = Vec::from_iter(std::iter::once(base.name().clone()).chain(earlier));
-        publisher.publish(vec![Item::bytes(list, ancestors::encode(&names))]).await?;
+        let mut marks = super::lineage::marks_after(base, manifest).await?;
+        marks.truncate(super::lineage::count_own(&marks, base, publisher).await?);
+        let bytes = ancestors::encode_with_marks(&names, &marks);
+        publisher.publish(vec![Item::bytes(list, bytes)]).await?;
     }
     Ok(())
 }

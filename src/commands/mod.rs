@@ -15,6 +15,7 @@ mod get;
 mod ingest;
 mod installed;
 mod key;
+mod lineage;
 mod ls;
 #[cfg(unix)]
 mod node;

@@ -14,7 +14,7 @@ use ridgeline_registry_client::{
     ChannelStart, Error as RegistryError, Fenced, Footing, Form, NameState, Outlook, Refusal,
     Statement,
 };
-use ridgeline_release::{assumed_game_name, game_name, is_short_cut};
+use ridgeline_release::{game_name, given_game_name, is_short_cut};
 use serde_json::json;
 
 use super::publish_checks::{CheckArgs, Checked};
@@ -215,7 +215,7 @@ async fn publish_with(
             {
                 is_game_assumed = true;
                 tracing::warn!(
-                    "{name} is assumed to be the game {game}, by way of a delta's base; give --game to say \
+                    "{name} is assumed to be the game {game}, as an earlier release is; give --game to say \
                      which it is, or players who come from another channel keep copies of what it replaces"
                 );
             }
@@ -410,8 +410,8 @@ async fn send(
                 prepared.await?;
             checked.check_made(name, draft.manifest(), manifest_digest).map_err(failed)?;
             publisher = publisher.with_premises(premises);
-            if is_game_assumed {
-                parts.push(Item::bytes(assumed_game_name(name)?, Vec::new()));
+            if statement.game.is_some() && !is_game_assumed {
+                parts.push(Item::bytes(given_game_name(name)?, Vec::new()));
             }
             if let Some(game) = &statement.game {
                 parts.push(Item::bytes(game_name(name)?, game.to_string()));

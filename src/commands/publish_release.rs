@@ -16,13 +16,15 @@ use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_publisher::channel::has_parts;
 use ridgeline_publisher::{DeltaPremise, Item, Publisher};
 use ridgeline_registry_client::{Form, NameState, Refusal, Secrecy, Span, Statement};
+use ridgeline_release::ancestors::{self, Mark};
 use ridgeline_release::{
-    DraftError, Listing, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
+    DraftError, Listing, Manifest, ManifestError, Secret, ancestors_name, delta_name, is_short_cut,
+    reclaimed_name,
 };
 use serde::Serialize;
 
 use super::published::Releases;
-use super::{paywall, secret, update};
+use super::{lineage, paywall, secret, update};
 use crate::exit::Exit;
 use crate::registry;
 
@@ -160,6 +162,7 @@ impl ReleaseArgs {
         show: impl Fn(&'static str, u64, u64) + Send + Sync + 'static,
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
+        job.check_reclaimed().await?;
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let mut previous =
             if self.no_delta { None } else { bases.of_channel(secret.as_ref()).await? };
@@ -219,7 +222,8 @@ impl ReleaseArgs {
         {
             let earlier = base.ancestors().await.unwrap_or_default();
             let names = [vec![base.name().clone()], earlier].concat();
-            draft.add_ancestors(&names)?;
+            let marks = job.marks(base, draft.manifest(), &names).await?;
+            draft.add_ancestors_with_marks(&names, &marks)?;
         }
         previous.iter().chain(&others).take(1).for_each(|base| job.warn_of_dropped_marks(base));
         let taken = job.taken(&draft.parts).await?;
@@ -298,6 +302,68 @@ impl Job<'_> {
         drop(draft);
         options.paid_bases = &options.paid_bases ^ &differing;
         make(options).await.map_err(draft_failed)
+    }
+
+    /// What the list of the ancestors `names` vouches for. One that was published with the release comes out
+    /// the same again on any machine, since its tree may need mending. Any other may be a thief's.
+    async fn marks(
+        &self,
+        base: &Release,
+        manifest: &Manifest,
+        names: &[Name],
+    ) -> Result<Vec<Mark>> {
+        let mut marks = lineage::marks_after(base, manifest).await.unwrap_or_default();
+        if marks.is_empty() {
+            return Ok(marks);
+        }
+        let own = lineage::count_own(&marks, base, self.publisher).await?;
+        let mut published = None;
+        if let [NameState::Bound(old) | NameState::Retired(old)] =
+            &self.states(&[ancestors_name(self.name)?]).await?[..]
+        {
+            let digest =
+                |count: usize| Hash::of(&ancestors::encode_with_marks(names, &marks[..count]));
+            published = [0, 1, marks.len()].into_iter().find(|count| digest(*count) == old.digest);
+        }
+        let count = match published {
+            Some(count) if count <= own || self.mends_own_list().await? => count,
+            _ => own,
+        };
+        marks.truncate(count);
+        Ok(marks)
+    }
+
+    /// Whether this makes everything again, and the list of ancestors came with the release itself.
+    async fn mends_own_list(&self) -> Result<bool> {
+        if self.making != Making::Everything {
+            return Ok(false);
+        }
+        let names = [self.name.clone(), ancestors_name(self.name)?];
+        let records = self.publisher.registry().records(&names).await.map_err(registry::failed)?;
+        Ok(matches!(&records[..], [Some(release), Some(list)] if release.id == list.id))
+    }
+
+    /// Refuses a rerun that would add a list of reclaimed files, or leave one in force. Another list is refused as
+    /// any other part is.
+    async fn check_reclaimed(&self) -> Result<()> {
+        // Only a file of parts makes one, and a release with other parts is refused anyway.
+        let list =
+            reclaimed_name(self.name).ok().filter(|_| self.listing.outline().parts().is_some());
+        let Some(list) = list else { return Ok(()) };
+        let states = self.states(&[self.name.clone(), list.clone()]).await?;
+        let differs = match (&states[..], self.listing.reclaimed().is_empty()) {
+            ([NameState::Bound(_) | NameState::Retired(_), NameState::Unknown], false) => true,
+            ([_, NameState::Retired(_)], true) => true,
+            ([_, NameState::Bound(_)], true) => is_served(self.publisher, list).await?,
+            _ => false,
+        };
+        if differs {
+            bail!(
+                "{} was published with another `reclaim`, and a name never changes; use a new one",
+                self.name
+            );
+        }
+        Ok(())
     }
 
     /// Says so if `base` ships a file once that this ships as any other, and does not reclaim.

@@ -213,7 +213,7 @@ fn a_rerun_of_each_mends_small_files_that_share_a_tree() {
 }
 
 #[test]
-fn mending_a_release_that_a_thief_gave_a_list_keeps_no_file_of_the_thiefs() {
+fn mending_a_release_does_not_vouch_for_a_list_that_a_thief_gave_it() {
     let overlay = start(&[]);
     overlay.line("overlay export publisher studio thief").succeeds();
     let as_thief =

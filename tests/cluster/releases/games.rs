@@ -143,14 +143,21 @@ fn a_sequel_with_a_delta_and_no_label_of_its_own_deletes_no_game() {
 }
 
 #[test]
-fn a_sequel_with_an_assumed_label_and_little_in_common_is_another_game() {
+fn an_assumed_label_keeps_no_beta_out_and_can_be_given_later() {
     let overlay = small();
     overlay.publish_alike("fern", " --game fern");
-    overlay.line("update /studio/fern game").succeeds();
-    make(&overlay.path("moss"), &[("moss.exe", file("moss"))]);
-    let publish = "publish moss /studio/moss-1 --channel /studio/moss --delta-from /studio/fern-1";
-    overlay.line(publish).succeeds();
-    overlay.assert_other_game("update /studio/moss game", "fern");
+    make(&overlay.path("2"), &[("game.exe", file("2"))]);
+    overlay.line("publish 2 /studio/2 --delta-from /studio/fern-1").succeeds();
+    overlay.line("channel set /studio/fern /studio/2").succeeds();
+    make(&overlay.path("beta"), &[("game64.exe", file("beta"))]);
+    overlay.line("publish beta /studio/beta-1 --channel /studio/beta --game fern").succeeds();
+    let copies = |folder: &str| {
+        overlay.line(&format!("update /studio/fern {folder}")).succeeds();
+        kept(&overlay, &overlay.line(&format!("update /studio/beta {folder}")).succeeds())
+    };
+    assert_eq!(copies("game"), ["2"]);
+    overlay.line("publish 2 /studio/2 --delta-from /studio/fern-1 --game fern").succeeds();
+    assert_eq!(copies("second"), [""; 0]);
 }
 
 #[test]

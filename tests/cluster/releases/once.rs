@@ -283,21 +283,35 @@ fn a_change_of_keys_takes_away_no_edit_of_a_file_that_is_marked_later() {
     assert_eq!(overlay.text_at("settings"), "mine");
 }
 
-/// Nothing tells such a release from a thief's.
-#[test]
-fn a_retired_release_under_a_revoked_key_loses_its_unchanged_defaults_and_no_edit() {
+/// What unchanged settings of release 1 are once that is retired, and its key replaced.
+fn settings_after_a_change_of_keys(after_the_install: impl FnOnce(&Overlay)) -> String {
     let overlay = small();
-    let once = "once = ['keys', 'settings']";
-    overlay.release_in_parts("1", "game keys settings", once);
+    overlay.release_in_parts("1", "game settings", ONCE);
     overlay.update();
-    fs::write(overlay.path("game/keys"), "mine").unwrap();
-    overlay.release_in_parts("2", "game keys settings", once);
+    after_the_install(&overlay);
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.release_in_parts("3", "game settings", ONCE);
     overlay.retire_and_wait("1");
     overlay.replace_key();
     overlay.line("key resign studio").succeeds();
-    let report = overlay.update();
-    assert_eq!([overlay.text_at("keys"), overlay.text_at("settings")], ["mine", "2"]);
-    assert_eq!(kept(&overlay, &report), ["1"]);
+    overlay.update();
+    overlay.text_at("settings")
+}
+
+#[test]
+fn a_change_of_keys_leaves_what_a_retired_release_has_shipped_once() {
+    assert_eq!(settings_after_a_change_of_keys(|_| {}), "1");
+}
+
+/// Neither the player nor the publisher can tell such a release from a thief's.
+#[test]
+#[should_panic(expected = "known issue: an unchanged file gets today's defaults")]
+fn a_change_of_keys_leaves_what_an_unrecorded_release_has_shipped_once() {
+    let lose_the_record = |overlay: &Overlay| {
+        fs::remove_file(overlay.path("cluster/keys/studio/signed")).unwrap();
+    };
+    let settings = settings_after_a_change_of_keys(lose_the_record);
+    assert_eq!(settings, "1", "known issue: an unchanged file gets today's defaults");
 }
 
 #[test]
@@ -345,7 +359,7 @@ fn as_installed_by_0_4() -> Overlay {
         overlay.release_in_parts(version, "game settings", ONCE);
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
     overlay
 }
 
@@ -366,7 +380,7 @@ fn a_default_whose_manifest_is_nowhere_stays_until_it_is_reclaimed() {
     let overlay = as_installed_by_0_4();
     overlay.release_in_parts("4", "game settings", ONCE);
     overlay.update();
-    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
     overlay.update_to("1");
     assert_eq!(overlay.text_at("settings"), "2");
     overlay.release_in_parts("5", "game settings", RECLAIM);
@@ -432,7 +446,7 @@ fn stays_in_a_rollback_after(versions: &[&str]) -> bool {
         overlay.release_in_parts(version, "game settings", if *version == "1" { "" } else { ONCE });
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.retire_and_wait(versions.last().unwrap());
@@ -451,7 +465,7 @@ fn settings_from_0_4_outlast_two_steps_back_from_a_retired_release() {
 }
 
 #[test]
-fn a_thiefs_file_goes_though_the_studios_release_lists_it_as_an_ancestor() {
+fn a_list_that_a_thief_gave_the_studios_release_vouches_for_nothing() {
     let overlay = small();
     overlay.line("overlay export publisher studio thief").succeeds();
     let as_thief =
@@ -477,11 +491,11 @@ fn after_a_rollback_with_stale_notes(before_the_rollback: impl FnOnce(&Overlay))
     overlay.release_in_parts("1", "game settings", "");
     overlay.release_in_parts("2", "game settings", ONCE);
     overlay.update();
-    let notes = fs::read(overlay.path("game/.ridgeline/marks")).unwrap();
+    let notes = fs::read(overlay.path("game/.ridgeline/once")).unwrap();
     fs::remove_file(overlay.path("game/settings")).unwrap();
     overlay.release_in_parts("3", "game settings", ONCE);
     overlay.update();
-    fs::write(overlay.path("game/.ridgeline/marks"), notes).unwrap();
+    fs::write(overlay.path("game/.ridgeline/once"), notes).unwrap();
     before_the_rollback(&overlay);
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
@@ -527,7 +541,7 @@ fn a_part_that_is_added_after_a_rollback_has_that_releases_file() {
         overlay.release_in_parts(version, "game settings", &format!("{ONCE}{hd}"));
         overlay.update();
     }
-    fs::remove_file(overlay.path("game/.ridgeline/marks")).unwrap();
+    fs::remove_file(overlay.path("game/.ridgeline/once")).unwrap();
     overlay.line("update /studio/stable game --without hd").succeeds();
     overlay.line("channel set /studio/stable /studio/1").succeeds();
     overlay.update();
@@ -635,4 +649,44 @@ fn a_release_that_was_taken_back_gets_its_file_after_a_hotfix() {
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.update_to("2");
     overlay.assert_installed("2");
+}
+
+/// Launchers of 0.5.0 take the releases in such a list for earlier ones.
+#[test]
+fn a_delta_for_the_way_back_adds_no_list_of_ancestors() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.stage("2", ONCE);
+    overlay.line("channel set /studio/stable /studio/1 --delta-from /studio/2").succeeds();
+    assert_eq!(overlay.get("/studio/1/.ridgeline/ancestors", &[]), Err(3));
+}
+
+#[test]
+fn a_rerun_neither_adds_nor_drops_what_a_release_reclaims() {
+    let overlay = small();
+    let lists = ["once = ['game']".to_owned(), format!("once = ['game']\n{RECLAIM}")];
+    for (version, first, second) in [("1", &lists[0], &lists[1]), ("2", &lists[1], &lists[0])] {
+        overlay.stage(version, first);
+        overlay.stage(version, first);
+        fs::write(overlay.path("parts.toml"), second).unwrap();
+        let rerun =
+            overlay.line(&format!("publish {version} /studio/{version} --parts parts.toml"));
+        assert!(rerun.fails_with(1).contains("another `reclaim`"));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the mark is taken for a thief's")]
+fn an_edit_outlasts_a_change_of_keys_after_a_rollback_from_a_retired_release() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", "");
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.update();
+    fs::write(overlay.path("game/settings"), "mine").unwrap();
+    overlay.update_to("1");
+    overlay.retire_and_wait("2");
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "mine", "known issue: the mark is taken for a thief's");
 }

@@ -210,6 +210,22 @@ fn a_path_that_is_joined_to_a_channel_reaches_no_edge() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: an edge hears the hash of a joined path")]
+fn a_path_that_is_joined_to_an_absent_release_reaches_no_edge() {
+    let (overlay, config, were_sent) = tapped();
+    let client = Client::new(config).unwrap();
+    let secret = Secret::load(&overlay.path("one")).unwrap();
+    let name = "/studio/absent/levels/atlantis/map";
+    let found = Runtime::new().unwrap().block_on(SecretFile::find(
+        &client,
+        &name.parse().unwrap(),
+        &secret,
+    ));
+    assert_eq!(found.unwrap_err().status(), Status::NotFound);
+    assert!(were_sent(&[name]) == [false], "known issue: an edge hears the hash of a joined path");
+}
+
+#[test]
 fn a_path_that_is_typed_after_an_absent_release_reaches_no_edge() {
     let (overlay, config, were_sent) = tapped();
     use_taps(&overlay, &config);

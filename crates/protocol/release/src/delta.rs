@@ -208,7 +208,7 @@ impl DeltaHead {
 /// The list of releases that came before one, latest first, as it is published.
 pub mod ancestors {
     use ridgeline_proof::limits::NAME_BYTES_MAX;
-    use ridgeline_proof::{Name, codec};
+    use ridgeline_proof::{Hash, Name, codec};
 
     use crate::encoding::{prefixed, split_prefixed};
     use crate::limits::CHAIN_LINKS_MAX;
@@ -216,9 +216,33 @@ pub mod ancestors {
     /// No list is longer.
     pub const BYTES_MAX: u64 = ((CHAIN_LINKS_MAX + 1) * (NAME_BYTES_MAX + 2)) as u64;
 
+    /// Stands for an earlier release that the publisher vouches for as its own, and no thief's.
+    pub type Mark = [u8; 16];
+
+    /// Every player of a game with files that are shipped once downloads them: up to 8 KiB.
+    const MARKS_MAX: usize = 512;
+
+    /// The mark of the release that is bound with this digest.
+    pub fn mark(digest: Hash) -> Mark {
+        std::array::from_fn(|at| digest.0[at])
+    }
+
     /// Keeps the first [`CHAIN_LINKS_MAX`].
     pub fn encode(names: &[Name]) -> Vec<u8> {
         prefixed(&codec::encode(&names[..names.len().min(CHAIN_LINKS_MAX)]), &[])
+    }
+
+    /// The same, followed by as many of the first `marks` as fit.
+    pub fn encode_with_marks(names: &[Name], marks: &[Mark]) -> Vec<u8> {
+        let mut bytes = encode(names);
+        let room = (BYTES_MAX as usize).saturating_sub(bytes.len()) / size_of::<Mark>();
+        bytes.extend(marks.iter().take(room.min(MARKS_MAX)).flatten());
+        bytes
+    }
+
+    /// The marks that follow a list.
+    pub fn marks(bytes: &[u8]) -> &[Mark] {
+        split_prefixed(bytes).map_or(&[], |(_, rest)| rest.as_chunks().0)
     }
 
     /// `None` if the list is malformed or too long.

@@ -123,10 +123,10 @@ pub fn game_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/game"))
 }
 
-/// The name of the empty file which says that nobody gave `release` its label. That came by way of a delta's
-/// base, which may be another game.
-pub fn assumed_game_name(release: &Name) -> Result<Name, NameError> {
-    release.join(&format!("{STATE_FOLDER}/game-assumed"))
+/// The name of the empty file which says that the studio gave `release` its label, or gave it to an earlier release of
+/// its channel. Without it, the label may have come by way of a delta's base, which may be another game.
+pub fn given_game_name(release: &Name) -> Result<Name, NameError> {
+    release.join(&format!("{STATE_FOLDER}/game-given"))
 }
 
 /// The name of the list of files that `release` [reclaims](crate::reclaimed).

@@ -35,8 +35,8 @@ pub use delta::{DeltaHead, DeltaIndex, Patch, PatchEntry, Selection, ancestors};
 pub use digest::{ReadAt, file_digest, open_file_digest};
 pub use encoding::Header;
 pub use layout::{
-    Block, Layout, Part, Slot, ancestors_name, assumed_game_name, blind_name, block_name,
-    delta_name, game_name, is_delta_name, is_short_cut, parts_mark_name, reclaimed_name,
+    Block, Layout, Part, Slot, ancestors_name, blind_name, block_name, delta_name, game_name,
+    given_game_name, is_delta_name, is_short_cut, parts_mark_name, reclaimed_name,
     release_of_delta, secret_mark_name,
 };
 pub use listing::{DraftError, Listing};

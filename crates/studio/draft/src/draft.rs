@@ -204,8 +204,18 @@ impl Draft {
     /// Adds the list by which players find a chain of deltas: the releases before this one, latest
     /// first.
     pub fn add_ancestors(&mut self, names: &[Name]) -> Result<(), DraftError> {
+        self.add_ancestors_with_marks(names, &[])
+    }
+
+    /// The same, and vouches for the earlier releases that have these `marks`.
+    pub fn add_ancestors_with_marks(
+        &mut self,
+        names: &[Name],
+        marks: &[ancestors::Mark],
+    ) -> Result<(), DraftError> {
         let name = own(ancestors_name(&self.scanned.name))?;
-        self.parts.push(Part { name, bytes: Bytes::Memory(ancestors::encode(names)) });
+        self.parts
+            .push(Part { name, bytes: Bytes::Memory(ancestors::encode_with_marks(names, marks)) });
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Binding, Label, Name};
 use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span, Statement};
-use ridgeline_release::{assumed_game_name, game_name};
+use ridgeline_release::{game_name, given_game_name};
 
 use crate::{Error, Publisher};
 
@@ -18,13 +18,13 @@ impl Publisher {
         previous: Option<&Name>,
     ) -> Result<bool, Error> {
         for source in [release].into_iter().chain(previous) {
-            let (Ok(label), Ok(mark)) = (game_name(source), assumed_game_name(source)) else {
+            let (Ok(label), Ok(mark)) = (game_name(source), given_game_name(source)) else {
                 continue;
             };
             match self.registry().look_up(&[label, mark]).await?[..] {
                 [NameState::Unknown, _] => {}
-                [_, NameState::Unknown] => return Ok(false),
-                _ => return Ok(true),
+                [_, NameState::Unknown] => return Ok(true),
+                _ => return Ok(false),
             }
         }
         Ok(true)

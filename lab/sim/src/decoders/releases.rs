@@ -26,7 +26,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "delta-head", samples: delta_heads, feed: delta_head },
     Decoder {
         name: "ancestors",
-        samples: || vec![ancestors::encode(&[name(), name()])],
+        samples: || vec![ancestors::encode_with_marks(&[name(), name()], &[[7; 16]])],
         feed: ancestors,
     },
     Decoder {
@@ -171,6 +171,7 @@ fn delta_head(bytes: &[u8]) -> bool {
 
 fn ancestors(bytes: &[u8]) -> bool {
     let names = ancestors::decode(bytes);
+    assert!(size_of_val(ancestors::marks(bytes)) <= bytes.len());
     names
         .inspect(|it| assert_eq!(ancestors::decode(&ancestors::encode(it)).as_ref(), Some(it)))
         .is_some()

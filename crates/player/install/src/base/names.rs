@@ -5,7 +5,6 @@ pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const NEW_MANIFEST: &str = "manifest.new";
 pub(crate) const REPLACED: &str = "replaced";
 pub(crate) const MARKS: &str = "marks";
-/// What version 0.5.0 had in its place.
 pub(crate) const ONCE: &str = "once";
 pub(crate) const PREVIOUS_MANIFEST: &str = "manifest.previous";
 pub(crate) const BOOKMARK: &str = "progress";

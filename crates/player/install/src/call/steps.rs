@@ -535,7 +535,7 @@ impl Call {
             None => Standing::of_retired(self.release.clone(), installed),
         };
         if let Some(Fetched { manifest, .. }) = fetched {
-            let (known, wanted) = (Vec::from_iter(marks.0.keys().cloned()), manifest.clone());
+            let (known, wanted) = (Vec::from_iter(marks.files.keys().cloned()), manifest.clone());
             let drops_a_mark = move |kept: &Kept| {
                 let old = kept.manifest_with_parts().into_iter().flat_map(Manifest::shipped_once);
                 let mut marked = known.iter().map(String::as_str).chain(old);

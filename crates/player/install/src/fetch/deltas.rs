@@ -101,11 +101,23 @@ pub(crate) async fn read_head(
 
 /// The releases that the channel pointed to before `release`, latest first.
 pub(crate) async fn ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<Name>, Error> {
+    Ok(ancestors::decode(&read_ancestors(fetcher, release).await?).unwrap_or_default())
+}
+
+/// The earlier releases that the publisher of `release` vouches for.
+pub(crate) async fn own_ancestors(
+    fetcher: &Fetcher,
+    release: &Name,
+) -> Result<Vec<ancestors::Mark>, Error> {
+    Ok(ancestors::marks(&read_ancestors(fetcher, release).await?).to_vec())
+}
+
+/// Empty if there is no such list.
+async fn read_ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<u8>, Error> {
     let Ok(name) = ancestors_name(release) else { return Ok(Vec::new()) };
     let file = fetcher.open_shortcut(&name).await?.filter(|it| it.len() <= ancestors::BYTES_MAX);
     let Some(file) = file else { return Ok(Vec::new()) };
-    let bytes = optional(fetcher.read(&file, 0..file.len()).await)?;
-    Ok(bytes.and_then(|bytes| ancestors::decode(&bytes)).unwrap_or_default())
+    Ok(optional(fetcher.read(&file, 0..file.len()).await)?.unwrap_or_default())
 }
 
 /// The deltas that lead from `start` to `release`, in the order to apply them. There are none if some are

@@ -88,6 +88,11 @@ impl Release {
         deltas::ancestors(&self.fetcher, self.name()).await
     }
 
+    /// The earlier releases that its publisher vouches for, latest first.
+    pub async fn own_ancestors(&self) -> Result<Vec<ridgeline_release::ancestors::Mark>, Error> {
+        deltas::own_ancestors(&self.fetcher, self.name()).await
+    }
+
     /// Downloads each of these chunks of the release, and gives it to `keep` on some other thread.
     pub async fn download_chunks(
         &self,

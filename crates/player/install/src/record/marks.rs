@@ -1,5 +1,7 @@
-//! `.ridgeline/marks`: for each file that was shipped [once](crate::survey::once), which release marked it, and
-//! which releases' bytes it may still have.
+//! For each file that was shipped once: which releases' bytes it may still have, and which release marked it.
+//!
+//! The former is in `.ridgeline/once`, in the format of version 0.5.0, since a rollback can bring that launcher back.
+//! The latter is in `.ridgeline/marks`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -48,7 +50,7 @@ impl Shipment {
 }
 
 /// What is known of one file.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Mark {
     /// The last release that the install has had which shipped it once.
     pub by: Option<Source>,
@@ -65,52 +67,60 @@ impl Mark {
     }
 }
 
-/// By path.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Marks(pub BTreeMap<String, Mark>);
+/// All of an install's marks.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Marks {
+    pub files: BTreeMap<String, Mark>,
+    /// A release whose mark keeps a changed file in place, and the releases that it does so under.
+    pub in_force: Option<(Source, Vec<Name>)>,
+}
 
-/// `.ridgeline/once`: each path's shipments, and one release for all marks, with its ancestors.
-type FirstFormat = (BTreeMap<String, Vec<Shipment>>, Option<(Source, Vec<Name>)>);
+type Notes = (BTreeMap<String, Vec<Shipment>>, Option<(Source, Vec<Name>)>);
 
 impl Marks {
     pub fn exist(root: &Path) -> bool {
-        [MARKS, ONCE].iter().any(|name| root.join(STATE_FOLDER).join(name).exists())
+        root.join(STATE_FOLDER).join(ONCE).exists()
     }
 
     pub fn read(root: &Path) -> Result<Self, Error> {
         let own = root.join(STATE_FOLDER);
-        let mut marks: Self = read_or_default(&own.join(MARKS), FORMAT)?;
-        // Writing deletes that file, so one that exists is the later.
-        let (files, marker): FirstFormat = read_or_default(&own.join(ONCE), 1)?;
-        let by = marker.map(|(source, _)| source);
-        for (path, shipments) in files {
-            let mark = marks.0.entry(path).or_default();
-            mark.by = by.clone().or(mark.by.take());
-            shipments.into_iter().for_each(|shipment| mark.add(shipment));
+        let (shipments, in_force): Notes = read_or_default(&own.join(ONCE), FORMAT)?;
+        let mut markers: BTreeMap<String, Source> = read_or_default(&own.join(MARKS), FORMAT)?;
+        let mut files = BTreeMap::new();
+        for (path, shipments) in shipments.into_iter().filter(|(path, _)| stays_inside(path)) {
+            // Version 0.5.0 had one release for all marks.
+            let by = markers.remove(&path).or_else(|| Some(in_force.as_ref()?.0.clone()));
+            files.insert(path, Mark { by, shipments });
         }
-        marks.0.retain(|path, _| stays_inside(path));
-        Ok(marks)
+        Ok(Self { files, in_force })
     }
 
     pub fn write(&self, root: &Path) -> Result<(), Error> {
         let own = root.join(STATE_FOLDER);
-        let remove = |name| if_present(fs::remove_file(own.join(name))).map(drop).map_err(at(&own));
-        if self.0.is_empty() {
-            remove(MARKS)?;
-        } else if read_or_default::<Self>(&own.join(MARKS), FORMAT)? != *self {
-            replace_file(&own.join(MARKS), &state_file::encode(FORMAT, self))?;
-        }
-        remove(ONCE)
+        let store = |name, bytes: Vec<u8>| {
+            let path = own.join(name);
+            if self.files.is_empty() {
+                return if_present(fs::remove_file(&path)).map(drop).map_err(at(&path));
+            }
+            if fs::read(&path).is_ok_and(|stored| stored == bytes) {
+                return Ok(());
+            }
+            replace_file(&path, &bytes)
+        };
+        let markers = self.files.iter().filter_map(|(path, mark)| Some((path, mark.by.as_ref()?)));
+        store(MARKS, state_file::encode(FORMAT, &BTreeMap::from_iter(markers)))?;
+        let shipments = self.files.iter().map(|(path, mark)| (path, &mark.shipments));
+        store(ONCE, state_file::encode(FORMAT, &(BTreeMap::from_iter(shipments), &self.in_force)))
     }
 
     /// Whether an update has written a file at `path`, and not only found one.
     pub fn was_written(&self, path: &str) -> bool {
-        let mut shipments = self.0.get(path).into_iter().flat_map(|mark| &mark.shipments);
+        let mut shipments = self.files.get(path).into_iter().flat_map(|mark| &mark.shipments);
         shipments.any(|shipment| shipment.owner == Owner::Install)
     }
 
     pub fn sources_mut(&mut self) -> impl Iterator<Item = &mut Source> {
-        self.0.values_mut().flat_map(|Mark { by, shipments }| {
+        self.files.values_mut().flat_map(|Mark { by, shipments }| {
             shipments.iter_mut().map(|shipment| &mut shipment.source).chain(by)
         })
     }
@@ -124,14 +134,14 @@ mod tests {
     const OF_0_5_0: &[u8] = include_bytes!("../../../../../tests/fixtures/install-once-0.5.0");
 
     #[test]
-    fn the_notes_of_version_0_5_0_become_marks() {
+    fn the_notes_of_version_0_5_0_give_marks_and_keep_their_format() {
         let root = tempfile::tempdir().unwrap();
         let own = root.path().join(STATE_FOLDER);
         fs::create_dir(&own).unwrap();
         fs::write(own.join(ONCE), OF_0_5_0).unwrap();
         let marks = Marks::read(root.path()).unwrap();
-        assert_eq!(Vec::from_iter(marks.0.keys()), ["keys", "settings"]);
-        for Mark { by, shipments } in marks.0.values() {
+        assert_eq!(Vec::from_iter(marks.files.keys()), ["keys", "settings"]);
+        for Mark { by, shipments } in marks.files.values() {
             assert_eq!(by.as_ref().unwrap().release.as_str(), "/studio/3");
             let [Shipment { source, digest, owner: Owner::Install, .. }] = &shipments[..] else {
                 panic!("{shipments:?}");
@@ -139,7 +149,7 @@ mod tests {
             assert_eq!((source.release.as_str(), *digest), ("/studio/1", Hash::of(b"1")));
         }
         marks.write(root.path()).unwrap();
-        assert!(!own.join(ONCE).exists());
+        assert!(fs::read(own.join(ONCE)).unwrap() == OF_0_5_0);
         assert_eq!(Marks::read(root.path()).unwrap(), marks);
     }
 }

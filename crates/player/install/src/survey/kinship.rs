@@ -5,7 +5,7 @@
 
 use futures_util::future::{try_join_all, try_join3};
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::{assumed_game_name, game_name};
+use ridgeline_release::{game_name, given_game_name};
 
 use crate::base::error::Error;
 use crate::fetch::fetcher::{Fetcher, optional};
@@ -25,7 +25,7 @@ pub(crate) enum Relation {
     SameGame,
     OtherGame,
     /// It must be let in, but may be another game. So it is when a channel that the install follows has gone to
-    /// another label, since it may be coming back from one after a theft.
+    /// another label, since it may be coming back from one after a theft, and when an equal label was only assumed.
     Admitted,
     /// The studio has not said that they are one game, so [`crate::survey::resemblance`] decides whether it is let in.
     Unstated,
@@ -82,10 +82,10 @@ impl Game {
         theirs: Option<Hash>,
     ) -> Result<Relation, Error> {
         let Some(theirs) = theirs else { return Ok(Relation::Unstated) };
-        let (served, ours_is_assumed, theirs_is_assumed) = try_join3(
+        let (served, ours_is_given, theirs_is_given) = try_join3(
             id_of(fetcher, installed),
-            is_assumed(fetcher, installed),
-            is_assumed(fetcher, release),
+            is_given(fetcher, installed),
+            is_given(fetcher, release),
         )
         .await?;
         if served.or(self.id).is_none() {
@@ -97,12 +97,8 @@ impl Game {
         if ![served, self.id].contains(&Some(theirs)) {
             return Ok(Relation::OtherGame);
         }
-        Ok(match (ours_is_assumed, theirs_is_assumed) {
-            (false, false) if served.is_some() => Relation::SameGame,
-            // Nothing shows any more how the installed release came by its label.
-            (false, false) => Relation::Admitted,
-            _ => Relation::Unstated,
-        })
+        let is_stated = served == Some(theirs) && ours_is_given && theirs_is_given;
+        Ok(if is_stated { Relation::SameGame } else { Relation::Admitted })
     }
 
     /// The ids of what the followed channels point to now.
@@ -118,10 +114,10 @@ impl Game {
     }
 }
 
-/// Whether nobody gave `release` its label. A false denial would cost the player a game, so it is confirmed.
-async fn is_assumed(fetcher: &Fetcher, release: &Name) -> Result<bool, Error> {
-    let Ok(name) = assumed_game_name(release) else { return Ok(false) };
-    Ok(optional(fetcher.open(&name).await)?.is_some())
+/// Whether the studio gave `release` its label. A false denial only costs the player copies.
+async fn is_given(fetcher: &Fetcher, release: &Name) -> Result<bool, Error> {
+    let Ok(name) = given_game_name(release) else { return Ok(false) };
+    Ok(fetcher.open_shortcut(&name).await?.is_some())
 }
 
 /// The binding has the digest, so none of the file is downloaded.

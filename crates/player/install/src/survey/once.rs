@@ -70,7 +70,7 @@ impl Present<'_> {
 
 impl Facts<'_> {
     /// Blocks.
-    pub fn decide(&self, Marks(mut known): Marks) -> Once {
+    pub fn decide(&self, Marks { files: mut known, .. }: Marks) -> Once {
         let was_once = BTreeSet::from_iter(self.old.into_iter().flat_map(Manifest::shipped_once));
         let others =
             LazyCell::new(|| Vec::from_iter(self.others.iter().map(|it| read_manifest(it))));
@@ -132,6 +132,12 @@ impl Facts<'_> {
                     once.reclaimed.insert(path.clone(), row.unwrap_or_default());
                 } else {
                     once.staying.insert(path.clone());
+                    if let Some(by) =
+                        mark.by.clone().filter(|_| self.whole.ships_as_any_file(&path))
+                    {
+                        once.marks.in_force =
+                            Some((by, vec![self.standing.wanted.release.clone()]));
+                    }
                 }
                 is_written = owner.is_some();
             } else if is_once {
@@ -141,7 +147,7 @@ impl Facts<'_> {
                 mark.add(Shipment::new(&self.standing.wanted, content, Owner::Install));
             }
             if !mark.shipments.is_empty() {
-                once.marks.0.insert(path, mark);
+                once.marks.files.insert(path, mark);
             }
         }
         once

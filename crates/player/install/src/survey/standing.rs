@@ -4,9 +4,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::{Manifest, Secret, reclaimed, reclaimed_name};
+use ridgeline_release::{Manifest, Secret, ancestors, reclaimed, reclaimed_name};
 
 use crate::base::error::Error;
+use crate::fetch::deltas;
 use crate::fetch::fetcher::{Fetcher, optional};
 use crate::record::kept::Kept;
 use crate::record::marks::{Marks, Source};
@@ -15,7 +16,8 @@ use crate::record::marks::{Marks, Source};
 pub(crate) struct Standing {
     pub wanted: Source,
     pub installed: Option<Source>,
-    /// The releases that may be a thief's: their keys are revoked, and they are not served under another.
+    /// The releases that may be a thief's: their keys are revoked, they are not served under another, and the
+    /// wanted release does not vouch for them.
     pub disowned: BTreeSet<Source>,
     /// The paths that the wanted release takes back even from players who have changed them.
     pub reclaimed: BTreeSet<String>,
@@ -94,6 +96,10 @@ async fn under_valid_key(
     match source.key {
         Some(key) if source.key != wanted.key && client.is_revoked(key).await? => {}
         _ => return Ok(Some(source.clone())),
+    }
+    let own = deltas::own_ancestors(fetcher, &wanted.release).await?;
+    if source.digest.is_some_and(|digest| own.contains(&ancestors::mark(digest))) {
+        return Ok(Some(Source { key: wanted.key, ..source.clone() }));
     }
     let now = match client.open(&source.release).await {
         Ok(file) => Source::of(file.binding()),

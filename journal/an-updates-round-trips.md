@@ -1,0 +1,37 @@
+# An update's round trips, and its line
+
+## The problem
+
+Each skipped release cost nine round trips, because the deltas of a chain were looked up, read and downloaded in turn. And a large update left its line idle half of the time.
+
+## Round trips
+
+A pack of 4 MB gets 20 small edits in each release. The line has 100 Mbit/s and 80 ms, and there are two edges. The programs were built in the test profile, and ran on a busy machine.
+
+| Releases behind | Before, s (one run) | Now, s (two runs) |
+|---|--:|--:|
+| None | 0.95 | 0.93-0.94 |
+| 1 | 2.09 | 1.41-1.42 |
+| 5 | 6.17 | 2.17-2.19 |
+| 15 | 15.24 | 2.19-2.26 |
+
+The changes were not timed apart. By count:
+
+| Change | Round trips saved |
+|---|---|
+| The list of ancestors names every delta, so all are looked up at once, and then all their heads are read | About ten for each release |
+| Short deltas are downloaded side by side, with the blocks, and applied in turn | One for each release whose patches do not come with its head |
+| The first delta and the label are looked up beside the release | Two or more |
+| Before it reports a download, a launcher asks about a key that it knows, and not for the release again | Three |
+
+What is left of an update with nothing to do is the client's: two new links, the channel, a second word on its rollout, and the release under a fresh bulletin.
+
+## The line
+
+One budget of memory covered a patch from its first byte until it was written, and the largest took 59 MB of 136. So while one arrived, only one was applied.
+Now downloaded bytes have 48 MiB of their own, and three of the largest patches are applied at once. Threads that write one file take a lock of ours, on which they sleep. On the file system's they spun.
+
+## A patch in place still reads its pack
+
+The goal was to read at most 8 times the patch. A pack of 4 GB with a patch of 37 MB reads 115 times that. The only way not to is to trust the pack's times and hashes that were kept.
+Rot changes no time, and an update promises to mend rot in every file that it changes. [That was tried](an-update-costs-the-patch.md), and the promise stays. The read runs beside the download.
