@@ -31,6 +31,10 @@ What is left of an update with nothing to do is the client's: two new links, the
 One budget of memory covered a patch from its first byte until it was written, and the largest took 59 MB of 136. So while one arrived, only one was applied.
 Now downloaded bytes have 48 MiB of their own, and three of the largest patches are applied at once. Threads that write one file take a lock of ours, on which they sleep. On the file system's they spun.
 
+A patch of 208 MB to 600 MB of 0 A.D., in memory, at 1 Gbit/s and 30 ms, took 3.8 to 4.0 s before and 3.3 to 3.5 s after, in three runs of each in turn. Its memory rose from about 320 MB to 360.
+A plain `get` of as many bytes took 2.2 s, and the line needs 1.7. So **the goal of 1.3 times the line is missed** here. The machine was overloaded and the build not optimised, and the update took 5 processor seconds.
+Where the rest goes has not been measured, nor has the writers' lock by itself.
+
 ## A patch in place still reads its pack
 
 The goal was to read at most 8 times the patch. A pack of 4 GB with a patch of 37 MB reads 115 times that. The only way not to is to trust the pack's times and hashes that were kept.
