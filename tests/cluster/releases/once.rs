@@ -229,6 +229,8 @@ fn a_thiefs_mark_protects_nothing_though_the_studio_has_marked_another_file_sinc
     overlay.release_in_parts("evil", "engine game settings", "once = ['engine']");
     overlay.update();
     fs::write(overlay.path("game/engine"), "altered").unwrap();
+    // The studio's machine has no record of signing a thief's release.
+    fs::remove_file(overlay.path("cluster/keys/studio/signed")).unwrap();
     overlay.line("key add studio").succeeds();
     overlay.release_in_parts("1", "engine game settings", ONCE);
     overlay.update();
