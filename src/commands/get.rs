@@ -1,15 +1,15 @@
 //! `ridgeline get`, and what other commands that download share with it.
 
 use std::fs::File;
-use std::io::{self, BufWriter, Write};
-use std::ops::Range;
+use std::io::{self, Write};
+use std::ops::{ControlFlow, Range};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use indicatif::{DecimalBytes, ProgressBar};
-use ridgeline_client::limits::{TIMEOUT, WRITE_BYTES};
+use ridgeline_client::limits::{TIMEOUT, WRITE_AFTER, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
 use ridgeline_durable::Destination;
 use ridgeline_install::{Address, Finder, Found, Install, Secret, SecretFile};
@@ -107,7 +107,7 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
     }
     let (client, began) = (args.player.client(context)?, Instant::now());
     let secrets = args.player.secrets()?;
-    context.block_on(async {
+    let download = async {
         let finder = Finder::new(client.clone(), None).with_secrets(secrets.clone());
         let address = address(&finder, &args).await?;
         let found = finder.find(&address).await;
@@ -118,27 +118,16 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
             if is_about_name { unless_channel(found, &client, &address.name).await } else { found };
         // On stdout or by range, a release is its manifest.
         let is_to_folder = !to_stdout && args.range.is_none();
-        let get_release = async |name: &Name, manifest| {
-            let download = async |install: Install| {
-                install
-                    .with_secrets(secrets.clone())
-                    .with_manifest(manifest)
-                    .download(name)
-                    .await
-                    .map_err(update::failed)
-            };
-            Ok(carry_out(&client, &args.output, download).await?.report("written"))
-        };
         let (name, may_be_secret) = match found? {
             Found::File(file) => {
                 let (content, bytes) = (file.content(), get_secret(&file, &args).await?);
                 let about = json!({
                     "length": content.length(), "digest": content.digest, "key_id": file.key(),
                 });
-                return Ok(report(&args, &client, (bytes, began), about));
+                return Ok(Step::Done(report(&args, &client, (bytes, began), about)));
             }
             Found::Release { name, manifest } if is_to_folder => {
-                return get_release(&name, manifest).await;
+                return Ok(Step::Release(name, manifest));
             }
             Found::Release { name, .. } => (name, false),
             Found::Name(name) => (name, true),
@@ -146,7 +135,7 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         let reader = unless_channel(start(&client, &name, &args).await, &client, &name).await?;
         let (binding, bytes) = (reader.file().binding().clone(), reader.remaining());
         if binding.kind == Kind::Release && is_to_folder {
-            return get_release(&name, short_manifest(reader).await?).await;
+            return Ok(Step::Release(name, short_manifest(reader).await?));
         }
         if may_be_secret {
             SecretFile::refuse(&client, reader.file()).await.map_err(update::failed)?;
@@ -155,13 +144,43 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         bar.set_length(bytes);
         if to_stdout {
             pour(pieces(reader), io::stdout(), &bar, exit::stdout_failed).await?;
-            return Ok(Report::silent());
+            return Ok(Step::Done(Report::silent()));
         }
         store(reader, &args.output, &bar).await?;
         let about =
             json!({"length": binding.length, "digest": binding.digest, "key_id": binding.key});
-        Ok(report(&args, &client, (bytes, began), about))
-    })
+        Ok(Step::Done(report(&args, &client, (bytes, began), about)))
+    };
+    let (name, manifest) = match on_one_thread(download)? {
+        Step::Done(report) => return Ok(report),
+        Step::Release(name, manifest) => (name, manifest),
+    };
+    let download = async |install: Install| {
+        let install = install.with_secrets(secrets).with_manifest(manifest);
+        install.download(&name).await.map_err(update::failed)
+    };
+    Ok(context.block_on(carry_out(&client, &args.output, download))?.report("written"))
+}
+
+/// How far a download has got.
+enum Step {
+    Done(Report),
+    /// The name is a release's, which is to be installed. Its manifest may have come already.
+    Release(Name, Vec<u8>),
+}
+
+/// Runs links and their reader on one thread, since waking another for each burst costs as much as all
+/// the rest. `download` must not block. If a release is to follow, its links go on in the background.
+fn on_one_thread(download: impl Future<Output = Result<Step>>) -> Result<Step> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let step = runtime.block_on(download);
+    if let Ok(Step::Release(..)) = step {
+        std::thread::Builder::new()
+            .spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+    } else {
+        runtime.shutdown_background();
+    }
+    step
 }
 
 /// What the arguments ask for.
@@ -287,19 +306,46 @@ fn pieces(mut reader: Reader) -> impl AsyncFnMut() -> Result<Option<Bytes>> {
     async move || Ok(reader.next().await.map_err(failed)?.map(|chunk| chunk.bytes))
 }
 
-/// Blocking on `to` is harmless here, since links run on the runtime's other threads.
+/// Writes on another thread, so that a slow reader of `to` does not stall the links.
 async fn pour<B: AsRef<[u8]>>(
     mut next: impl AsyncFnMut() -> Result<Option<B>>,
-    to: impl Write,
+    to: impl Write + Send + 'static,
     bar: &ProgressBar,
     cannot: impl Fn(io::Error) -> anyhow::Error,
 ) -> Result<()> {
-    let mut to = BufWriter::with_capacity(WRITE_BYTES / 16, to);
-    while let Some(bytes) = next().await? {
-        to.write_all(bytes.as_ref()).map_err(&cannot)?;
-        bar.inc(bytes.as_ref().len() as u64);
+    let mut writing = tokio::spawn(async { Ok((to, Vec::new())) });
+    let mut batch = Vec::new();
+    loop {
+        let outcome = gather(&mut next, &mut batch).await;
+        bar.inc(batch.len() as u64);
+        let (mut to, spare) = writing.await?.map_err(&cannot)?;
+        let mut full = std::mem::replace(&mut batch, spare);
+        writing = tokio::task::spawn_blocking(move || {
+            to.write_all(&full).and_then(|()| to.flush())?;
+            full.clear();
+            Ok((to, full))
+        });
+        if !matches!(outcome, Ok(ControlFlow::Continue(()))) {
+            writing.await?.map_err(cannot)?;
+            return outcome.map(drop);
+        }
     }
-    to.flush().map_err(cannot)
+}
+
+/// Fills `batch` for one write, and breaks at the end. Fast lines make larger ones, to wake the writer less.
+async fn gather<B: AsRef<[u8]>>(
+    next: &mut impl AsyncFnMut() -> Result<Option<B>>,
+    batch: &mut Vec<u8>,
+) -> Result<ControlFlow<()>> {
+    let began = Instant::now();
+    while let Some(bytes) = next().await? {
+        batch.extend_from_slice(bytes.as_ref());
+        let is_slow = began.elapsed() >= WRITE_AFTER / 10;
+        if batch.len() >= if is_slow { WRITE_BYTES / 16 } else { WRITE_BYTES / 2 } {
+            return Ok(ControlFlow::Continue(()));
+        }
+    }
+    Ok(ControlFlow::Break(()))
 }
 
 fn parse_range(text: &str) -> Result<(u64, u64), &'static str> {
