@@ -1,5 +1,7 @@
 # A region is one cache
 
+Overtaken in part: how a player adds and changes edges is now [a hand of edges](a-hand-of-edges.md).
+
 ## The problem
 
 With 600 relays in five regions, edges fetched 77% of the bytes that they delivered, because each player

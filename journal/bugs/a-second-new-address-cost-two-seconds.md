@@ -1,5 +1,7 @@
 # A second new address cost two seconds
 
+Overtaken: each link now [replaces its own dead connection](../a-hand-of-edges.md#a-dead-path-and-a-late-edge).
+
 **How it showed.** A download by TCP from a lone edge waited 2 s if the player's address changed twice in a minute.
 
 **Cause.** A silent connection was replaced early only [once a minute](a-silent-connection-was-replaced-late.md), to spare an overloaded edge.

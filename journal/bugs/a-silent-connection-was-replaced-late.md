@@ -1,5 +1,7 @@
 # A silent connection was replaced late, and by one like it
 
+Overtaken: each link now [replaces its own dead connection](../a-hand-of-edges.md#a-dead-path-and-a-late-edge).
+
 **How it showed.** A new address cost a download by TCP 2 s. A path that drops packets of over 1,280 bytes, and tells nobody, failed downloads from an edge whose host has no MTU probing.
 
 **Cause.** An edge was always spared a second connection for 2 s, in case it was overloaded. The second then asked for the same large segments.

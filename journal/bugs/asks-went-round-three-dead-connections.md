@@ -1,5 +1,7 @@
 # Asks went round three dead connections
 
+Overtaken: each link now [replaces its own dead connection](../a-hand-of-edges.md#a-dead-path-and-a-late-edge).
+
 **How it showed.** With connections to three edges or more, one change of the player's address failed a download by TCP: the line stayed idle for 20 s.
 So did a path that began to drop large packets.
 

@@ -598,13 +598,4 @@ fn doubled(wait: Duration, times: u32, times_max: u32) -> Duration {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_process_dials_at_once() {
-        let mut choice = Choice::new(0, Capacity::default());
-        choice.set_edges(&[Candidate::new("edge", 1, FIRST_REGION)]);
-        assert_eq!(choice.redial_pause(Time::ZERO, 0), Duration::ZERO);
-    }
-}
+mod tests;

@@ -159,7 +159,7 @@ impl Choice {
         let sharing = &mut self.sharing;
         sharing.settled_rate = trial.rate.min(rate);
         sharing.narrow_at = now + NARROW_AFTER;
-        if keeps_all && !is_crowded {
+        if keeps_all {
             (sharing.pause, sharing.calm_until) = (TRIAL_PAUSE_FIRST, now);
             return self.line.doubt();
         }

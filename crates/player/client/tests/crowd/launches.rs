@@ -77,9 +77,9 @@ fn a_herd_spreads_over_the_region_whether_it_was_expected_or_not() {
     assert!(unexpected.herd < 3.0);
 }
 
-/// Prints the table in docs/performance. `SEED` gives another draw, and `SHAPE` picks rows by name.
+/// Prints the table of journal/a-hand-of-edges.md. `SEED` gives another draw, and `SHAPE` picks rows by name.
 #[test]
-#[ignore = "a measurement of several minutes"]
+#[ignore = "a measurement of ten minutes and 20 GB"]
 fn launches_at_full_size() {
     let full = |crowd| Crowd { regions: 5, edges: 110, ..crowd };
     let shapes = [

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use ridgeline_client::{Client, Error};
+use ridgeline_client::limits::RECONNECT_AFTER;
+use ridgeline_client::{Client, Error, Via};
 use ridgeline_proof::{Time, codec};
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 use tokio::time::timeout;
@@ -158,6 +159,39 @@ async fn a_dead_connection_is_replaced_though_another_edge_is_down() {
     let file = client.open(&name).await.unwrap();
     edges[0].state().loses_path = true;
     assert!(file.read(..).unwrap().to_vec().await.unwrap() == bytes);
+}
+
+#[tokio::test]
+async fn a_download_outlasts_the_death_of_its_connections_to_every_edge() {
+    for count in [2, 3, 4] {
+        let overlay = Overlay::default();
+        let (edges, config) = region(&overlay, count);
+        let (name, bytes) = overlay.publish("/studio/f", 2 * SEGMENT);
+        let file = Client::new(config).unwrap().open(&name).await.unwrap();
+        edges.iter().for_each(|edge| edge.state().loses_path = true);
+        assert!(file.read(..).unwrap().to_vec().await.unwrap() == bytes, "{count} edges");
+    }
+}
+
+#[tokio::test]
+async fn an_edge_that_answers_no_connection_is_spared_a_second_for_a_while() {
+    let overlay = Overlay::default();
+    let (edge, (name, _)) = (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 100));
+    edge.state().frozen = true;
+    let mut config = config(&[&edge]);
+    config.via = Some(Via::Tcp);
+    let client = Client::new(config).unwrap();
+    let mut opening = std::pin::pin!(client.open(&name));
+    let mut wait = async |time| {
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep(time) => client.usage().connections,
+            opened = &mut opening => panic!("{opened:?}"),
+        }
+    };
+    let began = Time::now();
+    while wait(Duration::from_millis(20)).await < 2 {}
+    assert!(Time::now() - began >= RECONNECT_AFTER);
 }
 
 #[tokio::test]
