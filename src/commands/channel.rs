@@ -47,7 +47,7 @@ enum Action {
         #[command(flatten)]
         deltas: DeltaArgs,
     },
-    /// Delete channels. Their logs stay, and their names are free again
+    /// Delete channels. Their logs stay. Their names can be channels again, but nothing can be published at them
     Delete {
         /// Such as /studio/match-17
         #[arg(required = true)]

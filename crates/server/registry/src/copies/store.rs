@@ -5,6 +5,7 @@
 //! | `checkpoint` | A ledger, and the seats' signatures on it |
 //! | `catalogue/`, `facts/` | Its two logs, as a replica stores them |
 //! | `tail` | The entries after it. Only signed ones are written, so none is ever taken back |
+//! | `synced` | A position that the copy had synced. It tells damage to `tail` from a write that a crash has torn |
 //!
 //! A whole image is put together in a folder beside this one, which then takes its place.
 
@@ -24,12 +25,13 @@ use super::milestone::untrue;
 use super::tail::{Batch, End, Tail};
 use super::{Milestone, Position};
 use crate::limits::{COPY_SPARE_BYTES, COPY_TAIL_BYTES};
-use crate::state::{Ledger, Logs, frame, read_image_ledger};
+use crate::state::{Ledger, Logs, frame, read_frame, read_image_ledger};
 
 /// That of `checkpoint`, and so of the `tail` beside it.
 const FORMAT: u8 = 1;
 const CHECKPOINT: &str = "checkpoint";
 const TAIL: &str = "tail";
+const SYNCED: &str = "synced";
 
 pub(super) struct Store {
     anchor: PublicKey,
@@ -127,6 +129,8 @@ impl Store {
                 spare.top_up();
             }
         }
+        // It need not be durable yet: one that is old or torn only vouches for less.
+        let _ = note_synced(&self.folder, end.milestone.position());
         held.end = end;
         Ok(())
     }
@@ -210,11 +214,17 @@ impl Store {
 /// The batches that go on from a new checkpoint. Fails if the copy would then reach less far.
 fn tail_after(held: Option<&Held>, offer: &Offer, ledger: &Ledger) -> io::Result<Vec<Batch>> {
     let Some(held) = held else { return Ok(Vec::new()) };
-    let tail = Tail::read(&held.read_tail()?, End::of(offer.milestone.clone(), ledger))?;
+    let tail = Tail::read(&held.read_tail()?, End::of(offer.milestone.clone(), ledger));
     if tail.end.milestone.position() < held.end.milestone.position() {
         return Err(untrue("the copy reaches further"));
     }
     Ok(tail.batches)
+}
+
+fn note_synced(folder: &Path, end: Position) -> io::Result<()> {
+    let file =
+        File::options().write(true).create(true).truncate(false).open(folder.join(SYNCED))?;
+    file.write_all_at(&frame(&end), 0)
 }
 
 fn write_tail(folder: &Path, batches: &[Batch]) -> io::Result<()> {
@@ -239,7 +249,12 @@ impl Held {
             ErrorKind::NotFound => untrue("its entries are missing"),
             _ => error,
         })?;
-        let tail = Tail::read(&frames, End::of(checkpoint.clone(), &ledger))?;
+        let tail = Tail::read(&frames, End::of(checkpoint.clone(), &ledger));
+        let synced = if_present(fs::read(folder.join(SYNCED)))?.unwrap_or_default();
+        let is_beyond = |synced: Position| synced > tail.end.milestone.position();
+        if read_frame(&mut &synced[..]).is_ok_and(is_beyond) {
+            return Err(untrue("entries that it had synced are damaged"));
+        }
         let file = File::options().read(true).write(true).open(&path)?;
         // The last process may have died before its sync.
         file.sync_data()?;

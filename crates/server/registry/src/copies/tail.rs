@@ -2,12 +2,9 @@
 //!
 //! Stored or sent, a tail is a run of frames like an image's, each with one [`Batch`].
 
-use std::io;
-
 use ridgeline_proof::Hash;
 use serde::{Deserialize, Serialize};
 
-use super::milestone::untrue;
 use super::{Digest, Milestone};
 use crate::raft::LogEntry;
 use crate::state::{Ledger, log_hash_after, read_frame};
@@ -53,14 +50,14 @@ impl End {
 pub(crate) struct Tail {
     pub(crate) batches: Vec<Batch>,
     pub(crate) end: End,
-    /// The length of the frames, without a torn write at their end.
+    /// The length of the frames, up to the first that is not whole.
     pub(crate) whole_bytes: usize,
 }
 
 impl Tail {
-    /// The frames may begin before the checkpoint. Fails on damage that no crash can have left, since the
-    /// entries after it had been synced.
-    pub(crate) fn read(frames: &[u8], checkpoint: End) -> io::Result<Self> {
+    /// The frames may begin before the checkpoint. They end at the first that is not whole, so the caller
+    /// must know how far they should reach.
+    pub(crate) fn read(frames: &[u8], checkpoint: End) -> Self {
         let mut tail = Self { batches: Vec::new(), end: checkpoint, whole_bytes: 0 };
         let mut rest = frames;
         while let Ok(mut batch) = read_frame::<Batch>(&mut rest) {
@@ -72,9 +69,6 @@ impl Tail {
                 tail.batches.push(batch);
             }
         }
-        match read_frame::<Batch>(&mut rest) {
-            Ok(_) => Err(untrue("its entries are damaged")),
-            Err(_) => Ok(tail),
-        }
+        tail
     }
 }

@@ -104,7 +104,7 @@ impl Scene {
         let folder = tempfile::tempdir().unwrap();
         let replayed = State::open(folder.path(), operator().public()).unwrap();
         replayed.replace(replayed.load_image(&Vec::from_iter(image)[..]).unwrap()).unwrap();
-        let tail = Tail::read(&reading.tail, End::of(reading.checkpoint, &reading.ledger)).unwrap();
+        let tail = Tail::read(&reading.tail, End::of(reading.checkpoint, &reading.ledger));
         for entry in tail.batches.into_iter().flat_map(|batch| batch.entries) {
             replayed.apply(entry).unwrap().unwrap();
         }
@@ -187,6 +187,7 @@ fn a_torn_write_loses_only_itself_and_other_damage_the_whole_copy() {
     let mut scene = Scene::new();
     scene.store.append(scene.grow(1)).unwrap();
     let synced = fs::read(scene.path("copy/tail")).unwrap();
+    let note = fs::read(scene.path("copy/synced")).unwrap();
     let last = scene.grow(1);
     let again = || Batch { entries: last.entries.clone(), milestone: last.milestone.clone() };
     scene.store.append(again()).unwrap();
@@ -195,6 +196,7 @@ fn a_torn_write_loses_only_itself_and_other_damage_the_whole_copy() {
     let zeroed = [&synced[..], &vec![0; whole.len() - synced.len()]].concat();
     for torn in [&whole[..synced.len() + 5], &whole[..whole.len() - 1], &zeroed] {
         fs::write(scene.path("copy/tail"), torn).unwrap();
+        fs::write(scene.path("copy/synced"), &note).unwrap();
         scene.reopen();
         assert_eq!(scene.end(), Some(1));
         scene.store.append(again()).unwrap();
@@ -202,11 +204,17 @@ fn a_torn_write_loses_only_itself_and_other_damage_the_whole_copy() {
         scene.assert_replays();
     }
 
-    let mut rotten = whole;
-    rotten[synced.len() / 2] ^= 1;
-    fs::write(scene.path("copy/tail"), rotten).unwrap();
-    scene.reopen();
-    assert_eq!(scene.end(), None);
+    // In a length, a checksum, a body, the last frame, and by a lost end.
+    let flipped = [0, 20, synced.len() / 2, whole.len() - 1].map(|at| {
+        let mut rotten = whole.clone();
+        rotten[at] ^= 1;
+        rotten
+    });
+    for rotten in flipped.into_iter().chain([zeroed, synced]) {
+        fs::write(scene.path("copy/tail"), rotten).unwrap();
+        scene.reopen();
+        assert_eq!(scene.end(), None);
+    }
     let (offer, image) = scene.checkpoint();
     scene.store.take_checkpoint(&offer, image).unwrap();
     scene.assert_replays();
