@@ -441,5 +441,8 @@ pub const UNSIGNED_BYTES_MAX: usize = ARCHIVED_BYTES_MAX;
 /// The pause before a replica links to an origin's copy again.
 pub const FEED_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
-/// The same if that origin runs a version that keeps none, or a checkpoint beside the entries has failed.
+/// It doubles with each checkpoint that the origin fails to store, up to this.
+pub const FEED_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// The pause if that origin runs a version that keeps no copy, and between two checkpoints.
 pub const FEED_LONG_PAUSE: Duration = Duration::from_secs(2);

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
@@ -20,8 +22,8 @@ use super::keeper::weight_of;
 use super::keepers;
 use super::message::{Base, Holdings, Offer, Request};
 use crate::limits::{
-    FEED_LONG_PAUSE, FEED_RETRY_PAUSE, HEARTBEAT, TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX,
-    install_timeout,
+    FEED_LONG_PAUSE, FEED_PAUSE_MAX, FEED_RETRY_PAUSE, HEARTBEAT, TRANSFER_TIMEOUT,
+    UNSIGNED_BYTES_MAX, install_timeout,
 };
 use crate::node::{Joined, Node};
 use crate::state::ImageWriter;
@@ -33,7 +35,9 @@ pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
     loop {
         for origin in keepers(&node.state.ledger()) {
             if fed.insert(origin.id.clone()) {
-                feeds.push(Feed { node, joined, origin: origin.clone() }.run());
+                feeds.push(
+                    Feed { node, joined, origin: origin.clone(), failed_images: 0.into() }.run(),
+                );
             }
         }
         tokio::select! {
@@ -50,6 +54,8 @@ struct Feed<'a> {
     node: &'a Node,
     joined: &'a Joined,
     origin: Member,
+    /// How many in a row have left, and not been stored.
+    failed_images: AtomicU32,
 }
 
 /// Why entries have stopped flowing on a link that works.
@@ -90,10 +96,16 @@ impl Feed<'_> {
                 Ok(stop) => last_stop = Some(stop),
                 Err(error) => {
                     tracing::debug!(%error, origin = %self.origin.id, "cannot feed its copy");
-                    sleep(FEED_RETRY_PAUSE).await;
+                    sleep(self.pause()).await;
                 }
             }
         }
+    }
+
+    /// An image may be gigabytes, and a disk that has no room for it stays so for long.
+    fn pause(&self) -> Duration {
+        let failures = self.failed_images.load(Ordering::Relaxed);
+        FEED_RETRY_PAUSE.saturating_mul(2_u32.saturating_pow(failures)).min(FEED_PAUSE_MAX)
     }
 
     async fn open(&self) -> Result<Link, LinkError> {
@@ -198,7 +210,7 @@ impl Feed<'_> {
                 tracing::debug!(%error, origin = %self.origin.id, "cannot give it a checkpoint");
             }
             // Replies from before the checkpoint may still be on their way.
-            sleep(FEED_LONG_PAUSE).await;
+            sleep(self.pause().max(FEED_LONG_PAUSE)).await;
             holdings.mark_unchanged();
         }
     }
@@ -216,8 +228,11 @@ impl Feed<'_> {
         let have = base.filter(|_| !is_whole).map_or(0, |[catalogue, _]| catalogue.size);
         let patience = install_timeout(ledger.catalogue.size - have);
         within(TRANSFER_TIMEOUT, link.send(&Offer { milestone, is_whole })).await?;
+        self.failed_images.fetch_add(1, Ordering::Relaxed);
         send_image(link, &self.node.state, ImageWriter::new(ledger, have)).await?;
-        link.meter().while_moving(patience, link.recv()).await
+        let holdings = link.meter().while_moving(patience, link.recv()).await?;
+        self.failed_images.store(0, Ordering::Relaxed);
+        Ok(holdings)
     }
 }
 
