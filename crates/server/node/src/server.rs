@@ -29,7 +29,6 @@ pub struct Server {
     follower: Follower,
     relay: Arc<Relay>,
     origin: Option<Origin>,
-    keeper: Option<Arc<Keeper>>,
     supply: Mutex<Supply>,
     filter: Filter,
     workers: usize,
@@ -101,23 +100,14 @@ impl Server {
         let board = Switchboard {
             follower: follower.clone(),
             origin: origin.clone(),
-            keeper: keeper.clone(),
+            keeper,
             filter: filter.clone(),
         };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
         let workers = file.serve.workers;
         receiving::check(&filter.interfaces(), workers);
-        Ok(Self {
-            follower,
-            relay,
-            origin,
-            keeper,
-            supply: Mutex::default(),
-            filter,
-            workers,
-            listening,
-        })
+        Ok(Self { follower, relay, origin, supply: Mutex::default(), filter, workers, listening })
     }
 
     /// How much it can serve.
@@ -147,9 +137,6 @@ impl Server {
         }
         if self.follower.is_witness_starting() {
             return Health::Unhealthy("catching up with the witnesses".to_owned());
-        }
-        if self.keeper.as_ref().is_some_and(|keeper| keeper.is_filling()) {
-            return Health::Unhealthy("copying the registry's log".to_owned());
         }
         let health = match &self.origin {
             Some(origin) => match (origin.health(), origin.has_room().and(origin.can_be_whole())) {
