@@ -56,6 +56,7 @@ impl Milestone {
         Self { seating, statement, signatures: Cosignatures(by) }
     }
 
+    #[cfg(feature = "testing")]
     pub(crate) fn seating(&self) -> &SignedSeating {
         &self.seating
     }
