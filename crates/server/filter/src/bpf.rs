@@ -88,20 +88,28 @@ pub fn remove_socket(map: impl AsFd, index: u32) -> io::Result<()> {
 
 /// Runs an XDP program `times` times on a frame, as if it had come in on loopback. Returns its last
 /// action, the frame as it left it, and the mean time of a run.
+/// Its first buffer has `first_bytes`. Before 6.18, Linux refuses fewer than all.
 #[cfg(all(test, feature = "root-tests"))]
 pub fn test_run(
     program: impl AsFd,
     frame: &[u8],
+    first_bytes: usize,
     times: u32,
 ) -> io::Result<(u32, Vec<u8>, std::time::Duration)> {
     const PROG_TEST_RUN: i32 = 10;
-    let mut after = vec![0_u8; 4096];
+    let mut after = vec![0_u8; frame.len() + 4096];
     let ([in_low, in_high], [out_low, out_high]) =
         (address(frame.as_ptr()), address(after.as_mut_ptr()));
     let (in_bytes, out_bytes) = (frame.len() as u32, after.len() as u32);
-    let mut arguments =
-        [number(&program), 0, in_bytes, out_bytes, in_low, in_high, out_low, out_high, times, 0];
-    // SAFETY: both buffers have the lengths given, and outlive the call.
+    // The start of `struct xdp_md`.
+    let context = [0, first_bytes as u32];
+    let [context_low, context_high] = address(&context);
+    #[rustfmt::skip]
+    let mut arguments = [
+        number(&program), 0, in_bytes, out_bytes, in_low, in_high, out_low, out_high, times, 0,
+        size_of_val(&context) as u32, 0, context_low, context_high,
+    ];
+    // SAFETY: all three buffers have the lengths given, and outlive the call.
     unsafe { bpf(PROG_TEST_RUN, &mut arguments) }?;
     after.truncate(arguments[3] as usize);
     Ok((arguments[1], after, std::time::Duration::from_nanos(arguments[9].into())))

@@ -5,7 +5,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::{fs, io};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use aya::maps::{CpuMap, Map};
+use aya::maps::{CpuMap, Map, ProgramArray};
 use aya::programs::{ProgramError, SchedClassifier, Xdp};
 use aya::{Ebpf, EbpfLoader, Pod, VerifierLogLevel};
 use ridgeline_kernel::btf::Btf;
@@ -50,6 +50,10 @@ pub(crate) struct Programs {
     pub admit: OwnedFd,
     pub tables: OwnedFd,
     pub nodes: OwnedFd,
+    /// What `judge` passes frames in several buffers to, and the map by which it does. The kernel
+    /// empties that map once no process has it open.
+    pub split: OwnedFd,
+    pub sequels: OwnedFd,
 }
 
 // SAFETY: it is made of `u32` alone.
@@ -63,6 +67,8 @@ impl Programs {
             admit: self.admit.try_clone()?,
             tables: self.tables.try_clone()?,
             nodes: self.nodes.try_clone()?,
+            split: self.split.try_clone()?,
+            sequels: self.sequels.try_clone()?,
         })
     }
 
@@ -110,21 +116,35 @@ impl Programs {
             .load(&object)?;
         add_helper_queues(&mut loaded)?;
 
-        let judge: &mut Xdp =
-            loaded.program_mut("ridgeline_judge").context("no XDP program")?.try_into()?;
-        judge.load().map_err(in_one_line)?;
-        let judge = judge.fd()?.as_fd().try_clone_to_owned()?;
+        let mut load_xdp = |name| {
+            let program: &mut Xdp =
+                loaded.program_mut(name).context("no XDP program")?.try_into()?;
+            program.load().map_err(in_one_line)?;
+            anyhow::Ok(program.fd()?.try_clone()?)
+        };
+        let judge = load_xdp("ridgeline_judge")?.as_fd().try_clone_to_owned()?;
+        let split = load_xdp("ridgeline_split")?;
+        let sequels = loaded.map_mut("SEQUELS").context("no map SEQUELS")?;
+        ProgramArray::try_from(sequels)?.set(0, &split, 0)?;
+        let split = split.as_fd().try_clone_to_owned()?;
         let admit: &mut SchedClassifier =
             loaded.program_mut("ridgeline_admit").context("no ingress program")?.try_into()?;
         admit.load().map_err(in_one_line)?;
         let admit = admit.fd()?.as_fd().try_clone_to_owned()?;
         let map = |name| match loaded.map(name) {
-            Some(Map::Array(map) | Map::SockMap(map)) => {
+            Some(Map::Array(map) | Map::SockMap(map) | Map::ProgramArray(map)) => {
                 Ok(map.fd().as_fd().try_clone_to_owned()?)
             }
             _ => bail!("no map {name}"),
         };
-        Ok(Self { judge, admit, tables: map("TABLES")?, nodes: map("NODES")? })
+        Ok(Self {
+            judge,
+            admit,
+            tables: map("TABLES")?,
+            nodes: map("NODES")?,
+            split,
+            sequels: map("SEQUELS")?,
+        })
     }
 }
 

@@ -25,7 +25,7 @@ use crate::placement::Interface;
 use crate::programs::{self, Programs, give_up_privileges};
 use crate::rules::limits::SLOTS;
 
-const DESCRIPTORS: usize = 6;
+const DESCRIPTORS: usize = 8;
 
 /// How a random ending of a socket's name begins. Any other is a slot's number.
 const DRAWN: &str = "drawn-";
@@ -101,17 +101,18 @@ impl Attached {
         socket.set_nonblocking(false)?;
         socket.set_read_timeout(Some(SHARING_PATIENCE))?;
         let descriptors = <[_; DESCRIPTORS]>::try_from(descriptors::receive(&socket)?).ok();
-        Ok(descriptors.map(|[judge, admit, tables, nodes, links @ ..]| Self {
-            programs: Programs { judge, admit, tables, nodes },
+        Ok(descriptors.map(|[judge, admit, tables, nodes, split, sequels, links @ ..]| Self {
+            programs: Programs { judge, admit, tables, nodes, split, sequels },
             links: links.into(),
         }))
     }
 
     fn hand_to(&self, node: &Socket) -> io::Result<()> {
-        let (Programs { judge, admit, tables, nodes }, links) = (&self.programs, self.links.lock());
+        let (Programs { judge, admit, tables, nodes, split, sequels }, links) =
+            (&self.programs, self.links.lock());
         descriptors::send(
             node,
-            &[judge, admit, tables, nodes, &links[0], &links[1]].map(AsFd::as_fd),
+            &[judge, admit, tables, nodes, split, sequels, &links[0], &links[1]].map(AsFd::as_fd),
         )
     }
 }

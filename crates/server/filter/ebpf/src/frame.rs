@@ -2,7 +2,10 @@
 
 use core::mem::MaybeUninit;
 
-use aya_ebpf::helpers::generated::{bpf_skb_load_bytes, bpf_xdp_adjust_tail, bpf_xdp_get_buff_len};
+use aya_ebpf::helpers::generated::{
+    bpf_skb_load_bytes, bpf_xdp_adjust_tail, bpf_xdp_get_buff_len, bpf_xdp_load_bytes,
+    bpf_xdp_store_bytes,
+};
 use aya_ebpf::programs::{TcContext, XdpContext};
 
 use crate::rules::packet::Frame;
@@ -23,6 +26,7 @@ fn locate<const N: usize>(context: &XdpContext, at: usize) -> Option<*mut Aligne
     (start + N <= context.data_end()).then_some(start as *mut Aligned<N>)
 }
 
+/// This serves only for a frame that is all in its first buffer.
 impl Frame for XdpContext {
     #[inline(always)]
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
@@ -46,7 +50,46 @@ impl Frame for XdpContext {
     }
 }
 
-/// Here the headers may be in any buffer, so a helper copies them. The frame is never changed.
+/// A frame in several buffers. Cards split it anywhere, and mlx5 leaves the first buffer empty for
+/// jumbo frames. So helpers copy its bytes, which is slower.
+pub struct Scattered(pub XdpContext);
+
+/// Whether the frame goes on past its first buffer.
+#[inline(always)]
+pub fn is_scattered(context: &XdpContext) -> bool {
+    // SAFETY: the context is the program's own.
+    let length = unsafe { bpf_xdp_get_buff_len(context.ctx) } as usize;
+    context.data_end() - context.data() < length
+}
+
+impl Frame for Scattered {
+    #[inline(always)]
+    fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
+        let mut bytes = MaybeUninit::<Aligned<N>>::uninit();
+        let into = bytes.as_mut_ptr().cast();
+        // SAFETY: the helper writes all `N` bytes, or fails.
+        unsafe {
+            let status = bpf_xdp_load_bytes(self.0.ctx, at as u32, into, N as u32);
+            (status == 0).then(|| bytes.assume_init().0)
+        }
+    }
+
+    #[inline(always)]
+    fn put<const N: usize>(&mut self, at: usize, bytes: [u8; N]) -> Option<()> {
+        let mut bytes = Aligned(bytes);
+        let from = bytes.0.as_mut_ptr().cast();
+        // SAFETY: the helper reads `N` bytes, and checks the frame's length.
+        let status = unsafe { bpf_xdp_store_bytes(self.0.ctx, at as u32, from, N as u32) };
+        (status == 0).then_some(())
+    }
+
+    #[inline(always)]
+    fn resize(&mut self, length: usize) -> Option<()> {
+        self.0.resize(length)
+    }
+}
+
+/// Here too the headers may be in any buffer, so a helper copies them. The frame is never changed.
 impl Frame for TcContext {
     #[inline(always)]
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {

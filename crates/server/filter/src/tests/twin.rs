@@ -34,6 +34,28 @@ const WRITTEN: usize = 2000;
 
 #[test]
 fn the_kernel_and_the_rules_agree_on_random_frames() {
+    compare_on_random_frames(|frame, _| frame.len());
+}
+
+/// An older kernel's test run splits only what is longer than a page, and so leaves the headers in place.
+#[test]
+fn they_agree_wherever_a_card_splits_the_frames() {
+    let can_split = {
+        let _namespace = Namespace::enter_new();
+        bpf::test_run(Programs::load(0).unwrap().judge, &[0; 60], ETHERNET_BYTES, 1).is_ok()
+    };
+    compare_on_random_frames(|frame, number| {
+        if can_split {
+            frame.len().min(ETHERNET_BYTES + number % 90)
+        } else {
+            frame.resize(5000, 0);
+            frame.len()
+        }
+    });
+}
+
+/// `lay_out` gets each frame and its number, and says how much of it is in the first buffer.
+fn compare_on_random_frames(lay_out: impl Fn(&mut Vec<u8>, usize) -> usize) {
     let _namespace = Namespace::enter_new();
     run(&format!("ip address add {} dev lo; ip address add {} dev lo nodad", NODE[0], NODE[1]));
     run("ip route add 10.66.0.0/16 dev lo; ip route add fd66::/16 dev lo");
@@ -95,8 +117,10 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
                 model.connections.clear();
             }
             let segment = proof.take().unwrap_or_else(|| random_segment(&mut rng));
-            let frame = random_frame(segment, model.token(segment.from), &mut rng);
-            let (action, after, _) = bpf::test_run(&programs.judge, &frame, 1).unwrap();
+            let mut frame = random_frame(segment, model.token(segment.from), &mut rng);
+            let first_bytes = lay_out(&mut frame, number);
+            let (action, after, _) =
+                bpf::test_run(&programs.judge, &frame, first_bytes, 1).unwrap();
             let (verdict, expected) = model.judge(frame.clone());
             let expected_action = match verdict {
                 Some(Verdict::Cookie | Verdict::Welcome) => SEND_BACK,
@@ -129,8 +153,8 @@ fn the_kernel_and_the_rules_agree_on_random_frames() {
 #[test]
 fn the_programs_are_far_below_the_verifiers_limit() {
     let _namespace = Namespace::enter_new();
-    let Programs { judge, admit, .. } = Programs::load(0).unwrap();
-    let counts = [judge, admit].map(bpf::verified_instructions);
+    let Programs { judge, split, admit, .. } = Programs::load(0).unwrap();
+    let counts = [judge, split, admit].map(bpf::verified_instructions);
     println!("verified instructions: {counts:?}");
     let is_linux_6 =
         std::fs::read_to_string("/proc/sys/kernel/osrelease").unwrap().starts_with("6.");
