@@ -115,3 +115,27 @@ fn behind_a_usual_firewall_the_packaged_rules_let_a_narrow_hop_be_found() {
         exchange(&[peer, listener.accept().unwrap().0]);
     }
 }
+
+#[test]
+fn the_packaged_rules_leave_what_a_host_forwards_to_its_nat() {
+    let container = Namespace::enter_new();
+    let link = Veth::new();
+    let rules = include_str!("../../../../../packaging/ridgeline.nft");
+    run(&format!(
+        "ip link add bridge0 up type veth peer name inner netns {}
+        ip address add 172.17.0.1/24 dev bridge0; echo 1 > /proc/sys/net/ipv4/ip_forward
+        nft -f - <<'END'\n{rules}END
+        nft 'table ip nat {{ chain out {{ type nat hook postrouting priority srcnat
+            ip saddr 172.17.0.0/24 masquerade; }}; }}'",
+        container.path()
+    ));
+    let other_edge = address(PEER[0], 7403);
+    let listener = link.outside(|| TcpListener::bind(other_edge).unwrap());
+    container.enter();
+    run("ip address add 172.17.0.2/24 dev inner; ip link set inner up
+        ip route add default via 172.17.0.1");
+    let player = TcpStream::connect_timeout(&other_edge, PATIENCE).unwrap();
+    let (served, from) = listener.accept().unwrap();
+    assert_eq!(from.ip(), address(NODE[0], 0).ip());
+    exchange(&[player, served]);
+}
