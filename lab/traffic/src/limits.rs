@@ -83,4 +83,4 @@ pub const FRAMED_BYTES_MAX: u64 = 4 << 30;
 pub const WHOLE_CLIENT_EVERY: usize = 47;
 
 /// The most passes over a library that fill an edge's disk. An edge skips writes while its disk is behind.
-pub const DISK_WARMING_PASSES_MAX: usize = 6;
+pub const DISK_WARMING_PASSES_MAX: usize = 20;

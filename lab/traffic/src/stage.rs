@@ -160,7 +160,7 @@ impl Stage {
         plan.tweaks.extend(settings.iter().map(|line| Tweak::settings(id, line)));
         if let Some(disk) = &disk {
             let data_dir = disk.path().join("data");
-            plan.tweaks.push(Tweak::settings(measured, &format!("data_dir = {data_dir:?}")));
+            plan.tweaks.push(Tweak::settings(measured, &format!("node.data_dir = {data_dir:?}")));
         }
         if let Some(program) = relay_program {
             let binary = program.canonicalize();

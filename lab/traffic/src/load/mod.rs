@@ -109,9 +109,9 @@ impl Check<'_> {
     }
 
     /// That thread has had the first bytes.
-    pub(crate) fn note_begun(&mut self) {
+    pub(crate) fn note_begun(&mut self, at: Instant) {
         self.begun = true;
-        self.note_progress();
+        self.moved = Some((at, at));
     }
 
     /// It has had them all.

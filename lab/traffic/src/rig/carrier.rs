@@ -18,6 +18,7 @@ use tun_rs::SyncDevice;
 use super::calendar::Calendar;
 use super::lean::{Crowd, Door};
 use super::segments::Send;
+use super::tap::Tap;
 use super::{Carried, Lines, player_number};
 use crate::limits::WHOLE_CLIENT_EVERY;
 use crate::line::Line;
@@ -50,6 +51,7 @@ pub(super) struct Carrier {
     kinds: Lines,
     players: usize,
     device: SyncDevice,
+    tap: Tap,
     random: fastrand::Rng,
     /// By address, each with its round trip. There are at most a million addresses.
     lines: HashMap<u32, (Line, Duration)>,
@@ -60,6 +62,12 @@ pub(super) struct Carrier {
     open: usize,
     /// The lean players, whose lines hold no content.
     crowd: Option<Crowd>,
+}
+
+#[derive(Clone, Copy)]
+enum Source {
+    Tap,
+    Device,
 }
 
 /// Sends, one after another.
@@ -107,6 +115,7 @@ impl Carrier {
         players: usize,
         threads: usize,
         device: SyncDevice,
+        tap: Tap,
         door: Option<Door>,
     ) -> Self {
         let tick = (kinds.shortest_packet_time() / 2).clamp(TICK_MIN, TICK_MAX);
@@ -120,6 +129,7 @@ impl Carrier {
             kinds,
             players,
             device,
+            tap,
             random: fastrand::Rng::new(),
             lines: HashMap::new(),
             on_the_way: Calendar::new(now, tick),
@@ -133,30 +143,46 @@ impl Carrier {
         let mut headers = Vec::new();
         while !stop.load(Ordering::Relaxed) {
             let mut carried = carried.lock();
-            let read = (0..BATCH).take_while(|_| self.read(&mut carried)).count();
+            let read = [Source::Tap, Source::Device]
+                .map(|source| (0..BATCH).take_while(|_| self.read(source, &mut carried)).count());
             self.deliver(&mut headers, &mut carried);
             if let Some(crowd) = &mut self.crowd {
                 crowd.run(&mut carried);
             }
             drop(carried);
-            if read < BATCH {
+            if !read.contains(&BATCH) {
                 thread::sleep(self.on_the_way.next() - Time::now());
             }
         }
     }
 
     /// Puts the next send on its line, if there is one.
-    fn read(&mut self, carried: &mut Carried) -> bool {
+    fn read(&mut self, source: Source, carried: &mut Carried) -> bool {
         self.make_room();
         let block = &mut self.blocks[self.open];
         let send_start = block.filled;
-        let Ok(length) = self.device.recv(&mut block.bytes[send_start..]) else { return false };
+        let room = &mut block.bytes[send_start..];
+        let mut is_for_line = |bytes: &[u8]| {
+            let Some(send) = Send::parse(bytes) else { return false };
+            carried.sends += 1;
+            !self.crowd.as_mut().is_some_and(|crowd| crowd.take(&send, carried))
+        };
+        let length = match source {
+            Source::Tap => self.tap.next(|bytes| {
+                is_for_line(bytes).then(|| {
+                    room[..bytes.len()].copy_from_slice(bytes);
+                    bytes.len()
+                })
+            }),
+            Source::Device => {
+                let length = self.device.recv(room).ok();
+                length.map(|length| is_for_line(&room[..length]).then_some(length))
+            }
+        };
+        let Some(length) = length else { return false };
+        let Some(length) = length else { return true };
         let send_end = send_start + length;
-        let Some(send) = Send::parse(&block.bytes[send_start..send_end]) else { return true };
-        carried.sends += 1;
-        if self.crowd.as_mut().is_some_and(|crowd| crowd.take(&send, carried)) {
-            return true;
-        }
+        let send = Send::parse(&block.bytes[send_start..send_end]).expect("it was parsed before");
         block.filled = send_end;
         let (line, round_trip) = self.lines.entry(send.destination()).or_insert_with(|| {
             let player = player_number(send.destination()) % self.players;

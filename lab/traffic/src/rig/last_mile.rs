@@ -1,8 +1,8 @@
 //! Puts each player on a rig behind a line of its own, in a kernel that need not have netem.
 //!
-//! What the server sends to players is turned aside into TUN devices. A thread for each device cuts
-//! it into packets, and hands those to the players' kernel when they are due. The whole round trip
-//! is spent in that direction, so acknowledgements and asks go straight to the server.
+//! What the server sends to players is turned aside: datagrams into taps, and the rest into TUN devices.
+//! A thread for each pair cuts it into packets, and hands those to the players' kernel when they are due.
+//! The whole round trip is spent in that direction, so acknowledgements and asks go straight to the server.
 //!
 //! A line and its player share a core. Waking another core for each packet would cost more than all
 //! the rest of a player's work.
@@ -18,6 +18,7 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 
 use super::carrier::Carrier;
 use super::lean::{self, Door, Doors};
+use super::tap::Tap;
 use super::{Lines, Rig, SERVER, SERVER_MAC, WORLD, WORLD_INTERFACE};
 use super::{mac, outlet, player_ipv4};
 use crate::attack::inject::Redirect;
@@ -110,9 +111,9 @@ impl<'a> LastMile<'a> {
             let shared = last_mile.shared.clone();
             let (sender, started) = std::sync::mpsc::channel();
             let thread = thread::Builder::new().name("lines".into());
-            let door = doors.next();
+            let (door, tap) = (doors.next(), Tap::attach(index, cores.len())?);
             let carry = move || {
-                let carrier = Carrier::new(lines, players, shared.carried.len(), device, door);
+                let carrier = Carrier::new(lines, players, shared.carried.len(), device, tap, door);
                 let _ = sender.send(rustix::thread::gettid().as_raw_pid());
                 carrier.run(&shared.carried[index], &shared.stop);
             };

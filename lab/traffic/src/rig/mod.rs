@@ -23,6 +23,7 @@ mod private;
 mod segments;
 mod shaping;
 mod steering;
+mod tap;
 mod wire;
 
 use std::net::{IpAddr, Ipv4Addr};
@@ -350,11 +351,20 @@ impl Rig {
     /// larger send buffers, which players have no use for.
     fn install_settings(&self) -> Result<()> {
         let lines = include_str!("../../../../packaging/ridgeline.sysctl").lines();
-        let settings = lines.filter_map(|line| line.strip_prefix("net.ipv4.")?.split_once(" = "));
-        for (name, value) in settings.filter(|it| it.0 != "tcp_allowed_congestion_control") {
-            let setting = format!("ipv4/{}", name.replace('.', "/"));
-            self.server.configure(&setting, value)?;
-            if name == "tcp_wmem" {
+        let settings = lines.filter_map(|line| line.strip_prefix("net.")?.split_once(" = "));
+        for (name, value) in settings {
+            let setting = name.replace('.', "/");
+            match name {
+                "ipv4.tcp_allowed_congestion_control" => {}
+                // Before Linux 6.8 it belongs to the whole host, and a namespace has no such file.
+                "core.optmem_max" => match self.server.configure(&setting, value) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    outcome => outcome?,
+                },
+                _ if name.starts_with("ipv4.") => self.server.configure(&setting, value)?,
+                _ => {}
+            }
+            if name == "ipv4.tcp_wmem" {
                 self.world.configure(&setting, value)?;
             }
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use ridgeline_client::lean::{Lean, Uncompared};
 use ridgeline_proof::Time;
@@ -191,7 +191,7 @@ impl Seat {
             self.moved = now;
             if !std::mem::replace(&mut self.has_begun, true) {
                 // Its task may have stopped listening, and will then make it leave.
-                let _ = download.news.send(News::Begun);
+                let _ = download.news.send(News::Begun(Instant::now()));
             }
         }
         let given_up = self.moved + STALL_MAX;

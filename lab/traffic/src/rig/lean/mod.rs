@@ -11,6 +11,7 @@ mod uplink;
 use std::net::Ipv4Addr;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use ridgeline_proof::{KeyId, NameId};
@@ -62,7 +63,7 @@ struct Download {
 
 #[derive(Debug)]
 enum News {
-    Begun,
+    Begun(Instant),
     Finished,
     Failed(&'static str),
 }
@@ -145,7 +146,7 @@ impl Remote {
             .context("the lines are gone")?;
         loop {
             match heard.recv().await.context("the lines are gone")? {
-                News::Begun => check.note_begun(),
+                News::Begun(at) => check.note_begun(at),
                 News::Finished => break,
                 News::Failed(cause) => return Err(anyhow!(cause)),
             }

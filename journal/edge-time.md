@@ -1,0 +1,52 @@
+# Where an edge's time goes
+
+This is 0.5.0's relay, before the work on 0.6.
+
+## Method
+
+Each column is one valid run on a virtual machine with 32 Zen 3 cores and Linux 6.18. `perf record -e cpu-clock -F 1499 -g -a` sampled 2 s of the measured window, and each stack
+was sorted by the kernel function that it lay under. Figures are cores. The machine runs a tracing program on each UDP send, which a real edge would not have.
+The peace of `target/mixed` and of `target/10000` was measured before the rig had [its taps](fast-players-in-a-flood.md).
+
+## The table
+
+| | `10000`, peace | Flood | `2000`, peace | Flood | `mixed`, peace | Flood |
+|---|--:|--:|--:|--:|--:|--:|
+| Gbit/s | 23.8 | 22.8 | 61.2 | 56.2 | 52.7 | 51.1 |
+| % of the lines, which are the limit | 99.4 | 95.2 | 100.0 | 91.9 | 99.7 | 96.8 |
+| The same for the player at the 5th percentile | 91 | 84 | 96 | 84 | 92 | 86 |
+| First byte of lean players, median, s | 0.42 | 0.44 | 0.29 | 0.31 | 0.43; 0.31 | 0.43; 0.30 |
+| First byte, p99, s | 0.82 | 1.34 | 0.46 | 0.96 | 1.42 | 1.33 |
+| Frames a send | 12.2 | 12.7 | 37.1 | 35.4 | 20.9 | 21.6 |
+| **Workers,** of 2, 2 and 3 | **1.33** | **1.62** | **1.23** | **1.72** | **1.97** | **2.20** |
+| Our code | 0.27 | 0.41 | 0.27 | 0.46 | 0.45 | 0.53 |
+| The kernel's send, with routes and pinning | 0.56 | 0.63 | 0.49 | 0.59 | 0.75 | 0.85 |
+| Its reports of finished sends | 0.14 | 0.14 | 0.12 | 0.13 | 0.23 | 0.19 |
+| Reading requests | 0.06 | 0.09 | 0.10 | 0.23 | 0.12 | 0.16 |
+| The tracer, and the rig's link | 0.25 | 0.30 | 0.22 | 0.25 | 0.34 | 0.39 |
+| **Receive cores,** of 2, 2 and 3 | **0.52** | **1.73** | **0.57** | **1.85** | **0.91** | **2.37** |
+| The filter | 0.02 | 0.39 | 0.03 | 0.37 | 0.04 | 0.46 |
+| The rig's ring, and freeing pages | 0.03 | 1.18 | 0.05 | 1.15 | 0.06 | 1.52 |
+| The kernel's stack | 0.08 | 0.11 | 0.13 | 0.26 | 0.18 | 0.24 |
+| The rig's timer, and waking | 0.36 | 0.05 | 0.36 | 0.06 | 0.57 | 0.14 |
+| % of packets lost at the receive queues | 0 | 32 | 0 | 42 | 0 | 25 |
+
+The pairs of `mixed` are its slow and its fast players. No download failed. The rest of each core's time is idle: nothing waits for a disk or a parent.
+
+## The roofline
+
+A bare send without a copy takes 3.5 µs on these machines, almost whatever its length. The filter needs 160 ns for a forged frame, with the first touch, and a request 2.7 µs.
+
+| Flooded | Sends a second | Least for those | For 3 million forged frames | For the requests of peace | Least | Used | Times |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `10000` | 164,000 | 0.57 | 0.48 | 0.11 | 1.16 | 3.35 | 2.9 |
+| `2000` | 145,000 | 0.51 | 0.48 | 0.18 | 1.17 | 3.57 | 3.1 |
+| `mixed` | 217,000 | 0.76 | 0.48 | 0.19 | 1.43 | 4.57 | 3.2 |
+
+Half of the gap is the rig's way of receiving, which a card does in hardware. The workers take 2.8-3.4 times a bare send, and our own code is a quarter of that.
+
+## Why the last are last
+
+Goodput is within a tenth of the lines everywhere, and no worker is full. What misses is the first byte's tail. A newcomer needs five round trips, and in the flood each loses its request
+a quarter to two fifths of the time. That does not explain the 1.42 s of `mixed` in peace. That run timed a lean player's first byte only when its task was next run, which may.
+`target/library` has not had a whole run. Filling its disk took 0.5.0 six passes or more, since it skips writes while the disk is behind.
