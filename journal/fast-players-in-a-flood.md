@@ -47,5 +47,5 @@ The edge did not become faster: the rig stopped slowing it. A forged frame costs
   They gave 38.7-40.2 Gbit/s and were valid, with 69-72% lost at the queue. Their first byte's p99 was 1.0-1.5 s. The cause of that one run is unknown.
 - **Loss at the receive queue costs first bytes, not goodput.** One run each of `target/mixed` on this version gave 51.0 Gbit/s and a p99 of 0.78 s with three receive cores,
   which lost 17%. Two lost 46%, and gave 50.3 and 1.31 s. So an edge that divides six cores should give the flood three.
-- **`net.core.optmem_max`** at 4 MiB gave 51.8 Gbit/s beside that 51.0, which is within the noise. Taps finish sends at once, so the rig no longer reaches the default limit.
+- **`net.core.optmem_max`** at 4 MiB gave 51.8 Gbit/s beside that 51.0, which is within the noise. One lean player of that run got no byte for 5 s, for no known cause. Taps finish sends at once, so the rig no longer reaches the default limit.
   With late sends it did: copying took 0.07 of the workers' cores, and 0.01 with the setting. A card behind a queue finishes sends late too, so `ridgeline.sysctl` has it.
