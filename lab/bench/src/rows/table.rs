@@ -162,6 +162,7 @@ fn large() -> Vec<Row> {
             &[
                 (PEACE_LINES, AtLeast(95.0)),
                 (KEPT, AtLeast(90.0)),
+                (FLOOD_GBIT, AtLeast(10.6)),
                 (PEACE_COST, Free),
                 (READ, Free),
                 (FETCHED, Free),

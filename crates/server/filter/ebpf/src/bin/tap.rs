@@ -56,8 +56,8 @@ fn copy(context: &TcContext) -> Option<()> {
     let bytes = context.len().checked_sub(ETHERNET_BYTES)?;
     match bytes {
         ..=1500 => copy_into::<1500>(context, bytes),
-        ..=18_000 => copy_into::<18_000>(context, bytes),
-        ..=36_000 => copy_into::<36_000>(context, bytes),
+        1501..=18_000 => copy_into::<18_000>(context, bytes),
+        18_001..=36_000 => copy_into::<36_000>(context, bytes),
         _ => copy_into::<65_536>(context, bytes),
     }
 }
