@@ -51,7 +51,7 @@ For 256 replays of uneven popularity, edges fetch 18% of what they deliver, agai
 
 ## Real processes
 
-`ridgeline lab launch`, one run each, with debug builds of the hand. The one machine's processors were full of other work.
+`ridgeline lab launch`, one run each, with debug builds of the hand. But for the last row they shared one machine with other work.
 
 | Launch | Limit | Half; 90%; last | From abroad | Beyond the need |
 |---|--:|--:|--:|--:|
@@ -60,8 +60,14 @@ For 256 replays of uneven popularity, edges fetch 18% of what they deliver, agai
 | `--regions 1 --megabytes 40`, at full rates | 50 | 57; 59; 61 | | 1.7% |
 | `--shrink 4 --shape untold --megabytes 25`, 0.5.0 | 32 | 53; 60; 65 | 55% | 37% |
 | The same with the hand | 32 | 43; 53; **64** | 8% | **36%** |
+| `--shrink 5 --megabytes 25 --shape one-region`; nginx's last took 36 s | 32 | 84; 88; **90** | 16% | |
+| The same with `--shape unequal` | 32 | 34; 42; **53** | | |
+| One region of 110 edges and 660 players, at full rates on 39 machines; nginx took 67; 69; 78 | 63 | 71; 74; 78 | | 2.1% |
 
 A cancelled ask loses the same frames at any rate, so shrunken launches waste several times as much.
+
+**A crowd in one region gets far less help from abroad than in the simulation.** The cause is not known. A guest that has to fetch the content
+first may lose its trial of a second, and the next is then 30 s away. At those rates a trial also measures only a few segments.
 
 **What stands in the way without `uplink_mbit`** is the third of all bytes that come twice, as they did with 0.5.0. A lone such edge with six
 players sends 3% twice. Probably requests time out in the queue of an overfilled uplink and are answered twice, but that was not isolated.

@@ -51,7 +51,7 @@ impl Choice {
     pub(super) fn find_guest(&mut self, now: Time, wants_help: bool) -> Option<usize> {
         if let Some((edge, _)) = self.scouting.scout {
             let link = self.link(edge).filter(|_| self.is_prompt(edge));
-            if link.is_some_and(|link| !link.is_greeted()) {
+            if link.is_some_and(|link| !link.is_greeted() || link.is_in_use()) {
                 return None;
             }
             let has_room = link.is_some_and(|link| !link.is_full());

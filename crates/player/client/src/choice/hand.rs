@@ -20,7 +20,7 @@ impl Choice {
         if let Some(guest) = guest {
             edges.insert(self.sharing.place_of_guest().min(edges.len()), guest);
         }
-        edges.sort_by_key(|&edge| self.link(edge).is_some() && !self.is_prompt(edge));
+        edges.sort_by_key(|&edge| self.is_late(edge));
         edges
     }
 
@@ -35,7 +35,7 @@ impl Choice {
             }
             // While a whole hand is only busy, each further region gets one ask.
             if self.seated(now, region, stripe).filter(|it| !skipped.contains(it)).count()
-                == HAND_EDGES
+                >= HAND_EDGES
             {
                 seats = 1;
             }
@@ -61,7 +61,8 @@ impl Choice {
         hand
     }
 
-    /// The edges of a region's hand, whether they are free or busy.
+    /// The edges of a region's hand, whether they are free or busy. One whose greeting is overdue is
+    /// among them but fills no seat, so that a search among dead edges goes straight on.
     pub(super) fn seated(
         &self,
         now: Time,
@@ -70,7 +71,12 @@ impl Choice {
     ) -> impl Iterator<Item = usize> {
         let has_seat =
             move |edge: &usize| now >= self.edges[*edge].unseated_until && !self.falters(*edge);
-        self.walk(region, stripe).filter(has_seat).take(HAND_EDGES)
+        let mut filled = 0;
+        self.walk(region, stripe).filter(has_seat).take_while(move |&edge| {
+            let is_left = filled < HAND_EDGES;
+            filled += usize::from(!self.is_late(edge));
+            is_left
+        })
     }
 
     /// All of a region's edges: the two that every player asks first for this stripe, and then the

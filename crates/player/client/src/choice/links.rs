@@ -268,6 +268,11 @@ impl Choice {
         self.link(edge).is_some_and(|link| link.condition == Condition::Fine)
     }
 
+    /// Whether it has a link on which something is.
+    pub(super) fn is_late(&self, edge: usize) -> bool {
+        self.link(edge).is_some() && !self.is_prompt(edge)
+    }
+
     pub(super) fn falters(&self, edge: usize) -> bool {
         self.link(edge).is_some_and(|link| link.condition > Condition::Late)
     }

@@ -508,9 +508,8 @@ impl Choice {
         let hand = self.nearest_hand(now, Stripe::Hot, skipped);
         let server_if_hot = hand.first().copied();
         hand.into_iter().min_by_key(|&edge| {
-            let is_late = self.link(edge).is_some() && !self.is_prompt(edge);
             (
-                is_late,
+                self.is_late(edge),
                 self.is_tardy(now, edge),
                 Some(edge) == server,
                 !self.is_prompt(edge),
@@ -527,7 +526,7 @@ impl Choice {
         let seated = Vec::from_iter(self.seated(now, home?, want.stripe()));
         let edges = (0..self.edges.len()).filter(|edge| !skipped.contains(edge));
         edges.min_by_key(|&edge| {
-            let is_stranger = seated.len() == HAND_EDGES && !seated.contains(&edge);
+            let is_stranger = seated.len() >= HAND_EDGES && !seated.contains(&edge);
             (self.falters(edge), is_stranger, self.edges[edge].rests_until)
         })
     }

@@ -153,3 +153,16 @@ fn busy_edges_are_waited_for_as_long_as_they_ask_and_left_in_the_end() {
     assert_eq!(refuse_until(8), HAND_EDGES);
     assert!(refuse_until(60) > HAND_EDGES);
 }
+
+#[test]
+fn a_search_among_edges_that_do_not_greet_never_returns_to_one() {
+    let mut choice = player(1, Capacity::Unknown);
+    let late = Traffic { asks: 1, silent: Duration::from_millis(200), ..Traffic::default() };
+    let mut links = Vec::new();
+    for _ in 0..EDGES {
+        let edge = choice.pick(Time::ZERO, Want::Record(None), &[]);
+        assert!(edge < EDGES && links.iter().all(|&(tried, _)| tried != edge));
+        links.push((edge, late));
+        choice.observe(Time::ZERO, &links);
+    }
+}

@@ -5,8 +5,8 @@
 //! then loses its place, unless having them all is clearly a gain.
 //!
 //! In a crowd, a second edge takes from other players all that it gives. So while an edge says that it
-//! is full, a trial can only exchange one edge for another. Saying so wins an edge nothing, and one that
-//! keeps quiet about it still has to be fast.
+//! is full, a trial can only exchange one edge for another. An edge has to be fast to win one, whether
+//! it says so or keeps quiet.
 
 use std::time::Duration;
 
