@@ -29,7 +29,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A launch on real machines](launch.md) | Stands in part |
 | [A launch at full size: where the time goes](launch-at-full-size.md) | Stands |
 | [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
-| [A region is one cache](a-region-is-one-cache.md) | Stands |
+| [A region is one cache](a-region-is-one-cache.md) | Stands in part |
 | [A cache is an edge whose parent is a launcher](caches.md) | Stands |
 | [The own region first](own-region-first.md) | Stands |
 | [What five real regions showed](five-regions.md) | Stands |
@@ -43,6 +43,9 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Congestion control at the receiver](congestion-control.md) | Overtaken |
 | [Links between relays: datagrams or TCP, and what to do with a bad parent](relay-links.md) | Overtaken |
 | [What gives way first](what-gives-way.md) | Overtaken |
+| [A hand of edges](a-hand-of-edges.md) | Stands |
+| [A disk of 10 TB](large-disks.md) | Stands |
+| [One way to read](one-read-ahead.md) | Stands |
 
 ## Floods
 
@@ -61,6 +64,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Shares for bots that act like players](shares.md) | Overtaken |
 | [Letting players in while bots flood the HTTP port](http-under-floods.md) | Overtaken |
 | [A turn within a bound for every debtor that is let in](debtors-line.md) | Stands |
+| [Frames that a card splits](split-frames.md) | Stands |
 
 ## The registry and the catalogue
 
@@ -121,6 +125,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A rollout is two more channels](rollouts.md) | Stands |
 | [Preloads are kept by content, and believed in nothing](preloads.md) | Stands |
 | [The publisher says how releases are related](recorded-relations.md) | Stands |
+| [A budget for the diff](a-budget-for-the-diff.md) | Stands |
+| [An update's round trips, and its line](an-updates-round-trips.md) | Stands |
 
 ## Operating
 
@@ -148,3 +154,6 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Two flooded rows, beside 0.4.0](floods-beside-0.4.0.md) | A record |
 | [Beside earlier versions](beside-earlier-versions.md) | A record |
 | [A crowd that 32 cores can carry](lean-crowd.md) | Stands |
+| [A launch as a command](a-launch-as-a-command.md) | Stands |
+| [Where an edge's time goes](edge-time.md) | Stands |
+| [What held fast players under 40 Gbit/s in a flood](fast-players-in-a-flood.md) | Stands |
