@@ -41,6 +41,30 @@ Beside 12,000 slow readers a second, up to 4 of 40 players at a clean address th
 were not in debt. One that reset its connection before its turn was handed content that could not be written, so "all that was written is acknowledged" held, and it earned credit.
 The old test of spent credit had hidden that. Content now counts only once as much has been acknowledged (`content_that_a_reset_keeps_from_being_written_earns_nothing`).
 
+## A full worker's players
+
+A turn is used up by what its requests and bursts cost. So on a full worker one short burst could end it, and a player waited several laps for one segment. A turn now lasts for a segment.
+
+Each figure is one run on a 32-core Zen 3, with switches in one build. The pause is one of 3 s in `half/5000`, in peace and with a file of 200 MB. Overload is the 10,000 players of `tokens/overload`.
+A player fails after 5 s without progress.
+
+| Change | Pause: failed | Goodput from 2 to 10 s after it, % | Overload: failed | MB/s |
+|---|--:|--:|--:|--:|
+| None | 138 | 74 | 114 | 568 |
+| **A turn lasts for a segment** | 48 | 88 | 58 | 636 |
+| A new player is overdue after 0.2 s, and not 1.5 | 109 | 65 | 240 | 512 |
+| Both, and no turn for a session that has been silent for 2.2 s | 31 | 93 | 138 | 559 |
+
+Favouring new players fills the overdue turns, which then come up to 1 s late for all. Passing silent sessions over was not measured alone.
+
+Downloads still fail. With the chosen change, no session that the edge still heard from went 2.5 s without content under overload, in samples 2 s apart. So the rest may be the player's waits for repairs.
+After the pause, 25,000 to 34,000 asks are refused as busy, probably because the line's rate is measured across the pause.
+
+## A throttled edge
+
+An edge that stands still for 75 ms of each 100 makes up for 25 ms of its players' pacing (`TIMETABLE_CATCH_UP`). On a line of 100 Mbit/s with a queue of 50 ms, datagrams then took 1.4 and 1.9 times as long as TCP.
+With 50 ms they took 1.3 times, and with 90 ms 1.2, in two runs each on a loaded machine. It is unchanged, since what the longer bursts cost a crowd with short queues is not measured.
+
 ## Tickets
 
 A new network's first checks were always let in, so a crowd of them had no bound. All checks together now take at most half of a busy worker, and the rest are refused as busy.

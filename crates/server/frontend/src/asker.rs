@@ -181,7 +181,7 @@ impl Asker {
     }
 
     pub fn note_content(&self, bytes: usize) {
-        self.spend(bytes);
+        self.credit.spend_on_content(bytes);
         self.content.update(|content| content + bytes as u64);
         self.conduct.borrow_mut().note_content(bytes as u64);
     }

@@ -11,6 +11,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
@@ -71,6 +72,8 @@ pub(crate) struct Credit {
     largest: Cell<usize>,
     /// What is left is rounded up to a multiple of this, so that a turn ends in no tiny write.
     step: Cell<usize>,
+    /// The content that its turn still has room for, whatever else has used that up.
+    promised: Cell<usize>,
     waiting: Cell<Option<Waker>>,
 }
 
@@ -92,6 +95,25 @@ impl Credit {
     pub fn spend(&self, bytes: usize) {
         self.bytes.update(|left| left - bytes as isize);
         self.largest.update(|largest| largest.max(bytes));
+    }
+
+    pub fn spend_on_content(&self, bytes: usize) {
+        self.spend(bytes);
+        self.promised.update(|left| left.saturating_sub(bytes));
+    }
+
+    /// The content that may still be sent in a turn that is spent. A player can use only whole segments, so
+    /// a turn lasts for one, however dear its requests and bursts are.
+    pub fn rest_of_segment(&self) -> Option<usize> {
+        Some(self.promised.get()).filter(|bytes| *bytes > 0 && self.is_spent())
+    }
+
+    fn begin_turn(&self, bytes: usize) {
+        // What it overdrew has been charged to its payer, who waited the longer for it.
+        self.bytes.set(bytes as isize);
+        self.step.set(bytes.min(TURN_BYTES_MIN));
+        self.promised.set(SEGMENT_BYTES);
+        self.waiting.take().into_iter().for_each(Waker::wake);
     }
 
     /// Whether its connection is in line for more.
@@ -117,6 +139,7 @@ impl Credit {
 
     pub fn forfeit(&self) {
         self.bytes.update(|left| left.min(0));
+        self.promised.set(0);
     }
 
     /// Others wait for credit that is given, so one that fetches small files is given little: it
@@ -251,10 +274,24 @@ impl Turns {
             && let Some((credit, bytes)) = scheduler.next_turn(now, self.load.get())
         {
             self.room.update(|room| room - bytes as isize);
-            // What it overdrew has been charged to its payer, who waited the longer for it.
-            credit.bytes.set(bytes as isize);
-            credit.step.set(bytes.min(TURN_BYTES_MIN));
-            credit.waiting.take().into_iter().for_each(Waker::wake);
+            credit.begin_turn(bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_turn_that_one_short_burst_has_spent_lasts_for_the_rest_of_a_segment() {
+        let credit = Credit::default();
+        assert_eq!(credit.rest_of_segment(), None);
+        credit.begin_turn(SEGMENT_BYTES);
+        credit.spend_on_content(1000);
+        credit.spend(TURN_BYTES_MIN);
+        assert_eq!(credit.rest_of_segment(), Some(SEGMENT_BYTES - 1000));
+        credit.spend_on_content(SEGMENT_BYTES);
+        assert_eq!(credit.rest_of_segment(), None);
     }
 }

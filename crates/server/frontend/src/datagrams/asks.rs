@@ -349,7 +349,10 @@ impl OpenAsks {
             if !to.challenges.has_room() {
                 return Pause::Unconfirmed;
             }
-            let Poll::Ready(credit) = to.session.poll_credit(cx, to.now) else {
+            let rest = to.session.asker.credit().rest_of_segment();
+            let Poll::Ready(credit) =
+                rest.map_or_else(|| to.session.poll_credit(cx, to.now), Poll::Ready)
+            else {
                 return Pause::InLine;
             };
             let mut job = self.queue.pop_front().expect("there is one");

@@ -89,6 +89,9 @@ pub const CHANNEL_PARTS_MAX: usize = 8;
 /// The names whose demand is counted at once, in 768 KiB. Past it, the less wanted of two is forgotten.
 pub const DEMAND_PLACES: usize = 1 << 16;
 
+/// The names that a session remembers having added to. One that it has forgotten counts again.
+pub const DEMANDED_NAMES_MAX: usize = 16;
+
 const _: () = assert!(
     LEASE.as_millis() * 101 / 100 + NEW_KEY_WAIT.as_millis() + 2 * SWEEP_EVERY.as_millis()
         <= REVOCATION_WINDOW.as_millis()

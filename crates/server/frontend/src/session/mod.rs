@@ -27,7 +27,9 @@ pub(crate) use self::entitlement::Showing;
 use crate::access_log::Access;
 use crate::asker::Asker;
 use crate::experience::{Download, Sample, Transport};
-use crate::limits::{BUSY_WAIT, PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED};
+use crate::limits::{
+    BUSY_WAIT, DEMANDED_NAMES_MAX, PATIENCE, READ_AHEAD_BYTES_MEMBER, READ_AHEAD_BYTES_OVERLOADED,
+};
 use crate::local::Local;
 use crate::scheduler::Cost;
 use crate::shared::Shared;
@@ -50,8 +52,8 @@ pub(crate) struct Session {
     pub ticket_admission: Cell<Admission>,
     pub reader: Rc<Reader>,
     download: Download,
-    /// The name whose demand it last added to. An ask that is repeated counts once.
-    demanded: Cell<Option<NameId>>,
+    /// The names whose demand it has added to, latest first. An ask that is repeated counts once.
+    demanded: RefCell<Vec<NameId>>,
 }
 
 impl Session {
@@ -63,7 +65,7 @@ impl Session {
             ticket_admission: Cell::default(),
             reader: Reader::new(local.reader.clone()),
             download: Download::default(),
-            demanded: Cell::default(),
+            demanded: RefCell::default(),
             local,
         }
     }
@@ -110,11 +112,13 @@ impl Session {
     fn others_demand(&self, now: Time, name: NameId) -> u8 {
         let mut demand = self.shared().demand.lock();
         let count = demand.of(now, name);
-        if self.demanded.get() == Some(name) {
+        let mut demanded = self.demanded.borrow_mut();
+        if demanded.contains(&name) {
             return count.saturating_sub(1);
         }
         if !self.asker.is_debtor() {
-            self.demanded.set(Some(name));
+            demanded.truncate(DEMANDED_NAMES_MAX - 1);
+            demanded.insert(0, name);
             demand.add(now, name);
         }
         count

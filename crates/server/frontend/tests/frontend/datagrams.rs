@@ -497,6 +497,7 @@ fn a_player_learns_how_many_others_want_a_name_and_counts_once() {
     assert_eq!(players.each_mut().map(|player| demand(player, PATCH)), [[0], [1], [2]]);
     assert_eq!(demand(&mut players[0], PATCH), [2]);
     assert_eq!(demand(&mut players[0], "/studio/other"), [0]);
+    assert_eq!(demand(&mut players[0], PATCH), [2]);
 }
 
 #[test]
