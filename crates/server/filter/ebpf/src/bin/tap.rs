@@ -62,7 +62,8 @@ fn copy(context: &TcContext) -> Option<()> {
     }
 }
 
-#[inline(never)]
+/// Inlined, since a function's symbol differs with the folder that it is built in.
+#[inline(always)]
 fn copy_into<const N: usize>(context: &TcContext, bytes: u32) -> Option<()> {
     const NEEDS_CHECKSUM: u8 = 1;
     const UDP_SEGMENTS: u8 = 5;
