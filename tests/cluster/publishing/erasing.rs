@@ -1,6 +1,7 @@
 //! A purged file leaves the tree that it shares, and its neighbours lose nothing.
 
 use std::fs;
+use std::process::Stdio;
 use std::time::Duration;
 
 use ridgeline_control::Identity;
@@ -611,4 +612,30 @@ fn a_purge_takes_nothing_from_a_publish_under_way_that_shares_only_padding() {
         let has_it = |pack: Vec<u8>| pack.windows(32).any(|window| window == own);
         assert!(!overlay.packs("origin-0").iter().flat_map(fs::read).any(has_it));
     });
+}
+
+#[test]
+fn a_purge_also_asks_an_origin_that_is_added_while_it_runs() {
+    use rustix::process::{Pid, Signal, kill_process};
+
+    let mut overlay = start(&[]);
+    overlay.publish("/studio/leak", b"leak");
+    overlay.settle(&ORIGINS, 1);
+    // The command waits for this one, and is stopped meanwhile.
+    overlay.pause("origin-2").unwrap();
+    let mut command = overlay.command();
+    command.args(["retire", "/studio/leak", "--now", "--json"]).stdout(Stdio::piped());
+    let purge = command.spawn().unwrap();
+    eventually("the name has ended", || overlay.line("ls /studio/leak").code == 3);
+    kill_process(Pid::from_child(&purge), Signal::STOP).unwrap();
+    overlay.resume("origin-2").unwrap();
+    // It never starts, so nothing shows that it has not copied the bytes.
+    let add = "overlay add origin-3 --role origin --region region-0 --group main --host 127.0.0.1";
+    let port = overlay.claim_ports().unwrap();
+    let added = overlay.line(&format!("{add} --port {port}"));
+    kill_process(Pid::from_child(&purge), Signal::CONT).unwrap();
+    added.succeeds();
+    let said = purge.wait_with_output().unwrap().stdout;
+    let said: serde_json::Value = serde_json::from_slice(&said).unwrap();
+    assert_eq!(said["bytes_may_be_on"], json!(["origin-3"]));
 }

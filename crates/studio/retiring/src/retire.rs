@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::limits::REVOCATION_WINDOW;
-use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_proof::{Label, Name, Role, Tables};
 use ridgeline_publisher::{Left, Origins, Purged};
 use ridgeline_registry_client::limits::name_batches;
 use ridgeline_registry_client::{Fenced, Footing, Known, Life, Log, Refusal, RegistryClient, Span};
@@ -278,12 +278,24 @@ async fn erase(
         file_names: releases.iter().map(delta_file_name).collect(),
         folders: releases.iter().filter_map(|release| release.join(STATE_FOLDER).ok()).collect(),
     };
-    match Origins::ever_of(operator.identity(), tables, &publisher) {
-        Ok(origins) => remains.origins = origins.purge(&publisher, &purged).await,
-        Err(ridgeline_publisher::Error::NoOrigins(_)) => {}
-        Err(error) => return Err(error.into()),
+    // An origin that has joined meanwhile may have copied the bytes before its peers erased them.
+    let mut asked = tables.clone();
+    loop {
+        match Origins::ever_of(operator.identity(), &asked, &publisher) {
+            Ok(origins) => remains.origins = origins.purge(&publisher, &purged).await,
+            Err(ridgeline_publisher::Error::NoOrigins(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+        let now = operator.tables().await?;
+        if origin_ids(&now).is_subset(&origin_ids(&asked)) {
+            return Ok(remains);
+        }
+        asked = now;
     }
-    Ok(remains)
+}
+
+fn origin_ids(tables: &Tables) -> HashSet<&Label> {
+    tables.members.rows().filter(|member| member.role == Role::Origin).map(|it| &it.id).collect()
 }
 
 pub(crate) fn names_of<'a>(items: impl IntoIterator<Item = &'a Recorded>) -> Vec<Name> {
