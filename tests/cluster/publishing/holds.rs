@@ -95,16 +95,17 @@ fn a_retire_that_races_a_repair_leaves_no_tree_behind() {
 }
 
 impl super::Overlay {
-    /// Whether repair waits at a paused origin's control port, beside the call that asks for its version.
+    /// Whether `origin-0` has a connection to this origin's control port. Replicas call there too.
     fn is_dialled(&self, id: &str) -> bool {
         let members = self.config().members().unwrap();
         let port = members.iter().find(|it| it.id.as_str() == id).unwrap().addresses.control.port();
+        let open =
+            fs::read_dir(format!("/proc/{}/fd", self.node("origin-0").unwrap().pid)).unwrap();
+        let open = Vec::from_iter(open.flatten().filter_map(|it| fs::read_link(it.path()).ok()));
         fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
             let fields: Vec<_> = line.split_whitespace().collect();
-            let is_listening = fields[1].ends_with(&format!(":{port:04X}")) && fields[3] == "0A";
-            let waiting =
-                fields[4].split_once(':').and_then(|(_, hex)| u32::from_str_radix(hex, 16).ok());
-            is_listening && waiting >= Some(2)
+            fields[2].ends_with(&format!(":{port:04X}"))
+                && open.contains(&format!("socket:[{}]", fields[9]).into())
         })
     }
 }

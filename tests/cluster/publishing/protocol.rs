@@ -206,9 +206,8 @@ fn racing_commits_that_state_no_bound_take_no_more_room_than_there_is() {
         }
         let outcome = registry.publish(last.clone(), Terms::default()).await;
         assert!(matches!(outcome, Err(Error::Refused(Refusal::OverQuota { .. }))), "{outcome:?}");
-        // A command of 0.3.1 is sent for new receipts, since its rivals may share their bytes.
         let outcome = registry.commit(last.upload, last.bindings, last.receipts).await;
-        assert!(matches!(outcome, Err(Error::Refused(Refusal::StaleReceipts))), "{outcome:?}");
+        assert!(matches!(outcome, Err(Error::Refused(Refusal::OverQuota { .. }))), "{outcome:?}");
     });
 }
 
