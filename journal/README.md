@@ -28,6 +28,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Ten thousand players on one worker](crowds.md) | Stands in part |
 | [A launch on real machines](launch.md) | Stands in part |
 | [A launch at full size: where the time goes](launch-at-full-size.md) | Stands |
+| [A launch at full size, with a hand of edges](launch-with-a-hand-of-edges.md) | Stands |
 | [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
 | [A region is one cache](a-region-is-one-cache.md) | Stands in part |
 | [A cache is an edge whose parent is a launcher](caches.md) | Stands |

@@ -1,7 +1,7 @@
 # A launch at full size: where the time goes
 
 **Version 0.5.0 needs 131 to 138 s for a launch whose links allow 63.** That is 2.1 to 2.2 times the limit. The goal is 1.25 times, or 79 s.
-Machines mostly wait, so the cure is in how players choose their edges.
+Machines mostly wait, so the cure is in how players choose their edges. [The next table](launch-with-a-hand-of-edges.md) is of that cure.
 
 ## The question
 
@@ -86,9 +86,3 @@ By TCP alone, 0.5.0 took 94, 116 and 160 s. The tunnels lost packets under TCP, 
 1. One rule for the choice of edges: home first, one edge at a time, hot content spread from the first ask, and a starved player moves.
 2. Welcomes must take only a small part of an uplink. In the flood they took 33 of an edge's 40 Mbit/s.
 3. Launchers overfill their own lines, whose queues dropped 1.6% of their packets. The cause is not isolated.
-
-## The question for 0.6
-
-On one machine, with eight edges a region, [the hand of edges](a-hand-of-edges.md) ends a launch at 1.14 times the limit. Does that hold with 110 edges a region,
-where a random draw leaves some edges with twice their share, and where 50 cores and three origins feed them? And where does the time go then, beside nginx?
-One machine cannot say: 3,300 launchers alone need about 200 processors.

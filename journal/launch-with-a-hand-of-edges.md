@@ -1,0 +1,49 @@
+# A launch at full size, with a hand of edges
+
+## The question
+
+On one machine, with eight edges a region, [the hand of edges](a-hand-of-edges.md) ends a launch at 1.14 times the limit. Does that hold with 110 edges a region,
+where a random draw leaves some edges with twice their share, and where 50 cores and three origins feed them? And where does the time go then, beside nginx?
+One machine cannot say: 3,300 launchers alone need about 200 processors.
+
+## The first runs
+
+These are of `b84f0373`, by `ridgeline lab launch --regions 5 --edges 110 --spare 10`, one run each. The workload and the limit are those of [0.5.0's table](launch-at-full-size.md).
+There were 195 virtual machines with three EPYC processors, and their host took 9 to 22% of their time. No download failed.
+**No run is valid,** nginx's included: 20 to 37 machines were slow, and they touched 14 to 39% of the players.
+
+| Seconds: half; 90%; the last | Ours | nginx | Ours, with faults and a flood |
+|---|--:|--:|--:|
+| The channel's move reaches relays | 2.8; 3.0; 3.3 | | 2.6; 2.7; 2.8 |
+| Cores are filled | 40; 53; 59 | 7; 12; 14 | 48; 57; 61 |
+| Edges are filled | 59; 64; 70 | 16; 25; 36 | 63; 68; 74 |
+| Downloads have begun | 4.2; 6.5; 14 | 5.5; 7.8; 17 | 4.1; 6.3; 12 |
+| **Players have finished** | **68.2; 72.9; 103** | **68.0; 74.2; 92** | **73.7; 78.2; 84.5** |
+| Those whom no slow machine touched | 68.1; 72.5; 81.1 | 67.7; 72.7; 80.1 | 73.5; 78.1; 84.5 |
+| The limit | 63.0 | 63.0 | 68.3 |
+| The last, over the limit: all; untouched | 1.64; 1.29 | 1.47; 1.27 | 1.24; 1.24 |
+
+| Until 90% had finished | Ours | nginx | With faults |
+|---|--:|--:|--:|
+| Sending: edges' uplinks in use | 88% | 84% | 82% |
+| Computing: the machines of edges; of players; of cores | 39; 40; 16% | 40; 31; 9% | 46; 36; 16% |
+| On disk. The files were in memory | 0 | 0 | 0 |
+| A player's time: beginning; receiving at its line's rate; waiting for edges; installing | 2.7; 42; 55; 0.7% | 4.2; 41; 54; 0% | 2.3; 39; 58; 0.9% |
+| Bytes from abroad; beyond the need | 0.4; 2.5% | 0; 0 | 0.3; 2.6% |
+| Edges that a typical player contacts: at home; abroad | 6; 8 | 1; 0 | 6; 8 |
+| Sessions of the busiest edge, over the median | 1.3 | 1.0 | 1.3 |
+
+The waiting is that of a full uplink, which is the limit. So the choice of edges holds at this size, and we tie with an nginx whose players are dealt out perfectly.
+
+**Why the last were last.** Of the slowest 33, 29 were on slow machines or served from them. The five slowest had lines of 10 Mbit/s, and got 3 to 5 for most of the launch.
+Such a player needs two thirds of its line throughout, so it cannot make up for an even share.
+
+**What costs the median.** An edge that stands still loses its uplink's time for good, since it keeps little in the link's queue. nginx's sockets go on sending.
+
+| Edges, in fifths by the time that their host took | Ours: taken | Uplink in use from 30 to 55 s | nginx: taken | In use |
+|---|--:|--:|--:|--:|
+| The soundest | 1-5% | 98.6% | 0-4% | 99.6% |
+| The fourth | 12-28% | 97.4% | 11-25% | 99.4% |
+| The slowest | 28-69% | 82.6% | 25-50% | 97.4% |
+
+We had guessed that three processors in place of two would end the slow machines. They did not: even idle machines lost 7 to 17% of their time.
