@@ -86,16 +86,33 @@ enum DropReason {
 /// Where to listen for an advertised address. Behind NAT it is not this host's, and every interface
 /// stands in for it.
 pub fn local_address(advertised: SocketAddr) -> SocketAddr {
-    match UdpSocket::bind((advertised.ip(), 0)) {
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
-            let any = match advertised {
-                SocketAddr::V4(_) => IpAddr::from(Ipv4Addr::UNSPECIFIED),
-                SocketAddr::V6(_) => IpAddr::from(Ipv6Addr::UNSPECIFIED),
-            };
-            SocketAddr::new(any, advertised.port())
-        }
-        _ => advertised,
+    if is_foreign(advertised.ip()) {
+        (any(advertised.ip()), advertised.port()).into()
+    } else {
+        advertised
     }
+}
+
+/// Whether an address is known not to be this host's. A host may let programs bind any address, so that
+/// alone proves nothing. But IPv4 has no route from a foreign one, and IPv6 calls an own one from itself.
+/// No packet is sent.
+pub(crate) fn is_foreign(address: IpAddr) -> bool {
+    use io::ErrorKind::{AddrNotAvailable, NetworkUnreachable};
+    const DISCARD_PORT: u16 = 9;
+    let source = || {
+        let socket = UdpSocket::bind((if address.is_ipv4() { address } else { any(address) }, 0))?;
+        socket.connect((address, DISCARD_PORT))?;
+        socket.local_addr()
+    };
+    !address.is_unspecified()
+        && match source() {
+            Ok(source) => source.ip() != address,
+            Err(error) => matches!(error.kind(), AddrNotAvailable | NetworkUnreachable),
+        }
+}
+
+fn any(of_version: IpAddr) -> IpAddr {
+    if of_version.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() }
 }
 
 /// A listening port. Handshakes run in the background, on the runtime that bound it.
