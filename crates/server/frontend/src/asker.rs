@@ -11,7 +11,7 @@ use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_wire::Priority;
 
-use crate::limits::{CONNECTION_COST, LAP_TIME, REQUEST_BYTES, WASTE_ALLOWED};
+use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::local::Local;
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::suspicion::Suspicion;
@@ -32,6 +32,8 @@ pub(crate) struct Asker {
     has_run: Cell<bool>,
     /// What it was last settled with, and until when there is no need to do that again.
     settled: Cell<(Progress, Time)>,
+    opened_at: Time,
+    requests: Cell<u32>,
     is_ipv6: bool,
 }
 
@@ -54,6 +56,8 @@ impl Asker {
             content,
             has_run,
             settled: (Progress::UnderWay, now).into(),
+            opened_at: now,
+            requests: Cell::new(0),
             is_ipv6: peer.is_ipv6(),
         }
     }
@@ -143,6 +147,7 @@ impl Asker {
 
     pub fn note_request(&self) {
         self.spend(REQUEST_BYTES);
+        self.requests.update(|requests| requests.saturating_add(1));
         self.conduct.borrow_mut().note_request();
     }
 
@@ -221,6 +226,16 @@ impl Asker {
         !self.has_run.get() && now < self.settled.get().1
     }
 
+    /// Settles one that stays open. A player asks for its first records one after the other, so it is
+    /// idle for a round trip after each. That is no stall.
+    pub fn sweep(&self, now: Time, progress: Progress) {
+        let is_opening = progress == Progress::Stalled
+            && self.content() == 0
+            && (1..=PROMPT_TURNS).contains(&self.requests.get())
+            && now - self.opened_at < LAP_TIME;
+        self.settle(now, if is_opening { Progress::UnderWay } else { progress });
+    }
+
     /// Posts what it has earned or wasted to its payer's accounts, and takes the terms that follow.
     pub fn settle(&self, now: Time, progress: Progress) {
         match progress {
@@ -235,13 +250,14 @@ impl Asker {
         let ledger = || self.local.shared.ledger.lock();
         let judged = self.conduct.borrow_mut().with_look_ups(now, progress, payer, ledger);
         let amount = self.conduct.borrow_mut().settle(now, judged);
-        if amount != 0.0 {
+        let has_amount = amount.total() != 0.0;
+        if has_amount {
             ledger().post(now, payer, amount);
         }
         let has_run = self.has_run.take();
         let is_still = progress == Progress::Taken || !has_run && progress == self.settled.get().0;
         self.settled.set((progress, if is_still { now + LAP_TIME } else { now }));
-        if has_run || amount != 0.0 || self.credit.is_spent() {
+        if has_run || has_amount || self.credit.is_spent() {
             self.review(now, payer);
         }
     }

@@ -208,7 +208,7 @@ impl Connection {
         }
         // An established reader that pauses has earned what was fetched ahead of it.
         let has_paused = progress == Progress::Stalled && self.is_established();
-        self.asker.settle(now, if has_paused { Progress::Paused } else { progress });
+        self.asker.sweep(now, if has_paused { Progress::Paused } else { progress });
         let limit = if self.written() == 0 { FIRST_ANSWER_WITHIN } else { QUIET_MAX };
         let is_kept_waiting = self.activity.kept_waiting.get() || self.sender.is_held();
         let alive = self.sender.still_for(now) <= limit || is_kept_waiting;

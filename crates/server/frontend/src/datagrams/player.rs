@@ -309,7 +309,7 @@ impl Player {
         }
         if !self.session.asker.is_settled(now) {
             let progress = self.progress(now, is_kept_waiting);
-            self.session.asker.settle(now, progress);
+            self.session.asker.sweep(now, progress);
         }
         let is_stalled = self.pause == Pause::Unconfirmed && now - self.sent_content_at > QUIET_MAX;
         if is_stalled { Err(Some(Cut::TimedOut)) } else { Ok(()) }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use crate::limits::{DEBT_FORGIVEN_IN, LAP_TIME, WASTE_ALLOWED};
+use crate::limits::{DEBT_FORGIVEN_IN, LAP_TIME, QUIET_MAX, WASTE_ALLOWED};
 
 /// What an account says of its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -17,12 +17,38 @@ pub enum Standing {
     Good,
 }
 
+/// What a connection brings to an account, in seconds of the edge's time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Amount {
+    /// What it has earned, less what it has wasted.
+    pub new: f64,
+    /// What was counted as waste, and has turned out not to be.
+    pub refund: f64,
+}
+
+impl Amount {
+    /// Both together.
+    pub fn total(self) -> f64 {
+        self.new + self.refund
+    }
+}
+
+impl From<f64> for Amount {
+    fn from(new: f64) -> Self {
+        Self { new, refund: 0.0 }
+    }
+}
+
 /// Amounts are seconds of the edge's time.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Account {
     balance: f64,
     /// What it has earned, fading as credit does.
     earned: f64,
+    /// Waste that no longer counts, since it lay past the most debt or has been forgiven. It is kept for as
+    /// long as a refund of it may come.
+    written_off: f64,
+    in_debt_at: Time,
     at: Time,
     /// The length of the edge's standstills that it has been spared.
     standstills: Duration,
@@ -35,13 +61,20 @@ impl Account {
         Self { is_network: true, ..Self::default() }
     }
 
-    /// Adds `amount`, and gives the part of it that counted: debt stops at twice the allowance.
-    pub fn post(&mut self, now: Time, amount: f64) -> f64 {
+    /// Adds `amount`, and gives the part of it that counted. Debt stops at twice the allowance, and a
+    /// refund gives back only what still counts.
+    pub fn post(&mut self, now: Time, amount: Amount) -> Amount {
         self.age(now);
-        let amount = amount.max(-2.0 * self.allowance() - self.balance);
-        self.balance += amount;
-        self.earned += amount.max(0.0);
-        amount
+        let refund = (amount.refund - self.written_off).max(0.0);
+        self.balance += refund;
+        let new = amount.new.max(-2.0 * self.allowance() - self.balance);
+        self.balance += new;
+        self.earned += new.max(0.0);
+        self.written_off += (new - amount.new) - (amount.refund - refund);
+        if self.balance < 0.0 {
+            self.in_debt_at = self.at;
+        }
+        Amount { new, refund }
     }
 
     /// Keeps credit from fading during the edge's `standstills`, which is the length of all so far.
@@ -54,9 +87,10 @@ impl Account {
     }
 
     /// The part of the amount just posted that lay within the allowance. `counted` is what that gave.
-    pub fn within_allowance(&self, counted: f64) -> f64 {
-        let floor = -self.allowance();
-        self.balance.max(floor) - (self.balance - counted).max(floor)
+    pub fn within_allowance(&self, counted: Amount) -> Amount {
+        let [before, between, after] = [counted.total(), counted.new, 0.0]
+            .map(|later| (self.balance - later).max(-self.allowance()));
+        Amount { new: after - between, refund: between - before }
     }
 
     pub fn standing(&mut self, now: Time) -> Standing {
@@ -85,9 +119,15 @@ impl Account {
         let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
         self.at = self.at.max(now);
         self.earned *= kept;
-        self.balance = match self.balance {
-            credit if credit > 0.0 => credit * kept,
-            debt => (debt + forgiven).min(0.0),
-        };
+        if self.balance > 0.0 {
+            self.balance *= kept;
+        } else {
+            let forgiven = forgiven.min(-self.balance);
+            self.balance += forgiven;
+            self.written_off += forgiven;
+        }
+        if now - self.in_debt_at > QUIET_MAX {
+            self.written_off = 0.0;
+        }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use super::account::{Account, Standing};
+use super::account::{Account, Amount, Standing};
 use super::{Ledger, Payer};
 use crate::limits::{CONNECTION_COST, FETCHED_BYTE_COST, REQUESTS_PER_CONNECTION, WASTE_EARNED};
 
@@ -151,7 +151,7 @@ impl Conduct {
     }
 
     /// Judges what has happened since the last call. Gives the amount for its payer's account.
-    pub fn settle(&mut self, now: Time, progress: Progress) -> f64 {
+    pub fn settle(&mut self, now: Time, progress: Progress) -> Amount {
         let (fresh, requests) = (std::mem::take(&mut self.fresh), self.requests.max(1));
         let refused = fresh * (f64::from(self.refusals) / f64::from(requests)).min(1.0);
         (self.requests, self.refusals) = (0, 0);
@@ -176,10 +176,13 @@ impl Conduct {
         // Useful cost earns the more, the less of it goes with refusals.
         let earned =
             earned * WASTE_EARNED * if refused > 0.0 { 1.0 - refused / fresh } else { 1.0 };
-        let amount = earned - refused - (doubted - self.doubted);
+        let amount = Amount {
+            new: earned - refused - (doubted - self.doubted).max(0.0),
+            refund: (self.doubted - doubted).max(0.0),
+        };
         self.doubted = doubted;
         self.earned += earned;
-        if amount != 0.0 {
+        if amount.total() != 0.0 {
             self.account.post(now, amount);
         }
         amount
@@ -225,7 +228,7 @@ mod tests {
             let payer = Payer::at([10, 0, 0, 1].into());
             let progress =
                 conduct.with_look_ups(Time::ZERO, Progress::Stalled, payer, Box::default);
-            let amount = conduct.settle(Time::ZERO, progress);
+            let amount = conduct.settle(Time::ZERO, progress).total();
             assert_eq!(amount > 0.0, is_useful, "{false_names} false names, {unread} bytes unread");
         }
     }

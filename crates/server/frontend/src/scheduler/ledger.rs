@@ -7,7 +7,7 @@ use std::time::Duration;
 use quick_cache::unsync::Cache;
 use ridgeline_proof::Time;
 
-use super::account::{Account, Standing};
+use super::account::{Account, Amount, Standing};
 use super::standstill::Standstills;
 use super::{Payer, Terms};
 use crate::limits::{
@@ -145,13 +145,14 @@ impl Default for Ledger {
 
 impl Ledger {
     /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
-    pub fn post(&mut self, now: Time, payer: Payer, amount: f64) {
-        if amount > 0.0 {
+    pub fn post(&mut self, now: Time, payer: Payer, amount: impl Into<Amount>) {
+        let amount = amount.into();
+        if amount.total() > 0.0 {
             self.standstills.note_earning(now);
         }
         let standstills = self.standstills.total(now);
         let (counted, allowed) = self.with(payer, |entry| {
-            entry.doubt.note(now, amount);
+            entry.doubt.note(now, amount.total());
             entry.account.spare(standstills);
             let counted = entry.account.post(now, amount);
             (counted, entry.account.within_allowance(counted))

@@ -677,15 +677,15 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     let fetched = || {
         let mut conduct = Conduct::default();
         conduct.note_cost(Duration::ZERO, 4 << 20);
-        assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay), 0.0);
-        let doubted = conduct.settle(Time::ZERO, Progress::Stalled);
+        assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay).total(), 0.0);
+        let doubted = conduct.settle(Time::ZERO, Progress::Stalled).total();
         (conduct, doubted)
     };
     let (mut conduct, doubted) = fetched();
     assert!(-doubted > WASTE_ALLOWED.as_secs_f64());
-    assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay), 0.0);
+    assert_eq!(conduct.settle(Time::ZERO, Progress::UnderWay).total(), 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Debtor);
-    assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken) > 0.0);
+    assert!(doubted + conduct.settle(Time::ZERO, Progress::Taken).total() > 0.0);
     assert_eq!(conduct.standing(Time::ZERO), Standing::Good);
 
     // A slow line seldom has everything acknowledged at once.
@@ -697,11 +697,33 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
 }
 
 #[test]
+fn a_refund_gives_back_what_was_counted_and_lifts_nobody_out_of_another_debt() {
+    for (junk, stays_in_debt) in [(0, false), (100, true)] {
+        let (mut ledger, now) = (Ledger::default(), Time::ZERO);
+        let hosts = [1, 2, 3].map(|host| at(0, host));
+        hosts.into_iter().for_each(|bot| waste(&mut ledger, now, bot, junk));
+        let mut stalled = hosts.map(|terms| (terms, Conduct::default()));
+        for progress in [Progress::Stalled, Progress::Moving] {
+            for (terms, conduct) in &mut stalled {
+                conduct.note_cost(Duration::ZERO, 16 << 20);
+                ledger.post(now, terms.payer, conduct.settle(now, progress));
+            }
+        }
+        for terms in [hosts[0], at(0, 9)] {
+            assert_eq!(is_debtor(&mut ledger, now, terms), stays_in_debt, "{terms:?} after {junk}");
+        }
+        // Nor has it left credit to waste.
+        waste(&mut ledger, now, hosts[0], 25);
+        assert!(is_debtor(&mut ledger, now, hosts[0]));
+    }
+}
+
+#[test]
 fn a_fetch_that_the_node_fails_is_not_waste() {
     let mut conduct = Conduct::default();
     conduct.note_cost(BURST, 4 << 20);
     conduct.excuse();
-    assert_eq!([(); 2].map(|()| conduct.settle(Time::ZERO, Progress::Stalled)), [0.0; 2]);
+    assert_eq!([(); 2].map(|()| conduct.settle(Time::ZERO, Progress::Stalled).total()), [0.0; 2]);
 }
 
 #[test]
@@ -710,7 +732,7 @@ fn a_little_content_does_not_pay_for_many_false_names() {
         let mut conduct = Conduct::default();
         (0..100).for_each(|_| conduct.note_request());
         (0..refusals).for_each(|_| conduct.note_refusal());
-        conduct.settle(Time::ZERO, Progress::Taken)
+        conduct.settle(Time::ZERO, Progress::Taken).total()
     };
     assert!(amount(75) < 0.0 && amount(50) > 0.0);
 }
