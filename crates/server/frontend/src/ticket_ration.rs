@@ -20,6 +20,8 @@ use crate::scheduler::Payer;
 pub(crate) struct TicketRation {
     /// When all checks so far will have taken no more than their part.
     paid_at: Time,
+    /// The same for the recent ones. Networks wait for their turn only while those fill the part.
+    recent_paid_at: Time,
     /// The same for half of the worker.
     half_paid_at: Time,
     /// The same in processor time, while the ration holds. It bounds a crowd of new networks too.
@@ -69,6 +71,7 @@ impl Default for TicketRation {
     fn default() -> Self {
         Self {
             paid_at: Time::ZERO,
+            recent_paid_at: Time::ZERO,
             half_paid_at: Time::ZERO,
             crowd_paid_at: Time::ZERO,
             short_until: Time::ZERO,
@@ -117,11 +120,12 @@ impl TicketRation {
     }
 
     fn allows(&self, now: Time, address: Payer) -> bool {
+        let has_room = self.recent_paid_at - now < TICKET_BURST;
         self.crowd_paid_at - now < LAP_TIME
             && [address, address.network()].iter().filter_map(|payer| self.shares.get(payer)).all(
                 |share| {
                     let has_turn = share.checks < TICKET_CHECKS_PER_TURN || share.is_turn_due(now);
-                    has_turn && share.paid_at - now < TICKET_BURST
+                    (has_room || has_turn) && share.paid_at - now < TICKET_BURST
                 },
             )
     }
@@ -129,6 +133,8 @@ impl TicketRation {
     fn charge(&mut self, now: Time, address: Payer, time: Duration) {
         self.crowd_paid_at = self.crowd_paid_at.max(now) + time * CROWD_TICKET_PARTS;
         self.paid_at = self.paid_at.max(now) + time * WORKER_TICKET_PARTS;
+        self.recent_paid_at = (self.recent_paid_at.max(now) + time * WORKER_TICKET_PARTS)
+            .min(now + TICKET_BURST + LAP_TIME);
         for (payer, parts) in
             [(address, ADDRESS_TICKET_PARTS), (address.network(), NETWORK_TICKET_PARTS)]
         {
@@ -199,6 +205,26 @@ mod tests {
             }
         }
         assert!((30_000..31_000).contains(&checks), "{checks}");
+    }
+
+    #[test]
+    fn a_network_with_many_buyers_is_checked_again_soon_after_a_large_crowd() {
+        let mut ration = TicketRation::default();
+        let mut check = |now, address: u32| {
+            let address = Payer::at(address.to_be_bytes().into());
+            let is_allowed = ration.allows(now, address);
+            if is_allowed {
+                ration.charge(now, address, CHECK);
+            }
+            is_allowed
+        };
+        for step in 0..60_000 {
+            check(Time::ZERO + CHECK * step, (1 + step) << 8);
+        }
+        for buyer in 0..250 {
+            let now = Time::ZERO + Duration::from_millis(62_000 + 100 * u64::from(buyer));
+            assert!((0..CHECKS_PER_TICKET).all(|_| check(now, buyer)), "buyer {buyer}");
+        }
     }
 
     #[test]
