@@ -25,7 +25,7 @@ mod tokens;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use std::{io, thread};
@@ -66,6 +66,7 @@ struct Shared {
     /// Held while it looks after its interfaces.
     has_left: Mutex<bool>,
     is_receiving_short: AtomicBool,
+    lost_percent: AtomicU8,
     has_parents_queue: AtomicBool,
     workers: Mutex<Vec<rustix::process::Pid>>,
 }
@@ -144,6 +145,20 @@ impl Filter {
     /// frugally. It can tell only with XDP.
     pub fn is_receiving_short(&self) -> bool {
         self.0.is_receiving_short.load(Relaxed)
+    }
+
+    /// The share of all packets that its interfaces have lately had no room to receive. It can tell
+    /// only with XDP.
+    pub fn lost_percent(&self) -> u8 {
+        self.0.lost_percent.load(Relaxed)
+    }
+
+    /// Has XDP drop the hellos whose welcomes would take over so many bytes a second, on each address.
+    /// It holds for the interfaces that are filtered now.
+    pub fn limit_welcomes(&self, bytes_per_second: Option<f64>) {
+        for tenant in self.0.tenants.read().iter() {
+            tokens::limit_welcomes(&tenant.slot().datagrams, bytes_per_second);
+        }
     }
 
     /// Whether XDP sees a flood of forged TCP now, which may be overrunning the receive queue.

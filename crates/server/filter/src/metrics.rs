@@ -54,6 +54,12 @@ impl Collector for Reader {
         let gauge = encoder.encode_descriptor("receiving_short", help, None, MetricType::Gauge);
         gauge?.encode_gauge(&is_short)?;
 
+        let help =
+            "The share of packets that were lately lost while those cores were short of time.";
+        let lost = i64::from(shared.lost_percent.load(Relaxed));
+        let gauge = encoder.encode_descriptor("lost_percent", help, None, MetricType::Gauge);
+        gauge?.encode_gauge(&lost)?;
+
         let at_socket = shared.sink.as_ref().map_or(0, |sink| sink.dropped())
             + shared.dropped_by_edge.load(Relaxed);
         let drops = [

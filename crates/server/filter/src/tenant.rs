@@ -157,6 +157,8 @@ pub(crate) fn furnish(tables: &Tables, number: u32, place: &Place, key: [u8; 16]
     slot.flood_until.set(0);
     slot.rations_until.set(0);
     slot.datagrams.source_interval.set(0);
+    slot.datagrams.lost_percent.set(0);
+    slot.datagrams.welcome_time.set(0);
     slot.census_until.set(0);
     slot.helpers.iter().flatten().for_each(|helper| helper.set(0));
     for &(port, role) in &place.ports {

@@ -60,6 +60,11 @@ impl Tokens {
     }
 }
 
+pub(crate) fn limit_welcomes(rules: &DatagramRules, bytes_per_second: Option<f64>) {
+    let time = bytes_per_second.map_or(0.0, |rate| (1024 * SECOND) as f64 / rate);
+    rules.welcome_time.set_if_changed(time.ceil() as u64);
+}
+
 /// Halves the rate that each source may have.
 pub(crate) fn tighten(rules: &DatagramRules) {
     let interval = 2 * rules.source_interval.get();

@@ -1,6 +1,7 @@
 //! Starting and stopping the listeners and their workers.
 
 use std::net::{IpAddr, SocketAddr, TcpListener};
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -145,7 +146,7 @@ impl Frontend {
                 .min(CONNECTIONS_MAX)
                 .div_ceil(workers * SMALL_PART as usize),
             sessions_max: serve.connections_max.div_ceil(workers).max(1),
-            shared_bytes,
+            shared_bytes: shared_bytes.into(),
             round_waiters: Waiters::new(connections_max(serve).div_ceil(SMALL_PART as usize)),
             hasher: RandomState::default(),
             has_successor: false.into(),
@@ -207,6 +208,12 @@ impl Frontend {
         for error in errors.into_iter().map(StartError::from).chain(certificate) {
             tracing::warn!("{error}; keeping what was read before");
         }
+    }
+
+    /// Follows a change of the host: takes the place of `uplink_mbit`, and of [`Parts::shared_bytes`].
+    pub fn refit(&self, uplink_mbit: Option<NonZeroU32>, shared_bytes: Option<u64>) {
+        self.shared.uplink.set(uplink_mbit);
+        *self.shared.shared_bytes.lock() = shared_bytes;
     }
 
     /// Stops accepting, and blocks until the responses under way have ended or `limit` has passed.

@@ -61,7 +61,7 @@ impl Local {
             return;
         }
         relay.review_framed(now);
-        if let Some(shared) = shared_bytes {
+        if let Some(shared) = *shared_bytes.lock() {
             let open: usize = inboxes.iter().map(|inbox| inbox.connections.load(Relaxed)).sum();
             relay.fit_cache(now, shared.saturating_sub(open as u64 * CONNECTION_BYTES));
         }

@@ -41,7 +41,8 @@ pub(crate) struct Shared {
     pub spare_places: usize,
     /// The sessions that one worker's UDP socket may have. They take no descriptors.
     pub sessions_max: usize,
-    pub shared_bytes: Option<u64>,
+    /// The memory that connections share with the relay's cache.
+    pub shared_bytes: Mutex<Option<u64>>,
     pub round_waiters: Waiters,
     pub hasher: RandomState,
     /// Whether another process accepts on the same listeners.

@@ -5,8 +5,8 @@ use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -25,7 +25,8 @@ use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 /// Keeps what all workers send just under the uplink's rate, so that the queue forms here, where
 /// payers count, and not in the network.
 pub(crate) struct Uplink {
-    bytes_per_second: Option<f64>,
+    /// Its rate, or zero if that is not known.
+    megabits: AtomicU32,
     /// When all that has been sent will have left, in nanoseconds.
     clear_at: AtomicU64,
     /// How long sending has taken so far, in nanoseconds.
@@ -34,18 +35,20 @@ pub(crate) struct Uplink {
 
 impl Uplink {
     pub fn new(megabits: Option<NonZeroU32>) -> Self {
-        let rate = |megabits: NonZeroU32| {
-            f64::from(megabits.get()) * 1250.0 * f64::from(UPLINK_PAYLOAD_PERCENT)
-        };
-        Self { bytes_per_second: megabits.map(rate), clear_at: 0.into(), busy: 0.into() }
+        Self { megabits: megabits.map_or(0, u32::from).into(), clear_at: 0.into(), busy: 0.into() }
+    }
+
+    pub fn set(&self, megabits: Option<NonZeroU32>) {
+        self.megabits.store(megabits.map_or(0, u32::from), Relaxed);
     }
 
     pub fn bytes_per_second(&self) -> Option<f64> {
-        self.bytes_per_second
+        let megabits = NonZeroU32::new(self.megabits.load(Relaxed))?;
+        Some(f64::from(megabits.get()) * 1250.0 * f64::from(UPLINK_PAYLOAD_PERCENT))
     }
 
     pub fn note_sent(&self, now: Time, bytes: usize) {
-        if let Some(rate) = self.bytes_per_second {
+        if let Some(rate) = self.bytes_per_second() {
             let idle_since = now.as_nanos().saturating_sub(BURST.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
             let nanos = (bytes as f64 * 1e9 / rate) as u64;
@@ -60,7 +63,7 @@ impl Uplink {
 
     fn cycle_bytes(&self) -> usize {
         let burst = |rate: f64| TURN_BYTES_MAX.min((rate * BURST.as_secs_f64()) as usize);
-        self.bytes_per_second.map_or(TURN_BYTES_MAX, burst).max(TURN_BYTES_MIN)
+        self.bytes_per_second().map_or(TURN_BYTES_MAX, burst).max(TURN_BYTES_MIN)
     }
 }
 
@@ -167,7 +170,7 @@ pub(crate) struct Turns {
 
 impl Turns {
     pub fn new(uplink: Arc<Uplink>) -> Self {
-        let scheduler = Scheduler::new(Time::now(), uplink.bytes_per_second).into();
+        let scheduler = Scheduler::new(Time::now(), uplink.bytes_per_second()).into();
         Self {
             scheduler,
             room: Cell::new(0),
@@ -219,6 +222,7 @@ impl Turns {
     /// Takes stock. `has_backlog` says that misses queue for a parent, the disk or memory.
     pub fn tick(&self, now: Time, has_backlog: bool) {
         let mut scheduler = self.scheduler_mut();
+        scheduler.set_uplink(self.uplink.bytes_per_second());
         scheduler.tick(now, has_backlog);
         let busy = Duration::from_nanos(self.uplink.busy.load(Relaxed));
         let (since, before) = self.ticked.replace((now, busy));

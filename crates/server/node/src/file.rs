@@ -10,6 +10,7 @@ use ridgeline_proof::{Member, PublicKey, Role, Signed, SignedSeating};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use crate::fitness::Fitted;
 use crate::host::Host;
 
 /// Only `[node]` is required. A role ignores the sections that it has no use for, so that one
@@ -28,9 +29,6 @@ pub struct NodeFile {
     pub(crate) filter: ridgeline_filter::Settings,
     #[serde(default)]
     pub(crate) origin: ridgeline_origin::Settings,
-    /// The memory that an edge's cache and connections share, once it is fitted to its host.
-    #[serde(skip)]
-    pub(crate) shared_bytes: Option<u64>,
     #[serde(skip)]
     chosen: Chosen,
 }
@@ -63,9 +61,9 @@ impl NodeFile {
 
     /// Fits what the file leaves out to `host`, and logs the result.
     pub(crate) fn fitted_to(&self, host: &Host, member: &Member) -> Self {
-        let (role, is_local) = (member.role, member.addresses.control.ip().is_loopback());
+        let role = member.role;
         let mut fitted = self.clone();
-        let Self { relay, serve, origin, shared_bytes, chosen, .. } = &mut fitted;
+        let Self { relay, serve, origin, chosen, .. } = &mut fitted;
         origin.host_memory_bytes = Some(host.memory_bytes);
         if !chosen.relay.contains_key("memory_mib") {
             relay.memory_mib = host.memory_mib(role);
@@ -77,13 +75,11 @@ impl NodeFile {
             serve.workers = host.workers();
         }
         // Those of other roles are children's, which are few and read through the cache.
-        if role == Role::Edge {
-            *shared_bytes = Some(host.shared_bytes(relay.memory_mib));
-            if !chosen.serve.contains_key("connections_max") {
-                serve.connections_max = host.connections(relay.memory_mib);
-            }
+        if role == Role::Edge && !chosen.serve.contains_key("connections_max") {
+            serve.connections_max = host.connections(relay.memory_mib);
         }
-        serve.uplink_mbit = serve.uplink_mbit.or(host.uplink_mbit.filter(|_| !is_local));
+        fitted.serve.uplink_mbit = Fitted::new(&fitted, *host, member).uplink_mbit(host);
+        let Self { relay, serve, .. } = &fitted;
         tracing::info!(
             serve.workers,
             serve.connections_max,
@@ -123,6 +119,11 @@ impl NodeFile {
     /// Whether the file gives `relay.memory_mib`.
     pub(crate) fn sets_memory(&self) -> bool {
         self.chosen.relay.contains_key("memory_mib")
+    }
+
+    /// Whether it gives `serve.uplink_mbit`.
+    pub(crate) fn sets_uplink(&self) -> bool {
+        self.chosen.serve.contains_key("uplink_mbit")
     }
 
     /// Where the node keeps its state.

@@ -30,11 +30,18 @@ impl Host {
     pub fn probe(data_dir: &Path) -> Self {
         let (root, space) = (Path::new("/"), ridgeline_durable::space(data_dir));
         Self {
-            cores: std::thread::available_parallelism().map_or(1, usize::from),
+            cores: cores(),
             memory_bytes: memory_bytes(root).unwrap_or(2 << 30),
             disk_bytes: space.map_or(8 << 30, |space| space.total.min(1 << 50)),
             uplink_mbit: uplink_mbit(root),
         }
+    }
+
+    /// The same host later on. Its disk is not asked again, since that may hang.
+    pub fn probe_again(self, cores: usize) -> Self {
+        let root = Path::new("/");
+        let memory_bytes = memory_bytes(root).unwrap_or(self.memory_bytes);
+        Self { cores, memory_bytes, uplink_mbit: uplink_mbit(root), ..self }
     }
 
     /// A quarter of the cores is left for the kernel to receive on, and no fewer than a flood keeps busy,
@@ -68,6 +75,11 @@ impl Host {
     pub fn disk_mib(&self) -> u64 {
         (self.disk_bytes - DISK_SPARE_BYTES.min(self.disk_bytes / 2)) >> 20
     }
+}
+
+/// Those that the calling thread may use, or fewer under a quota.
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 fn number(path: &Path) -> Option<u64> {

@@ -20,6 +20,9 @@ pub trait Job: Send + Sync {
     /// Reads again the files that may change while it runs.
     fn reload(&self) {}
 
+    /// Looks at its host again, of which it may now use so many `cores`.
+    fn follow_host(&self, _cores: usize) {}
+
     /// Why a successor would serve less than it does, if that is so at the moment.
     fn objection_to_successor(&self) -> Option<&'static str> {
         None

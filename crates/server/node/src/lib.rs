@@ -13,6 +13,7 @@
 mod data_dir;
 mod faults;
 mod file;
+mod fitness;
 mod host;
 mod job;
 mod limits;

@@ -26,6 +26,9 @@ pub const FAILED_FETCH_KEPT: Duration = Duration::from_secs(15);
 /// How often a relay reads its certificate and ticket keys again without being told to.
 pub const RELOAD_EVERY: Duration = Duration::from_secs(60);
 
+/// How often it looks at its cards, memory and cores again.
+pub const HOST_WATCHED_EVERY: Duration = Duration::from_secs(5);
+
 /// How long a successor waits for its lease and its catalogue before it accepts connections anyway.
 pub const READY_TIME_MAX: Duration = Duration::from_secs(20);
 

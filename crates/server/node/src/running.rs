@@ -19,12 +19,11 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::data_dir::DataDir;
 use crate::faults::{DiskWatch, with_fault};
-use crate::host::Host;
 use crate::job::Job;
-use crate::limits::{FAILURE_POLL, RELOAD_EVERY};
+use crate::limits::{FAILURE_POLL, HOST_WATCHED_EVERY, RELOAD_EVERY};
 use crate::server::Server;
 use crate::succession::{Door, Successor, Turn, take_listener};
-use crate::{NodeFile, Stop};
+use crate::{NodeFile, Stop, host};
 
 /// What a process reads once, and can start again with whatever becomes of the files.
 pub struct Setup<'a> {
@@ -71,8 +70,14 @@ impl Running {
                 ridgeline_registry::Settings { members, permit, seating: file.node.seating()? };
             Arc::new(Replica::start(identity, data_dir, settings, &mut metrics)?)
         } else {
-            let (file, filter) = (file.fitted_to(&Host::probe(data_dir), member), filter.clone());
-            Arc::new(Server::start(identity, member, &file, filter, inherited, &mut metrics)?)
+            Arc::new(Server::start(
+                identity,
+                member,
+                file,
+                filter.clone(),
+                inherited,
+                &mut metrics,
+            )?)
         };
 
         let (disk, is_stopping) = (DiskWatch::start(data_dir)?, Arc::new(AtomicBool::new(false)));
@@ -103,6 +108,7 @@ impl Running {
             biased;
             cause = failure(&**job) => bail!("the node cannot go on: {cause}"),
             never = keep_reloading(job, reload) => match never {},
+            never = follow_host(job) => match never {},
             how = &mut stop => return Ok(End::Stopped(how)),
             Some(successor) = async { door?.wait(objection).await.ok() } => successor,
         };
@@ -161,6 +167,16 @@ async fn keep_reloading(job: &Arc<dyn Job>, mut asked: impl AsyncFnMut()) -> Inf
         let _ = tokio::time::timeout(RELOAD_EVERY, asked()).await;
         let job = job.clone();
         let _ = spawn_blocking(move || job.reload()).await;
+    }
+}
+
+/// It runs on the main thread, which keeps all of the node's cores.
+async fn follow_host(job: &Arc<dyn Job>) -> Infallible {
+    loop {
+        tokio::time::sleep(HOST_WATCHED_EVERY).await;
+        let job = job.clone();
+        let cores = host::cores();
+        let _ = spawn_blocking(move || job.follow_host(cores)).await;
     }
 }
 

@@ -18,6 +18,8 @@ use ridgeline_registry::copies::{self, Keeper};
 use ridgeline_relay::{Lag, Relay, Store};
 
 use crate::faults::with_fault;
+use crate::fitness::Fitted;
+use crate::host::Host;
 use crate::job::Job;
 use crate::limits::{READY_TIME_MAX, TAKE_OVER_POLL};
 use crate::links::{Ports, Switchboard};
@@ -31,7 +33,9 @@ pub struct Server {
     origin: Option<Origin>,
     supply: Mutex<Supply>,
     filter: Filter,
-    workers: usize,
+    fitted: Fitted,
+    /// The host as it was last seen.
+    host: Mutex<Host>,
     /// Taken when the node stops. An edge has no control port.
     listening: Mutex<Option<(Frontend, Option<Ports>)>>,
 }
@@ -46,6 +50,9 @@ impl Server {
         inherited: Vec<TcpListener>,
         metrics: &mut Registry,
     ) -> Result<Self> {
+        let host = Host::probe(&file.node.data_dir);
+        let file = &file.fitted_to(&host, member);
+        let fitted = Fitted::new(file, host, member);
         let (data_dir, addresses) = (&file.node.data_dir, &member.addresses);
         let local = |listed| identity.listen_address(listed);
         let ports = ridgeline_frontend::Ports {
@@ -92,7 +99,7 @@ impl Server {
             relay: relay.clone(),
             admits: Box::new(move |address| is_edge || admission.admits_to_data_port(address)),
             filter: filter.clone(),
-            shared_bytes: file.shared_bytes,
+            shared_bytes: fitted.shared_bytes(&host),
             serve: &file.serve,
             http: &file.http,
         };
@@ -105,9 +112,9 @@ impl Server {
         };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
-        let workers = file.serve.workers;
-        receiving::check(&filter.interfaces(), workers);
-        Ok(Self { follower, relay, origin, supply: Mutex::default(), filter, workers, listening })
+        receiving::check(&filter.interfaces(), fitted.workers);
+        let (supply, host) = (Mutex::default(), host.into());
+        Ok(Self { follower, relay, origin, supply, filter, fitted, host, listening })
     }
 
     /// How much it can serve.
@@ -165,13 +172,34 @@ impl Job for Server {
         };
         let store = self.origin.as_ref().and_then(|origin| origin.disk_fault(now));
         let fault = store.or_else(|| self.relay.disk_fault(now));
-        with_fault(health, fault.or_else(|| self.follower.disk_fault(now)))
+        let health = with_fault(health, fault.or_else(|| self.follower.disk_fault(now)));
+        let host = *self.host.lock().expect("nothing panics while it is held");
+        with_fault(health, self.fitted.fault(&host))
     }
 
     fn reload(&self) {
-        receiving::check(&self.filter.interfaces(), self.workers);
         let listening = self.listening.lock().expect("nothing panics while it is held");
         listening.iter().for_each(|(frontend, _)| frontend.reload());
+    }
+
+    fn follow_host(&self, cores: usize) {
+        receiving::check(&self.filter.interfaces(), self.fitted.workers);
+        let host = self.fitted.probe_again(cores);
+        let mut known = self.host.lock().expect("nothing panics while it is held");
+        if std::mem::replace(&mut *known, host) == host {
+            return;
+        }
+        drop(known);
+        let uplink_mbit = self.fitted.uplink_mbit(&host);
+        tracing::info!(
+            serve.uplink_mbit = uplink_mbit.map(u32::from),
+            "its host has changed. On {cores} cores and {} MiB of memory:",
+            host.memory_bytes >> 20,
+        );
+        let listening = self.listening.lock().expect("nothing panics while it is held");
+        if let Some((frontend, _)) = &*listening {
+            frontend.refit(uplink_mbit, self.fitted.shared_bytes(&host));
+        }
     }
 
     fn objection_to_successor(&self) -> Option<&'static str> {

@@ -68,6 +68,7 @@ pub enum Kind {
     /// A player wants a token. Only the session id counts. Zeros may follow, up to a frame's length.
     Hello = 0x80,
     /// The edge's answer, with that id and a token. It is as long as the hello, and so tries the path.
+    /// In place of a challenge it has [`Header::lost_percent`].
     Welcome = 0x81,
     /// [`Request`]s follow. With none, it only returns a challenge and keeps the session open.
     Requests = 0x82,
@@ -92,6 +93,17 @@ impl Header {
     /// That of a hello.
     pub fn hello(session: u64) -> Self {
         Self { kind: Kind::Hello, challenge: NO_CHALLENGE, session, token: 0 }
+    }
+
+    /// That of a welcome.
+    pub fn welcome(session: u64, token: u64, lost_percent: u8) -> Self {
+        Self { kind: Kind::Welcome, challenge: lost_percent.into(), session, token }
+    }
+
+    /// In a welcome, the share of all packets that the edge has lately had no room to receive. It is the
+    /// last byte of the challenge, and 0 if the edge cannot tell.
+    pub fn lost_percent(&self) -> u8 {
+        self.challenge as u8
     }
 
     /// Appends the encoding.

@@ -29,6 +29,12 @@ fn locate<const N: usize>(context: &XdpContext, at: usize) -> Option<*mut Aligne
 /// This serves only for a frame that is all in its first buffer.
 impl Frame for XdpContext {
     #[inline(always)]
+    fn length(&self) -> usize {
+        // SAFETY: the context is the program's own.
+        unsafe { bpf_xdp_get_buff_len(self.ctx) as usize }
+    }
+
+    #[inline(always)]
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
         // SAFETY: the bytes are in the frame.
         locate(self, at).map(|bytes| unsafe { (*bytes).0 })
@@ -43,9 +49,7 @@ impl Frame for XdpContext {
     #[inline(always)]
     fn resize(&mut self, length: usize) -> Option<()> {
         // SAFETY: the context is the program's own, and no address in the frame outlives the call.
-        let status = unsafe {
-            bpf_xdp_adjust_tail(self.ctx, length as i32 - bpf_xdp_get_buff_len(self.ctx) as i32)
-        };
+        let status = unsafe { bpf_xdp_adjust_tail(self.ctx, length as i32 - self.length() as i32) };
         (status == 0).then_some(())
     }
 }
@@ -57,12 +61,16 @@ pub struct Scattered(pub XdpContext);
 /// Whether the frame goes on past its first buffer.
 #[inline(always)]
 pub fn is_scattered(context: &XdpContext) -> bool {
-    // SAFETY: the context is the program's own.
-    let length = unsafe { bpf_xdp_get_buff_len(context.ctx) } as usize;
+    let length = context.length();
     context.data_end() - context.data() < length
 }
 
 impl Frame for Scattered {
+    #[inline(always)]
+    fn length(&self) -> usize {
+        self.0.length()
+    }
+
     #[inline(always)]
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
         let mut bytes = MaybeUninit::<Aligned<N>>::uninit();
@@ -91,6 +99,10 @@ impl Frame for Scattered {
 
 /// Here too the headers may be in any buffer, so a helper copies them. The frame is never changed.
 impl Frame for TcContext {
+    fn length(&self) -> usize {
+        self.len() as usize
+    }
+
     #[inline(always)]
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
         let mut bytes = MaybeUninit::<Aligned<N>>::uninit();

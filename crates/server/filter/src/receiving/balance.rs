@@ -46,11 +46,18 @@ pub(crate) struct Balance {
     /// The node's cores that do not receive.
     helpers: Vec<usize>,
     is_tight: bool,
+    /// The share of packets that have lately been lost before any core judged them.
+    loss: f64,
 }
 
 impl Balance {
     pub fn is_short(&self) -> bool {
         self.short_at.is_some()
+    }
+
+    /// That loss. Some drivers count what XDP drops as lost, so it is believed only while receiving is short.
+    pub fn lost_percent(&self) -> u8 {
+        if self.is_short() { (100.0 * self.loss).round() as u8 } else { 0 }
     }
 
     /// The cores that help with a group of connections, if any do, in the order of [`Duty`].
@@ -93,6 +100,7 @@ impl Balance {
             return;
         }
 
+        self.loss = self.loss.midpoint(lost / (packets + lost));
         // Frugal sending ends the shortage, so it lasts until the load itself has halved.
         if spare < SHORT {
             self.short_at = Some(self.short_at.map_or(packets, |least| least.min(packets)));
@@ -167,6 +175,20 @@ mod tests {
         );
         settle(&mut balance, [0.4e6, 0.0], 0.8, 0.5);
         assert!(!balance.is_short());
+    }
+
+    #[test]
+    fn loss_is_told_only_while_the_receiving_cores_are_short_of_time() {
+        let mut balance = Balance::default();
+        for (packets, spare, percent) in [
+            ([3e6, 1e6], 0.9, 0),
+            ([3e6, 1e6], 0.1, 25),
+            ([3e6, 0.0], 0.1, 0),
+            ([1e3, 1e6], 0.1, 0),
+        ] {
+            settle(&mut balance, packets, spare, 0.5);
+            assert_eq!(balance.lost_percent(), percent);
+        }
     }
 
     #[test]

@@ -2,7 +2,8 @@
 //!
 //! A full receive queue loses packets before the filter sees them, handshakes and requests among
 //! them. So the node sends more frugally, keeps its own threads off those cores, and has its other
-//! cores do the kernel's work for a share of the connections. See journal/receiving.md.
+//! cores do the kernel's work for a share of the connections. It also tells players of the loss, so that
+//! they send copies. See journal/receiving.md.
 
 mod balance;
 mod reading;
@@ -58,7 +59,10 @@ impl LoadFollower {
             self.balance.update(&reading.since(earlier, &threads::given()));
         }
         self.last = Some(reading);
+        let lost_percent = self.balance.lost_percent();
+        shared.lost_percent.store(lost_percent, Relaxed);
         for tenant in &tenants {
+            tenant.slot().datagrams.lost_percent.set_if_changed(lost_percent.into());
             tenant.set_helpers(&self.balance, shared.has_parents_queue.load(Relaxed));
         }
         shared.is_receiving_short.store(self.balance.is_short(), Relaxed);

@@ -109,6 +109,9 @@ pub const TOKEN_PERIOD: u64 = 1 << 34;
 /// Hellos that the edge gets to answer. XDP answers the rest.
 pub const HELLOS: Rate = Rate::new(5000, 5000);
 
+/// On an uplink of known rate, welcomes may use the share of so much time at once.
+pub const WELCOMES_BURST: u64 = SECOND / 4;
+
 /// Requests with a false token that the edge gets to answer with a true one. The rest are dropped.
 pub const FALSE_TOKENS: Rate = Rate::new(200, 200);
 

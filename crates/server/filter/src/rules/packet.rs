@@ -26,6 +26,8 @@ const PAYLOAD_AT_MASK: usize =
 
 /// The bytes of a frame. Whatever reaches past its end gives `None`.
 pub trait Frame {
+    /// How many it has.
+    fn length(&self) -> usize;
     /// Reads at an offset.
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]>;
     /// Writes at an offset.

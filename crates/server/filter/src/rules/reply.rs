@@ -73,7 +73,12 @@ pub fn answer_syn(frame: &mut impl Frame, syn: &Packet, slot: &Slot, now: u64) -
 /// Gives `None` if the hello's source is not one host's address, or its IP header has options. The
 /// welcome has the hello's length and padding. Its checksum is right if that padding is zeros.
 #[inline(always)]
-pub fn answer_hello(frame: &mut impl Frame, hello: &Packet, token: u64) -> Option<()> {
+pub fn answer_hello(
+    frame: &mut impl Frame,
+    hello: &Packet,
+    token: u64,
+    lost_percent: u8,
+) -> Option<()> {
     let udp_at = hello.ip_at + if hello.is_v6 { 40 } else { 20 };
     if !is_from_one_host(hello) || hello.tcp_at != udp_at {
         return None;
@@ -85,7 +90,7 @@ pub fn answer_hello(frame: &mut impl Frame, hello: &Packet, token: u64) -> Optio
         u32::from(hello.local_port) << 16 | u32::from(hello.remote_port),
         udp_bytes << 16,
         u32::from_be_bytes(WELCOME),
-        0,
+        lost_percent.into(),
         (session >> 32) as u32,
         session as u32,
         (token >> 32) as u32,

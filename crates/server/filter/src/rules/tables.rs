@@ -318,6 +318,16 @@ impl Bucket {
         has_one
     }
 
+    /// Takes a share of any size while anything is left, so that small ones cannot starve large ones.
+    #[inline(always)]
+    pub(super) fn overdraw(&self, time: u64, credit: u64, now: u64) -> bool {
+        let has_any = self.0.get() < now + credit;
+        if has_any {
+            self.0.set(self.0.get().max(now) + time);
+        }
+        has_any
+    }
+
     #[inline(always)]
     pub(super) fn has_one(&self, rate: Rate, now: u64) -> bool {
         self.0.get() + rate.interval <= now + rate.credit

@@ -10,7 +10,7 @@ use siphasher::sip::SipHasher13;
 
 use super::limits::{
     COPY_PERIOD, FALSE_TOKENS, HELLOS, MUTED_TOKENS, OPENINGS, PASSED_DATAGRAMS, SECOND, SOURCES,
-    TOKEN_PERIOD,
+    TOKEN_PERIOD, WELCOMES_BURST,
 };
 use super::packet::{Address, Frame};
 use super::tables::{Bucket, Rate};
@@ -33,6 +33,8 @@ pub const TOKEN_AT: usize = 16;
 const REQUESTS_AT: usize = 24;
 /// The length of UDP's own header.
 pub const UDP_BYTES: usize = 8;
+/// Ethernet's preamble, checksum and gap, which add to a frame's time on the wire.
+const WIRE_BYTES: u64 = 24;
 
 /// What one slot needs to judge datagrams.
 #[repr(C, align(64))]
@@ -43,9 +45,14 @@ pub struct DatagramRules {
     pub source_interval: Word,
     /// Until when some token is muted.
     pub muted_until: Word,
+    /// What welcomes say of the packets that are lost before they are judged.
+    pub lost_percent: Word,
+    /// The time that 1,024 bytes of welcomes take from their part of the uplink, or zero for no limit.
+    pub welcome_time: Word,
     pub(crate) hellos: Bucket,
     false_tokens: Bucket,
     openings: Bucket,
+    welcomes: Bucket,
 }
 
 /// What has lately come with true tokens.
@@ -155,14 +162,27 @@ impl Case<'_> {
     #[inline(always)]
     fn hello(&self, frame: &mut impl Frame, key: [u64; 2]) -> Verdict {
         let Self { packet, slot, now, .. } = *self;
-        if slot.datagrams.hellos.take(HELLOS, now) {
+        let rules = &slot.datagrams;
+        if !self.has_room_for_welcome(frame) {
+            return Verdict::Datagram;
+        }
+        if rules.hellos.take(HELLOS, now) {
             return Verdict::Hello;
         }
         let token = make(key, packet.remote, packet.remote_port, Grade::Welcome, now);
-        match reply::answer_hello(frame, packet, token) {
+        match reply::answer_hello(frame, packet, token, rules.lost_percent.get() as u8) {
             Some(()) => Verdict::Welcome,
             None => Verdict::Datagram,
         }
+    }
+
+    /// A welcome is as long as its hello, whoever sends it.
+    #[inline(always)]
+    fn has_room_for_welcome(&self, frame: &impl Frame) -> bool {
+        let rules = &self.slot.datagrams;
+        let time = rules.welcome_time.get();
+        let cost = || (frame.length() as u64 + WIRE_BYTES) * time / 1024;
+        time == 0 || rules.welcomes.overdraw(cost(), WELCOMES_BURST, self.now)
     }
 
     /// Whether the same datagram has just passed. In a flood, players send each several times.

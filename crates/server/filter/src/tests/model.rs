@@ -176,6 +176,10 @@ impl Host for Model {
 }
 
 impl Frame for Vec<u8> {
+    fn length(&self) -> usize {
+        self.len()
+    }
+
     fn get<const N: usize>(&self, at: usize) -> Option<[u8; N]> {
         self.as_slice().get(at..)?.first_chunk().copied()
     }

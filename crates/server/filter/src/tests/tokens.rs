@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use ridgeline_wire::datagram::{FRAME_BYTES, HEADER_BYTES, Kind, TOKEN_LIFE};
+use ridgeline_wire::datagram::{self, FRAME_BYTES, HEADER_BYTES, Kind, TOKEN_LIFE};
 
 use super::frames::{as_fragment, message, with_vlan_tag};
 use super::model::{DATA_PORT, Model, in_both_families, node, peer};
@@ -106,6 +106,40 @@ fn a_flood_of_hellos_is_answered_in_place_unless_the_node_is_no_edge() {
             half.set(0);
         }
         assert_eq!(model.judge(hello(HEADER_BYTES)).0, Some(Datagram));
+    });
+}
+
+#[test]
+fn a_welcome_from_xdp_says_what_is_lost() {
+    in_both_families(&Settings::default(), |model, player| {
+        model.tables.slots[usize::from(player.is_ipv6())].datagrams.lost_percent.set(37);
+        let hello = message(player, node(player, DATA_PORT), (Kind::Hello, 0), HEADER_BYTES);
+        count(model, &hello, Hello);
+        let (_, reply) = model.judge(hello);
+        let welcome = datagram::Datagram::decode(&reply[reply.len() - HEADER_BYTES..]);
+        let Ok(datagram::Datagram::Message(welcome, _)) = welcome else { panic!("{welcome:?}") };
+        assert_eq!(welcome.lost_percent(), 37);
+    });
+}
+
+#[test]
+fn welcomes_keep_to_their_part_of_the_uplink_and_short_hellos_do_not_starve_long_ones() {
+    in_both_families(&Settings::default(), |model, player| {
+        let rules = &model.tables.slots[usize::from(player.is_ipv6())].datagrams;
+        tokens::limit_welcomes(rules, Some(2e6));
+        let hellos = [HEADER_BYTES, FRAME_BYTES]
+            .map(|length| message(player, node(player, DATA_PORT), (Kind::Hello, 0), length));
+        let (mut rng, mut answered, mut bytes) = (fastrand::Rng::with_seed(0), [0; 2], 0);
+        for _ in 0..400_000 {
+            model.now += SECOND / 100_000;
+            let kind = rng.usize(..2);
+            if model.judge(hellos[kind].clone()).0 != Some(Datagram) {
+                answered[kind] += 1;
+                bytes += hellos[kind].len() + 24;
+            }
+        }
+        assert!((8_000_000..8_600_000).contains(&bytes), "{bytes} bytes in 4 s");
+        assert!(answered[1] > answered[0] * 9 / 10, "{answered:?}");
     });
 }
 

@@ -96,6 +96,8 @@ fn compare_on_random_frames(lay_out: impl Fn(&mut Vec<u8>, usize) -> usize) {
                 tables.rations.set(&tables.slots[slot as usize], debtor, bits, 1, until);
                 let datagrams = &tables.slots[slot as usize].datagrams;
                 datagrams.source_interval.set(SECOND / 100);
+                datagrams.lost_percent.set(seed * 20);
+                crate::tokens::limit_welcomes(datagrams, (seed == 3).then_some(1e5));
                 while seed > 0 && datagrams.hellos.take(HELLOS, model.now) {}
                 // The real listeners' queues stay empty, so a flood has to be declared.
                 tables.slots[slot as usize].flood_until.set(if seed > 0 { until } else { 0 });

@@ -47,8 +47,8 @@ pub(crate) use self::socket::bind;
 use self::socket::{Inbox, Route};
 use self::table::Table;
 use crate::limits::{
-    BATCH, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, ROUND_DATAGRAMS_MAX,
-    SPARE_BYTES, SWEEP_EVERY, WELCOMES,
+    BATCH, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, REPLY_PARTS,
+    ROUND_DATAGRAMS_MAX, SPARE_BYTES, SWEEP_EVERY, WELCOMES,
 };
 use crate::local::Local;
 
@@ -61,6 +61,8 @@ struct Output {
     /// The key from which challenges are drawn.
     secret: RandomState,
     welcomes: Replies,
+    /// What those say of the packets that the edge loses.
+    lost_percent: u8,
     dismissals: Replies,
     /// What this round may still give out without the line.
     spare_bytes: usize,
@@ -95,7 +97,7 @@ impl Output {
             let token = self.tokens.make(to.peer);
             self.outbox.add(to, |buffer| {
                 let end = buffer.len() + length;
-                Header { kind: Kind::Welcome, token, ..Header::hello(session) }.encode(buffer);
+                Header::welcome(session, token, self.lost_percent).encode(buffer);
                 buffer.resize(end, 0);
             });
         }
@@ -136,8 +138,6 @@ impl Port {
     pub fn new(local: Rc<Local>, socket: UdpSocket, token_key: TokenKey) -> Self {
         let socket = Rc::new(socket);
         let now = Time::now();
-        let workers = local.shared.inboxes.len() as f64;
-        let uplink = local.turns.uplink.bytes_per_second().map(|rate| rate / workers);
         Self {
             inbox: Inbox::new(&socket),
             output: Output {
@@ -146,8 +146,9 @@ impl Port {
                 clock: now,
                 spare_bytes: 0,
                 secret: RandomState::new(),
-                welcomes: Replies::new(WELCOMES, uplink),
-                dismissals: Replies::new(DISMISSALS, uplink),
+                welcomes: Replies::new(WELCOMES),
+                lost_percent: 0,
+                dismissals: Replies::new(DISMISSALS),
             },
             table: Table::new(local.clone()),
             swept_at: now,
@@ -162,6 +163,7 @@ impl Port {
 
     /// Serves for ever.
     pub async fn run(mut self) {
+        self.fit_replies();
         let woken = self.table.woken.clone();
         // While there is none, the core that receives a datagram has nobody to wake.
         let mut watched: Option<tokio::net::UdpSocket> = None;
@@ -266,7 +268,19 @@ impl Port {
         count
     }
 
+    /// Keeps up with the uplink's rate, and with the loss at the receive queues.
+    fn fit_replies(&mut self) {
+        let shared = &self.local.shared;
+        let uplink = shared.uplink.bytes_per_second();
+        let share = uplink.map(|rate| rate / shared.inboxes.len() as f64);
+        self.output.welcomes.fit(share);
+        self.output.dismissals.fit(share);
+        self.output.lost_percent = shared.filter.lost_percent();
+        shared.filter.limit_welcomes(uplink.map(|rate| rate / f64::from(REPLY_PARTS)));
+    }
+
     fn sweep(&mut self) {
+        self.fit_replies();
         let shared = &self.local.shared;
         let elapsed = self.output.clock - std::mem::replace(&mut self.swept_at, self.output.clock);
         let received = std::mem::take(&mut self.received);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use crate::limits::{SMALL_PART, WIRE_OVERHEAD_BYTES};
+use crate::limits::{REPLY_PARTS, WIRE_OVERHEAD_BYTES};
 
 /// One kind of reply. Each takes its share of the worker's time or of the uplink, whichever is more.
 pub(super) struct Replies {
@@ -17,11 +17,14 @@ pub(super) struct Replies {
 }
 
 impl Replies {
-    /// `uplink` is the worker's share, in bytes a second. Two kinds take a small part of it between them.
-    pub fn new((per_second, at_once): (u32, u32), uplink: Option<f64>) -> Self {
+    pub fn new((per_second, at_once): (u32, u32)) -> Self {
         let interval = Duration::from_secs(1) / per_second;
-        let byte_interval = uplink.map_or(0.0, |rate| f64::from(2 * SMALL_PART) / rate);
-        Self { interval, byte_interval, burst: interval * at_once, paid_at: Time::ZERO }
+        Self { interval, byte_interval: 0.0, burst: interval * at_once, paid_at: Time::ZERO }
+    }
+
+    /// `uplink` is the worker's share, in bytes a second.
+    pub fn fit(&mut self, uplink: Option<f64>) {
+        self.byte_interval = uplink.map_or(0.0, |rate| f64::from(REPLY_PARTS) / rate);
     }
 
     /// Whether a reply of this length may be sent. If so, it is counted.
@@ -44,7 +47,8 @@ mod tests {
 
     /// The welcomes in each of the last nine seconds of a flood of hellos.
     fn welcomes(uplink: Option<f64>, bytes: usize) -> f64 {
-        let mut replies = Replies::new(WELCOMES, uplink);
+        let mut replies = Replies::new(WELCOMES);
+        replies.fit(uplink);
         let times = (0..1_000_000).map(|step| Time::ZERO + step * Duration::from_micros(10));
         let sent = times.filter(|now| replies.take(*now, bytes));
         sent.filter(|now| *now >= Time::ZERO + Duration::from_secs(1)).count() as f64 / 9.0

@@ -13,7 +13,10 @@ use ridgeline_proof::Time;
 
 use super::burst::Burst;
 use super::socket::Route;
-use crate::limits::{TIMETABLE_CATCH_UP, TIMETABLE_REACH, TIMETABLE_SLOT_COST_MAX};
+use crate::limits::{
+    THROTTLED_EVERY, TIMETABLE_CATCH_UP, TIMETABLE_REACH, TIMETABLE_SLOT_COST_MAX,
+    TIMETABLE_THROTTLED_CATCH_UP,
+};
 
 const SLOTS: usize = TIMETABLE_REACH.as_millis() as usize + 2;
 
@@ -28,13 +31,15 @@ pub(super) struct Timetable<T = (Route, Burst)> {
     /// The pacing clock, and the real time at which it was last moved on.
     clock: Duration,
     moved_at: Time,
+    /// When the last two times that the worker was held up ended, the later first.
+    held_up: [Option<Time>; 2],
 }
 
 impl<T> Timetable<T> {
     pub fn new(now: Time) -> Self {
         let slots = Vec::from_iter((0..SLOTS).map(|_| Vec::new()));
         let costs = vec![Duration::ZERO; SLOTS];
-        Self { slots, costs, waiting: 0, clock: Duration::ZERO, moved_at: now }
+        Self { slots, costs, waiting: 0, clock: Duration::ZERO, moved_at: now, held_up: [None; 2] }
     }
 
     pub fn clock(&self) -> Duration {
@@ -73,7 +78,7 @@ impl<T> Timetable<T> {
     pub fn advance(&mut self, now: Time, mut send: impl FnMut(T)) {
         let mut until = now;
         if now - self.moved_at > TIMETABLE_CATCH_UP {
-            until = self.next_due().map_or(now, |due| now.min(due + TIMETABLE_CATCH_UP));
+            until = self.next_due().map_or(now, |due| now.min(due + self.catch_up(now, due)));
         }
         let first = millisecond(self.clock) + 1;
         self.clock += until - self.moved_at;
@@ -84,6 +89,17 @@ impl<T> Timetable<T> {
             slot.drain(..).for_each(&mut send);
             self.costs[at % SLOTS] = Duration::ZERO;
         }
+    }
+
+    /// How much to make up for, if the worker has not run since a burst was `due`.
+    fn catch_up(&mut self, now: Time, due: Time) -> Duration {
+        if now - due <= TIMETABLE_CATCH_UP {
+            return TIMETABLE_CATCH_UP;
+        }
+        let [last, before] = self.held_up;
+        self.held_up = [Some(now), last];
+        let is_throttled = before.is_some_and(|before| now - before <= 2 * THROTTLED_EVERY);
+        if is_throttled { TIMETABLE_THROTTLED_CATCH_UP } else { TIMETABLE_CATCH_UP }
     }
 }
 
@@ -114,6 +130,23 @@ mod tests {
         assert_eq!(departures([21, 42, 61].into_iter()), [21, 42, 61]);
         assert_eq!(departures(35..100), [35, 40, 60]);
         assert_eq!(departures(500..600), [500, 500, 515]);
+    }
+
+    #[test]
+    fn a_worker_that_is_throttled_makes_up_for_more_than_one_that_is_seldom_held_up() {
+        for (period, gained) in [(100, 50), (1000, 25)] {
+            let mut timetable = Timetable::new(Time::ZERO);
+            let mut at_once = 0;
+            for now in (0..10 * period).filter(|now| now % period < period - 75) {
+                let clock = timetable.clock();
+                timetable.add(clock + Duration::from_millis(1), (), Duration::ZERO);
+                timetable.advance(Time::ZERO + Duration::from_millis(now), drop);
+                if now % period == 0 {
+                    at_once = (timetable.clock() - clock).as_millis();
+                }
+            }
+            assert_eq!(at_once, 1 + gained, "every {period} ms");
+        }
     }
 
     #[test]

@@ -27,8 +27,10 @@ pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 /// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
 pub const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
 
-/// The welcomes that a worker sends each second, and at once. Further hellos get none. These and
-/// [`DISMISSALS`] are fewer where they would take over a [small part](super::SMALL_PART) of the uplink.
+/// Welcomes take one part in this many of the uplink at most, and so do [`DISMISSALS`].
+pub const REPLY_PARTS: u32 = 2 * super::SMALL_PART;
+
+/// The welcomes that a worker sends each second, and at once. Further hellos get none.
 pub const WELCOMES: (u32, u32) = (20_000, 20_000);
 
 /// How often a second a worker says that a session is not open, and how often at once, as after a
@@ -101,6 +103,13 @@ pub const TIMETABLE_REACH: Duration = Duration::from_millis(500);
 /// A worker that has been held up sends this much of them at once, and loses the rest of the time. It is
 /// half of a usual line's queue. journal/datagram-edge.md has what a smaller figure cost.
 pub const TIMETABLE_CATCH_UP: Duration = Duration::from_millis(25);
+
+/// The same for one that is held up again and again, as under a quota of CPU time. It would otherwise
+/// lose half of its players' rate for good. It is all of a usual line's queue.
+pub const TIMETABLE_THROTTLED_CATCH_UP: Duration = Duration::from_millis(50);
+
+/// That holds while it is held up at least this often: twice the usual period of such a quota.
+pub const THROTTLED_EVERY: Duration = Duration::from_millis(200);
 
 /// A session pays for no more than this many frames ahead, at its own pace. Otherwise bots could use
 /// the turns of an idle half second to order work that all falls due at once.

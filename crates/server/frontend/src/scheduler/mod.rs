@@ -140,6 +140,11 @@ impl<T> Scheduler<T> {
         }
     }
 
+    /// Follows a change of the uplink's rate.
+    pub fn set_uplink(&mut self, uplink: Option<f64>) {
+        self.sent_byte_cost = uplink.map_or(0.0, f64::recip);
+    }
+
     /// Adds a connection.
     pub fn open(&mut self, terms: Terms, owner: T) -> FlowId {
         let id = self.flows.vacant_key();

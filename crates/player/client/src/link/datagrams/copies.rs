@@ -1,7 +1,9 @@
 //! How many times each request is sent. A flood can displace most packets on their way into an edge,
 //! while the way out is clear.
 
-use super::limits::{COPIES_FADE_AFTER, COPIES_MAX, WARY_COPIES, WARY_SENDS};
+use ridgeline_wire::datagram::Header;
+
+use super::limits::{COPIES_FADE_AFTER, COPIES_MAX, FIRST_LOSSES_MAX, WARY_COPIES, WARY_SENDS};
 
 #[derive(Debug)]
 pub(super) struct Copies {
@@ -15,6 +17,13 @@ pub(super) struct Copies {
 impl Copies {
     pub fn new(count: u32) -> Self {
         Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false, wary_sends: 0 }
+    }
+
+    /// Those of a session whose welcome has come after so many `lost` hellos.
+    pub fn after(welcome: &Header, lost: usize) -> Self {
+        let loss = f64::from(welcome.lost_percent()) / 100.0;
+        let is_enough = |&count: &u32| loss.powi(count as i32) <= FIRST_LOSSES_MAX;
+        Self::new((Self::of_hello(lost)..COPIES_MAX).find(is_enough).unwrap_or(COPIES_MAX))
     }
 
     /// The copies of the hello in this round, counted from 0.
@@ -63,5 +72,27 @@ impl Copies {
         let step = if self.answered < COPIES_FADE_AFTER / 8 { self.count.max(2) } else { 1 };
         self.count = COPIES_MAX.min(self.count + step);
         self.answered = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_begins_with_the_copies_that_its_welcome_or_its_lost_hellos_call_for() {
+        for (lost_percent, lost_hellos, count) in [
+            (0, 0, 2),
+            (0, 1, 4),
+            (4, 0, 2),
+            (10, 0, 3),
+            (10, 2, 6),
+            (25, 0, 5),
+            (70, 0, 8),
+            (255, 9, 8),
+        ] {
+            let copies = Copies::after(&Header::welcome(1, 2, lost_percent), lost_hellos);
+            assert_eq!(copies.count(), count, "{lost_percent}%, {lost_hellos} hellos");
+        }
     }
 }

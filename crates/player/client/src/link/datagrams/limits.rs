@@ -52,6 +52,10 @@ pub const REPEATS_MAX: u8 = 2;
 /// The most copies of one datagram of requests. One of them gets through 70% loss, 16 times in 17.
 pub const COPIES_MAX: u32 = 8;
 
+/// A session begins with so many copies that this share of its requests is lost, if the welcome says that
+/// the edge loses packets. Each of its first five costs it two round trips then.
+pub const FIRST_LOSSES_MAX: f64 = 0.002;
+
 /// The fewest copies of requests that closely follow one with no answer. A repeat has as many.
 pub const WARY_COPIES: u32 = 3;
 

@@ -224,7 +224,7 @@ pub(in crate::link) async fn greet(
             if let Ok(answer) = answer {
                 let (welcome, lost) = answer?;
                 let round_trip = Time::now() - hellos[lost].1;
-                let copies = Copies::new(Copies::of_hello(lost));
+                let copies = Copies::after(&welcome, lost);
                 return Ok(Greeted { socket, welcome, copies, round_trip });
             }
         }

@@ -100,7 +100,7 @@ impl Link {
                 at.exchange.restart();
                 at.exchange.begin(Transport::Datagrams);
                 at.exchange.traffic.handshake.get_or_insert(self.round_trip);
-                let copies = Copies::new(Copies::of_hello(lost));
+                let copies = Copies::after(&welcome, lost);
                 let outbox = Outbox::new(now, welcome, Bytes::new(), copies);
                 self.way = Way::Open(Session::new(at, outbox, self.round_trip));
             }
