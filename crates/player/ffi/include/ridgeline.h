@@ -69,6 +69,14 @@ uint32_t ridgeline_abi_version(void);
 /* Why this thread's last call failed. The text lasts until this thread's next call. */
 const char *ridgeline_last_error(void);
 
+/* The same for a call that ran on any thread, as with async calls from Node, C# or Go: why the latest
+ * failed call with this client and user failed. Give NULL for either if that call takes none, as
+ * ridgeline_open does. Give calls that run at once each their own user, which is only compared.
+ * Writes at most capacity bytes, with the zero byte, and returns the whole text's length. The
+ * texts of the last 256 such pairs are kept, until their client is closed. */
+size_t ridgeline_error(const ridgeline_client *client, const void *user, char *text,
+                       size_t capacity);
+
 /* Makes a client from a ridgeline.toml. It connects when it is first used. ticket may be NULL.
  * timeout_ms bounds the time without progress; 0 means 20 seconds. */
 ridgeline_status ridgeline_open(const char *config_path, const char *ticket, uint32_t timeout_ms,

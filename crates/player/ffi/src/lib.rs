@@ -24,7 +24,7 @@ use ridgeline_client::Name;
 use ridgeline_install::{Address, Finder, Progress};
 
 use crate::session::{Action, Listener, Session, Target};
-use crate::status::{Failure, Status, guard};
+use crate::status::{Caller, Failure, Status, guard};
 
 /// `ridgeline_progress`. It is safe to call because the caller of each entry point vouches for it.
 type Callback = Option<extern "C" fn(user: *mut c_void, step: i32, done: u64, total: u64) -> i32>;
@@ -49,6 +49,26 @@ pub extern "C" fn ridgeline_last_error() -> *const c_char {
     status::last_error()
 }
 
+/// Why the latest failed call with this `client` and `user` failed, on whichever thread.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn ridgeline_error(
+    client: Option<&Session>,
+    user: *const c_void,
+    text: *mut c_char,
+    capacity: usize,
+) -> usize {
+    let whole = Caller::of(client, user).error();
+    if let Some(room) = capacity.checked_sub(1).filter(|_| !text.is_null()) {
+        let length = whole.floor_char_boundary(room);
+        // SAFETY: the caller passes room for `capacity` bytes.
+        unsafe {
+            text.copy_from_nonoverlapping(whole.as_ptr().cast(), length);
+            text.add(length).write(0);
+        }
+    }
+    whole.len()
+}
+
 /// Makes a client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_open(
@@ -57,7 +77,7 @@ pub unsafe extern "C" fn ridgeline_open(
     timeout_ms: u32,
     client: *mut *mut Session,
 ) -> Status {
-    guard(|| {
+    guard(Caller::NONE, || {
         let (client, ticket) =
             (given(client)?, if ticket.is_null() { c"".as_ptr() } else { ticket });
         // SAFETY: the caller passes strings.
@@ -73,10 +93,11 @@ pub unsafe extern "C" fn ridgeline_open(
 /// Frees a client.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn ridgeline_close(client: *mut Session) {
-    guard(|| {
+    guard(Caller::NONE, || {
         if !client.is_null() {
             // SAFETY: it came from `ridgeline_open`, and no call is using it.
-            drop(unsafe { Box::from_raw(client) });
+            let session = unsafe { Box::from_raw(client) };
+            Caller::on(Some(&*session)).close();
         }
         Ok(())
     });
@@ -88,7 +109,7 @@ pub unsafe extern "C" fn ridgeline_set_secret(
     client: Option<&Session>,
     secret: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes a string.
         let text = (!secret.is_null()).then(|| unsafe { text(secret) }).transpose()?;
         let secret = text
@@ -107,7 +128,7 @@ pub unsafe extern "C" fn ridgeline_add_secret(
     client: Option<&Session>,
     secret: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes a string.
         let secret = unsafe { text(secret)? }.parse();
         let secret = secret.map_err(|why| Failure::new(Status::BadArgument, why))?;
@@ -120,7 +141,7 @@ pub unsafe extern "C" fn ridgeline_add_secret(
 /// Says whether later updates give way to a running game.
 #[unsafe(no_mangle)]
 pub extern "C" fn ridgeline_set_background(client: Option<&Session>, is_on: i32) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         client.ok_or_else(null)?.settings.lock().is_background = is_on != 0;
         Ok(())
     })
@@ -132,7 +153,7 @@ pub unsafe extern "C" fn ridgeline_set_ticket(
     client: Option<&Session>,
     ticket: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes a string, or NULL.
         let ticket = if ticket.is_null() { "" } else { unsafe { text(ticket)? } };
         Ok(client.ok_or_else(null)?.client.set_ticket(ticket.as_bytes())?)
@@ -145,7 +166,7 @@ pub unsafe extern "C" fn ridgeline_set_region(
     client: Option<&Session>,
     region: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         let bad = |why: String| Failure::new(Status::BadArgument, why);
         // SAFETY: the caller passes a string.
         let region = unsafe { text(region)? }.parse().map_err(|why| bad(format!("{why}")))?;
@@ -159,7 +180,7 @@ pub extern "C" fn ridgeline_set_rate_limit(
     client: Option<&Session>,
     bytes_per_second: u64,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         client.ok_or_else(null)?.settings.lock().rate_limit.set(bytes_per_second);
         Ok(())
     })
@@ -168,7 +189,7 @@ pub extern "C" fn ridgeline_set_rate_limit(
 /// Allows or forbids replacing one game with another.
 #[unsafe(no_mangle)]
 pub extern "C" fn ridgeline_set_replacing(client: Option<&Session>, allowed: i32) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         client.ok_or_else(null)?.settings.lock().replacing = allowed != 0;
         Ok(())
     })
@@ -180,7 +201,7 @@ pub unsafe extern "C" fn ridgeline_add_launcher(
     client: Option<&Session>,
     path: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes a string.
         let path = unsafe { text(path)? };
         client.ok_or_else(null)?.settings.lock().launcher.push(path.into());
@@ -198,7 +219,9 @@ pub unsafe extern "C" fn ridgeline_stat(
     user: *mut c_void,
 ) -> Status {
     // SAFETY: the caller passes a string, and room for an `Info`.
-    guard(|| unsafe { stat(client, by_name(name)?, info, listener(progress, user)) })
+    guard(Caller::of(client, user), || unsafe {
+        stat(client, by_name(name)?, info, listener(progress, user))
+    })
 }
 
 /// Says what a path in a release stands for.
@@ -212,7 +235,9 @@ pub unsafe extern "C" fn ridgeline_stat_in(
     user: *mut c_void,
 ) -> Status {
     // SAFETY: the caller passes strings, and room for an `Info`.
-    guard(|| unsafe { stat(client, by_path(release, file)?, info, listener(progress, user)) })
+    guard(Caller::of(client, user), || unsafe {
+        stat(client, by_path(release, file)?, info, listener(progress, user))
+    })
 }
 
 /// Reads a channel.
@@ -224,7 +249,7 @@ pub unsafe extern "C" fn ridgeline_channel(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes a string.
         let (channel, release) = (unsafe { parse_name(channel)? }, given(release)?);
         let found = client.ok_or_else(null)?.channel(&channel, listener(progress, user))?;
@@ -248,7 +273,9 @@ pub unsafe extern "C" fn ridgeline_read(
 ) -> Status {
     let listener = listener(progress, user);
     // SAFETY: the caller passes a string, and room for `length` bytes.
-    guard(|| unsafe { read(client, by_name(name)?, offset, buffer, length, listener) })
+    guard(Caller::of(client, user), || unsafe {
+        read(client, by_name(name)?, offset, buffer, length, listener)
+    })
 }
 
 /// Reads a range of a release's file into memory.
@@ -265,7 +292,9 @@ pub unsafe extern "C" fn ridgeline_read_in(
 ) -> Status {
     let listener = listener(progress, user);
     // SAFETY: the caller passes strings, and room for `length` bytes.
-    guard(|| unsafe { read(client, by_path(release, file)?, offset, buffer, length, listener) })
+    guard(Caller::of(client, user), || unsafe {
+        read(client, by_path(release, file)?, offset, buffer, length, listener)
+    })
 }
 
 /// Stores a file or a release.
@@ -277,7 +306,7 @@ pub unsafe extern "C" fn ridgeline_get(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes strings.
         let (target, path) = unsafe { (by_name(name)?, text(path)?) };
         client.ok_or_else(null)?.get(&target, Path::new(path), listener(progress, user))
@@ -294,7 +323,7 @@ pub unsafe extern "C" fn ridgeline_get_in(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes strings.
         let (target, path) = unsafe { (by_path(release, file)?, text(path)?) };
         client.ok_or_else(null)?.get(&target, Path::new(path), listener(progress, user))
@@ -310,7 +339,7 @@ pub unsafe extern "C" fn ridgeline_update(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes strings.
         unsafe { follow(client, Action::Update, [channel, folder], listener(progress, user)) }
             .map(drop)
@@ -327,7 +356,7 @@ pub unsafe extern "C" fn ridgeline_update_size(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         let (bytes, listener) = (given(bytes)?, listener(progress, user));
         // SAFETY: the caller passes strings.
         let size = unsafe { follow(client, Action::DryRun, [channel, folder], listener)? };
@@ -346,7 +375,7 @@ pub unsafe extern "C" fn ridgeline_preload(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes strings.
         unsafe { follow(client, Action::Preload, [channel, folder], listener(progress, user)) }
             .map(drop)
@@ -361,7 +390,7 @@ pub unsafe extern "C" fn ridgeline_repair(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes a string.
         let folder = unsafe { text(folder)? };
         client.ok_or_else(null)?.repair(Path::new(folder), listener(progress, user))
@@ -422,7 +451,7 @@ pub unsafe extern "C" fn ridgeline_installed(
     release: *mut u8,
     is_half_done: *mut i32,
 ) -> Status {
-    guard(|| {
+    guard(Caller::NONE, || {
         let release = given(release)?;
         let is_half_done = given(is_half_done)?;
         // SAFETY: the caller passes a string.
@@ -444,7 +473,7 @@ pub unsafe extern "C" fn ridgeline_restore(
     folder: *const c_char,
     path: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes strings.
         let (folder, path) =
             unsafe { (text(folder)?, if path.is_null() { None } else { Some(text(path)?) }) };
@@ -512,6 +541,28 @@ mod tests {
             };
             assert_eq!((status, error), (Status::BadArgument, reason));
         }
+    }
+
+    #[test]
+    fn each_callers_error_can_be_read_on_another_thread() {
+        let user = std::ptr::without_provenance_mut;
+        for (number, name) in [(1, c"patch"), (2, c"/studio/patch")] {
+            // SAFETY: each pointer is null or a string, but for one that is never followed.
+            let call = move || unsafe {
+                ridgeline_get(None, name.as_ptr(), c"out".as_ptr(), None, user(number))
+            };
+            assert_eq!(std::thread::spawn(call).join().unwrap(), Status::BadArgument);
+        }
+        let error = |number, capacity| {
+            let mut text = [1_u8; 64];
+            // SAFETY: there is room for `capacity` bytes.
+            let length =
+                unsafe { ridgeline_error(None, user(number), text.as_mut_ptr().cast(), capacity) };
+            (CStr::from_bytes_until_nul(&text).unwrap().to_str().unwrap().to_owned(), length)
+        };
+        assert_eq!(error(1, 64), ("a name looks like /publisher/path".into(), 33));
+        assert_eq!(error(2, 11), ("a required".into(), 26));
+        assert_eq!(error(3, 64), (String::new(), 0));
     }
 
     #[test]

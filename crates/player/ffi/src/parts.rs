@@ -8,7 +8,7 @@ use ridgeline_client::Label;
 use ridgeline_install::{Install, PartInfo};
 
 use crate::session::Session;
-use crate::status::{Failure, Status, guard};
+use crate::status::{Caller, Failure, Status, guard};
 use crate::{Callback, listener, null, parse_name, text};
 
 /// `ridgeline_part_visitor`.
@@ -31,7 +31,7 @@ pub unsafe extern "C" fn ridgeline_parts(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         let visit = visit.ok_or_else(null)?;
         // SAFETY: the caller passes a string.
         let channel = unsafe { parse_name(channel)? };
@@ -68,7 +68,7 @@ pub unsafe extern "C" fn ridgeline_update_parts(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         // SAFETY: the caller passes a string.
         let channel = unsafe { parse_name(channel)? };
         // SAFETY: as above.

@@ -4,7 +4,7 @@ use std::ffi::{CString, c_char, c_void};
 use std::time::Duration;
 
 use crate::session::Session;
-use crate::status::{Status, guard};
+use crate::status::{Caller, Status, guard};
 use crate::{given, null};
 
 /// `ridgeline_report`.
@@ -31,7 +31,7 @@ pub unsafe extern "C" fn ridgeline_take_report(
     visit: Visitor,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         let place = given(report)?;
         let taken = client.ok_or_else(null)?.client.take_report();
         let micros = |time: Duration| time.as_micros() as u64;

@@ -6,7 +6,7 @@ use std::path::Path;
 use ridgeline_install::Install;
 
 use crate::session::Session;
-use crate::status::{Status, guard};
+use crate::status::{Caller, Status, guard};
 use crate::{Callback, given, listener, null, parse_name, text};
 
 /// Sets the text that gives installs their place in rollouts.
@@ -15,7 +15,7 @@ pub unsafe extern "C" fn ridgeline_set_rollout_id(
     client: Option<&Session>,
     id: *const c_char,
 ) -> Status {
-    guard(|| {
+    guard(Caller::on(client), || {
         // SAFETY: the caller passes a string, or NULL.
         let id = if id.is_null() { None } else { Some(unsafe { text(id)? }.to_owned()) };
         client.ok_or_else(null)?.settings.lock().rollout_id = id;
@@ -33,7 +33,7 @@ pub unsafe extern "C" fn ridgeline_release_for(
     progress: Callback,
     user: *mut c_void,
 ) -> Status {
-    guard(|| {
+    guard(Caller::of(client, user), || {
         let release = given(release)?;
         // SAFETY: the caller passes a string.
         let channel = unsafe { parse_name(channel)? };
