@@ -127,6 +127,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Preloads are kept by content, and believed in nothing](preloads.md) | Stands |
 | [The publisher says how releases are related](recorded-relations.md) | Stands |
 | [A budget for the diff](a-budget-for-the-diff.md) | Stands |
+| [Root in a pod's volume](root-in-a-pods-volume.md) | Stands |
 | [An update's round trips, and its line](an-updates-round-trips.md) | Stands |
 
 ## Operating

@@ -418,6 +418,102 @@ fn root_enters_no_folder_in_which_a_user_could_swap_one_for_a_link() {
     overlay.update();
 }
 
+/// Mounts `volume` as Kubernetes does an `emptyDir`, and links `game` to the install at `place` in it.
+fn pods_volume(overlay: &Overlay, place: &str) -> Mount {
+    let volume = Mount::new(overlay.path("volume"), &["-t", "tmpfs", "-o", "mode=777", "none"]);
+    std::os::unix::fs::symlink(overlay.path(place), overlay.path("game")).unwrap();
+    volume
+}
+
+/// What Kubernetes does at each start of a pod with `fsGroup`.
+fn give_to_a_group(overlay: &Overlay) {
+    let volume = overlay.path("volume");
+    run("chgrp", &["-hR", "61000", text(&volume)]);
+    run("chmod", &["-R", "g+rw", text(&volume)]);
+    run("find", &[text(&volume), "-type", "d", "-exec", "chmod", "g+xs", "{}", "+"]);
+}
+
+/// Whether a user of that group can run `script` in the volume.
+fn neighbour_can(overlay: &Overlay, script: &str) -> bool {
+    let mut shell = Command::new("setpriv");
+    shell.args(["--reuid=61001", "--regid=61000", "--clear-groups", "sh", "-ec", script]);
+    shell.current_dir(overlay.path("volume")).output().unwrap().status.success()
+}
+
+#[test]
+fn root_installs_into_a_pods_volume_and_no_neighbour_can_swap_a_folder_meanwhile() {
+    for (place, has_a_group) in [(".", false), ("srv/game", false), (".", true), ("srv/game", true)]
+    {
+        let overlay = small();
+        let _volume = pods_volume(&overlay, &format!("volume/{place}"));
+        let update = format!("update {CHANNEL} volume/{place}");
+        for version in ["1", "2", "3"] {
+            if has_a_group {
+                give_to_a_group(&overlay);
+            }
+            overlay.release(version, &[("data/deep/a", file(version))]);
+            overlay.line(&format!("{update} --dry-run")).succeeds();
+            overlay.line(&update).succeeds();
+            overlay.assert_installed(version);
+            for folder in ["data", "data/deep", ".ridgeline", ".ridgeline/stage"] {
+                assert!(!neighbour_can(&overlay, &format!("mv {place}/{folder} away")), "{folder}");
+            }
+            assert!(!neighbour_can(&overlay, &format!("ln -s /etc {place}/.ridgeline/stage/a")));
+        }
+        assert!(neighbour_can(&overlay, "touch log; mv log old"));
+    }
+}
+
+#[test]
+fn root_is_misdirected_by_nothing_that_a_neighbour_has_prepared_in_a_pods_volume() {
+    for (script, refusal) in [
+        ("mv data away; ln -s \"$PWD/../root's\" data", Some("user 61001 owns")),
+        ("mv data away; mv logs data", Some("may have moved the link")),
+        ("mv data away; mkdir data", Some("user 61001 owns")),
+        ("mkdir .ridgeline/stage/mine", Some("user 61001 owns")),
+        ("mkdir .ridgeline/displaced/1; echo edited >data/pack", None),
+    ] {
+        let overlay = small();
+        let _volume = pods_volume(&overlay, "volume");
+        overlay.release("1", &[("data/pack", file("1"))]);
+        overlay.update();
+        make(&overlay.path(""), &[("root's/pack", file("1"))]);
+        let link = Thing::Link(text(&overlay.path("root's")).into());
+        make(&overlay.path("volume"), &[("logs", link), (".ridgeline/displaced", Thing::Folder)]);
+        run("chmod", &["-t", text(&overlay.path("volume"))]);
+        give_to_a_group(&overlay);
+        assert!(neighbour_can(&overlay, script), "{script}");
+
+        overlay.release("2", &[("data/pack", file("2"))]);
+        let outcome = overlay.line("update /studio/stable game");
+        match refusal {
+            Some(refusal) => assert!(outcome.fails_with(1).contains(refusal), "{script}"),
+            None => assert_eq!(
+                outcome.succeeds()["displaced"],
+                json!(["game/.ridgeline/displaced/2/data/pack"])
+            ),
+        }
+        assert_eq!(fs::read(overlay.path("root's/pack")).unwrap(), b"1");
+    }
+}
+
+#[test]
+fn root_refuses_an_open_mount_in_which_a_neighbour_could_have_renamed_its_link() {
+    let overlay = small();
+    let _volume = pods_volume(&overlay, "volume");
+    overlay.release("1", &[("a", file("1"))]);
+    make(
+        &overlay.path(""),
+        &[("etc", Thing::Folder), ("volume/logs", Thing::Link("../etc".into()))],
+    );
+    assert!(neighbour_can(&overlay, "mv logs .ridgeline"));
+    for _ in 0..2 {
+        let error = overlay.line("update /studio/stable game").fails_with(1);
+        assert!(error.contains("other users may write"), "{error}");
+    }
+    assert!(listing(&overlay.path("etc")).is_empty());
+}
+
 #[test]
 fn two_folders_that_a_mount_has_made_one_are_refused() {
     let overlay = small();

@@ -30,8 +30,10 @@ pub struct Way {
     pub real: PathBuf,
     /// The other users who own any of it.
     pub owners: Vec<PathOwner>,
-    /// A folder in which other users may rename root's files.
-    pub open_folder: Option<PathBuf>,
+    /// The folders in which other users may rename root's files, in order.
+    pub open_folders: Vec<PathBuf>,
+    /// The links that it follows, in order.
+    pub links: Vec<PathBuf>,
     /// A link that another user may have put there.
     pub doubtful_link: Option<PathBuf>,
     /// How many of its steps do not exist.
@@ -76,7 +78,7 @@ impl Way {
 
     /// Whether another user could change where it leads.
     pub fn can_be_swapped(&self) -> bool {
-        !self.owners.is_empty() || self.open_folder.is_some()
+        !self.owners.is_empty() || !self.open_folders.is_empty()
     }
 
     fn note(&mut self, path: &Path, found: &Metadata) {
@@ -85,10 +87,13 @@ impl Way {
             self.owners.push(owner);
         }
         if lets_others_rename(path, found) {
-            self.open_folder = Some(path.into());
+            self.open_folders.push(path.into());
         }
-        if found.is_symlink() && self.can_be_swapped() {
-            self.doubtful_link.get_or_insert_with(|| path.into());
+        if found.is_symlink() {
+            self.links.push(path.into());
+            if self.can_be_swapped() {
+                self.doubtful_link.get_or_insert_with(|| path.into());
+            }
         }
     }
 }

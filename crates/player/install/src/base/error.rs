@@ -124,6 +124,12 @@ pub enum Error {
          user, or protect that folder with `chmod go-w`, `chmod +t` or the mount option `umask=022`"
     )]
     OthersMayWrite(PathBuf),
+    /// The caller is root, and a link on its way is in a mount that a group may write throughout.
+    #[error(
+        "other users may have moved the link {0}, so root does not follow it; give the folder's real \
+         path, or mount that in the link's place"
+    )]
+    GroupsLink(PathBuf),
     /// The install is damaged, and its release can no longer be downloaded.
     #[error("{path} is damaged, and {release} is retired; an update will mend it")]
     Retired {

@@ -10,5 +10,6 @@ pub(crate) mod names;
 pub(crate) mod ownership;
 pub(crate) mod progress;
 pub(crate) mod sections;
+pub(crate) mod shared_mounts;
 pub(crate) mod threads;
 pub(crate) mod volume;

@@ -4,6 +4,7 @@ pub(crate) const RECORD: &str = "record";
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const NEW_MANIFEST: &str = "manifest.new";
 pub(crate) const REPLACED: &str = "replaced";
+pub(crate) const DISPLACED: &str = "displaced";
 pub(crate) const MARKS: &str = "marks";
 pub(crate) const ONCE: &str = "once";
 pub(crate) const PREVIOUS_MANIFEST: &str = "manifest.previous";

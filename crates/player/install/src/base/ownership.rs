@@ -4,15 +4,17 @@
 //! at any moment. No check of paths wins that race, so the work must be done as that user, whom the kernel confines.
 
 use std::fs::{self, Metadata};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use ridgeline_durable::folder_of;
 pub use ridgeline_durable::other_users::PathOwner;
 use ridgeline_durable::other_users::{
     Way, is_planted, is_root, is_shared, lets_others_rename, owner_of,
 };
+use ridgeline_durable::{folder_of, if_present};
 
 use crate::base::error::{Error, at};
+use crate::base::names::DISPLACED;
+use crate::base::shared_mounts;
 
 /// The users who own `folder`, which need not exist, or the way to it. There are none unless this
 /// process runs as root. If there is one, only a process of that user can update the folder. Blocks.
@@ -27,13 +29,61 @@ fn way_to(folder: &Path) -> Result<Way, Error> {
     Way::to(folder).map_err(at(folder))
 }
 
-/// Fails if another user could misdirect root on its way into `folder`.
+/// Fails if another user could misdirect root on its way into `folder`. In a shared mount it prevents that,
+/// from the top down, since only a folder that cannot be swapped may have its mode changed by its path.
 pub(crate) fn check(folder: &Path) -> Result<(), Error> {
-    let mut way = way_to(folder)?;
-    if let Some(PathOwner { user, path, .. }) = way.owners.pop() {
+    while let Some(open) = open_folders(folder)?.into_iter().next() {
+        if !shared_mounts::make_sticky(&open).unwrap_or(false) {
+            return Err(Error::OthersMayWrite(open));
+        }
+    }
+    Ok(())
+}
+
+/// The folders of shared mounts on the way, in which others may still rename. Fails for any other danger.
+fn open_folders(folder: &Path) -> Result<Vec<PathBuf>, Error> {
+    let Way { mut owners, open_folders, links, .. } = way_to(folder)?;
+    if let Some(PathOwner { user, path, .. }) = owners.pop() {
         return Err(Error::OtherOwner { path, user });
     }
-    way.open_folder.map_or(Ok(()), |folder| Err(Error::OthersMayWrite(folder)))
+    if let Some(link) = links.into_iter().find(|it| shared_mounts::is_of_a_group(folder_of(it))) {
+        return Err(Error::GroupsLink(link));
+    }
+    match open_folders.iter().rfind(|open| !shared_mounts::has(open)) {
+        Some(open) => Err(Error::OthersMayWrite(open.clone())),
+        None => Ok(open_folders),
+    }
+}
+
+/// As [`check`], for one of our own folders. If a group has been given it, root takes back all that is in it.
+/// That leaves out what is in `displaced`, which may be anyone's.
+pub(crate) fn check_own(own: &Path) -> Result<(), Error> {
+    check(own)?;
+    if !is_root() || !own.canonicalize().is_ok_and(|real| shared_mounts::is_of_a_group(&real)) {
+        return Ok(());
+    }
+    let mut paths = vec![own.to_owned()];
+    while let Some(path) = paths.pop() {
+        let found = if path == own { path.metadata() } else { path.symlink_metadata() };
+        // Another call may be at work.
+        let Some(found) = if_present(found).map_err(at(&path))? else { continue };
+        if let Some(PathOwner { user, path, .. }) = owner_of(&path, &found) {
+            return Err(Error::OtherOwner { path, user });
+        }
+        if_present(shared_mounts::close(&path, &found)).map_err(at(&path))?;
+        if found.is_dir() && path != own.join(DISPLACED) {
+            for inside in if_present(fs::read_dir(&path)).map_err(at(&path))?.into_iter().flatten()
+            {
+                paths.push(inside.map_err(at(&path))?.path());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether another user could put a link in the folder that was `found` at `path`, to misdirect root.
+pub(crate) fn is_open_to_others(path: &Path, found: &Metadata) -> bool {
+    is_root() && (owner_of(path, found).is_some() || is_shared(path, found))
 }
 
 /// As [`check`], but quick, for what was `found` in a folder that has passed.
@@ -56,5 +106,5 @@ pub(crate) fn claim(own: &Path) -> Result<(), Error> {
             made => made.map_err(at(own))?,
         }
     }
-    check(own)
+    check_own(own)
 }

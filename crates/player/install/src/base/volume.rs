@@ -8,9 +8,13 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
+use rayon::prelude::*;
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_release::{LOCAL_FOLDER, Node};
 use tempfile::{Builder, TempDir};
+use walkdir::WalkDir;
+
+use crate::base::names::DISPLACED;
 
 /// Ends the name of a new folder that is staged with all that it holds.
 pub(crate) const TREE_EXTENSION: &str = "tree";
@@ -40,7 +44,7 @@ impl Volume {
 
     /// Where the player's files are kept.
     pub fn displaced(&self) -> PathBuf {
-        self.own.join("displaced")
+        self.own.join(DISPLACED)
     }
 
     /// A new folder for trials and for replaced files. [`Volume::tidy`] deletes it.
@@ -74,6 +78,11 @@ impl Volume {
     /// Windows cannot delete a running launcher's old program, so a later call does.
     pub fn tidy(&self) {
         if !(self.own.ends_with(LOCAL_FOLDER) && self.own.is_symlink()) {
+            // Most of a deletion is freeing the file's pages and blocks, which needs no lock on its folder.
+            let found = WalkDir::new(self.all_scratch()).follow_root_links(false).min_depth(1);
+            let files =
+                Vec::from_iter(found.into_iter().flatten().filter(|it| it.file_type().is_file()));
+            files.par_iter().for_each(|file| _ = fs::remove_file(file.path()));
             let _ = fs::remove_dir_all(self.all_scratch());
         }
     }

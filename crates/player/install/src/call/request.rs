@@ -9,6 +9,7 @@ use std::time::Instant;
 use ridgeline_client::Activity;
 use ridgeline_durable::blocking;
 use ridgeline_proof::Name;
+use ridgeline_release::STATE_FOLDER;
 use tokio_util::sync::CancellationToken;
 
 use crate::base::error::Error;
@@ -46,7 +47,7 @@ impl Request {
             return Err(Error::EmptyPath);
         }
         let folder = self.options.folder.clone();
-        blocking(move || ownership::check(&folder)).await?;
+        blocking(move || ownership::check_own(&folder.join(STATE_FOLDER))).await?;
         let _timer = self.options.client.time(Activity::Storing);
         let began = Instant::now();
         for _ in 0..MOVES_FOLLOWED_MAX {

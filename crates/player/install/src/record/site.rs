@@ -57,7 +57,7 @@ impl Site {
         if own.is_symlink() {
             check_link(&own)?;
         }
-        ownership::check(&own)?;
+        ownership::check_own(&own)?;
         clear_unless(&own.join(LOCK), Metadata::is_file).map_err(at(&own))?;
         let lock = Lock::take(&own.join(LOCK))?.ok_or_else(|| Error::Busy(root.to_owned()))?;
         site.lock = Some((lock, turn));
@@ -139,9 +139,9 @@ impl Site {
         // By its real path, since the commit may take the player's link away.
         let volume = |top: &str| Volume::new(self.real(top).join(LOCAL_FOLDER));
         let others = BTreeMap::from_iter(tops.map(|top| (top.clone(), volume(&top))));
-        if self.lock.is_some() {
-            others.values().try_for_each(|volume| ownership::claim(volume.own()))?;
-        }
+        // Even a view makes trial files there.
+        let check = if self.lock.is_some() { ownership::claim } else { ownership::check_own };
+        others.values().try_for_each(|volume| check(volume.own()))?;
         self.others.get_or_init(|| others);
         Ok(())
     }
@@ -258,11 +258,13 @@ impl Site {
     pub fn home_for(&self, path: &str) -> io::Result<PathBuf> {
         let displaced = self.volume(path).displaced();
         let mut homes = (1..).map(|number: u64| displaced.join(number.to_string()));
-        // An earlier link with a parent's name must not be followed.
+        // An earlier link with a parent's name must not be followed, nor one that another user could make.
         let is_free = |home: &PathBuf| {
             let to = home.join(path);
             let mut parents = to.ancestors().skip(1).take_while(|part| *part != displaced);
-            let blocked = |part: &Path| part.symlink_metadata().is_ok_and(|it| !it.is_dir());
+            let is_unfit =
+                |part, it: Metadata| !it.is_dir() || ownership::is_open_to_others(part, &it);
+            let blocked = |part| Path::symlink_metadata(part).is_ok_and(|it| is_unfit(part, it));
             !parents.any(blocked) && to.symlink_metadata().is_err()
         };
         let to = homes.find(is_free).expect("the numbers never end").join(path);
