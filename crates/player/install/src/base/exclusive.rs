@@ -136,7 +136,7 @@ pub(crate) mod system {
 
         use windows_sys::Win32::Storage::FileSystem::{FILE_SHARE_DELETE, FILE_SHARE_READ};
         let sharing = FILE_SHARE_READ | FILE_SHARE_DELETE;
-        File::options().write(true).share_mode(sharing).open(path).ok().map(Arc::new)
+        File::options().read(true).write(true).share_mode(sharing).open(path).ok().map(Arc::new)
     }
 
     #[cfg(not(windows))]

@@ -38,8 +38,9 @@ const _: () = assert!(SECTION_BYTES > u16::MAX as u64);
 /// [`WORKING_BYTES_MAX`], so that the line stays busy while the largest patches are applied.
 pub const ARRIVED_BYTES_MAX: u64 = 48 << 20;
 
-/// The memory for unpacking and patching: enough for three of the largest patches. Writers wait for it.
-pub const WORKING_BYTES_MAX: u64 = 3 * (PATCH_SOURCE_BYTES_MAX + 2 * PATCH_TARGET_BYTES_MAX);
+/// The memory for unpacking and patching: enough for five of the largest patches, which keep up with
+/// 1 Gbit/s where three do not. Writers wait for it.
+pub const WORKING_BYTES_MAX: u64 = 5 * (PATCH_SOURCE_BYTES_MAX + 2 * PATCH_TARGET_BYTES_MAX);
 
 /// A download begins once those before it lack no more than the line brings in this time. That outlasts
 /// the first byte of a name that is far away and in no cache, so the line stays busy.
@@ -68,7 +69,7 @@ pub const PRELOADS_MAX: usize = ridgeline_release::limits::CHAIN_LINKS_MAX;
 pub const PRELOAD_KEPT_ONE_IN: u64 = 4;
 
 /// A preload that cannot be read yet outlasts updates that take away at most one in this many bytes of the release
-/// that its delta starts from. It fetches those bytes, and the launch needs room to unpack them.
+/// that its delta starts from. They keep those bytes in it, and the launch needs room to unpack them.
 pub const PRELOAD_BASE_LOST_ONE_IN: u64 = 16;
 
 /// They are spent once an update has taken one in this many of their bytes.
@@ -91,7 +92,7 @@ pub const LOOK_UPS_AT_ONCE: usize = 1 << 18;
 pub const JOBS_QUEUED_MAX: usize = 128;
 
 /// Threads that unpack, patch and write, if there are so many cores.
-pub const WRITERS_MAX: usize = 4;
+pub const WRITERS_MAX: usize = 6;
 
 /// Files downloaded at once, if they are short: enough to hide their round trips.
 pub const DOWNLOADS_MAX: usize = 512;

@@ -4,7 +4,7 @@
 //! and a file that is patched in place gets its digest from the staged ones and the rest of the old file.
 
 use std::fs::File;
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io;
 use std::ops::Range;
 use std::path::Path;
 
@@ -75,14 +75,28 @@ pub(crate) fn hash_file(path: &Path, length: u64, meter: &Meter) -> io::Result<V
 }
 
 /// Makes `bytes` that range of the file.
-pub(crate) fn read_range(
-    mut file: &File,
-    range: Range<u64>,
-    bytes: &mut Vec<u8>,
-) -> io::Result<()> {
+pub(crate) fn read_range(file: &File, range: Range<u64>, bytes: &mut Vec<u8>) -> io::Result<()> {
     bytes.resize((range.end - range.start) as usize, 0);
-    file.seek(SeekFrom::Start(range.start))?;
-    file.read_exact(bytes)
+    read_at(file, range.start, bytes)
+}
+
+/// Several threads may read through one handle at once.
+#[cfg(unix)]
+fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    std::os::unix::fs::FileExt::read_exact_at(file, bytes, offset)
+}
+
+#[cfg(windows)]
+fn read_at(file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
+    use std::os::windows::fs::FileExt;
+    let mut done = 0;
+    while done < bytes.len() {
+        match file.seek_read(&mut bytes[done..], offset + done as u64)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            read => done += read,
+        }
+    }
+    Ok(())
 }
 
 /// Several threads may write through one handle at once.

@@ -21,7 +21,7 @@ use crate::base::sections::{self, SectionHash, read_range, write_at};
 use crate::record::rows::Stamp;
 use crate::survey::method::Method;
 
-/// Bounds the memory of all [`Slot::Partial`].
+/// Bounds the memory of every [`Partial::copy`].
 static PARTIAL_SECTIONS: Semaphore = Semaphore::const_new(PARTIAL_SECTIONS_MAX);
 
 /// Any thread may write to it, but no byte may be written twice.
@@ -62,9 +62,9 @@ enum Slot {
 }
 
 struct Partial {
-    bytes: Vec<u8>,
     lacking: usize,
-    _memory: SemaphorePermit<'static>,
+    /// With no memory for this, the section is read back as soon as it is whole.
+    copy: Option<(Vec<u8>, SemaphorePermit<'static>)>,
 }
 
 impl StagedFile {
@@ -129,7 +129,7 @@ impl StagedFile {
         if matches!(*self.access(), Access::Guarded(_)) {
             for (slot, part) in sections::cut(offset..offset + length, SECTION_BYTES) {
                 let bytes = &bytes[(part.start - offset) as usize..(part.end - offset) as usize];
-                self.note(slot, (part.start % SECTION_BYTES) as usize, bytes);
+                self.note(file, slot, (part.start % SECTION_BYTES) as usize, bytes)?;
             }
         }
         if before / WRITE_BACK_BYTES != (before + length) / WRITE_BACK_BYTES {
@@ -182,19 +182,26 @@ impl StagedFile {
         Ok(Some((hashes, stamp)))
     }
 
-    /// Takes note of `bytes`, which begin at `start` within a staged section.
-    fn note(&self, number: u32, start: usize, bytes: &[u8]) {
+    /// Takes note of `bytes`, which were written through `file` at `start` within a staged section.
+    fn note(&self, file: &File, number: u32, start: usize, bytes: &[u8]) -> io::Result<()> {
         let range = sections::range(number, self.length);
         let length = (range.end - range.start) as usize;
         let hash = if bytes.len() == length {
             self.hash(number, bytes)
         } else {
-            let Some(whole) = self.slots()[number as usize].gather(length, start, bytes) else {
-                return;
+            let Some(Partial { copy, .. }) =
+                self.slots()[number as usize].gather(length, start, bytes)
+            else {
+                return Ok(());
             };
+            let mut whole = copy.map(|(bytes, _memory)| bytes).unwrap_or_default();
+            if whole.is_empty() {
+                read_range(file, range, &mut whole)?;
+            }
             self.hash(number, &whole)
         };
         self.slots()[number as usize] = Slot::Hashed(hash);
+        Ok(())
     }
 
     fn hash(&self, slot: u32, bytes: &[u8]) -> SectionHash {
@@ -213,26 +220,23 @@ impl StagedFile {
 
 impl Slot {
     /// Adds a part to a section of this length, and gives the section if that completes it.
-    fn gather(&mut self, length: usize, start: usize, part: &[u8]) -> Option<Vec<u8>> {
-        if let Self::Empty = self {
-            *self = PARTIAL_SECTIONS.try_acquire().map_or(Self::Unseen, |_memory| {
-                Self::Partial(Box::new(Partial {
-                    bytes: vec![0; length],
-                    lacking: length,
-                    _memory,
-                }))
-            });
-        }
-        match self {
-            Self::Partial(partial) if part.len() <= partial.lacking => {
-                partial.bytes[start..][..part.len()].copy_from_slice(part);
-                partial.lacking -= part.len();
-                if partial.lacking == 0 {
-                    return Some(std::mem::take(&mut partial.bytes));
-                }
+    fn gather(&mut self, length: usize, start: usize, part: &[u8]) -> Option<Partial> {
+        let mut partial = match std::mem::replace(self, Self::Unseen) {
+            Self::Empty => {
+                let memory = PARTIAL_SECTIONS.try_acquire().ok();
+                Box::new(Partial { lacking: length, copy: memory.map(|it| (vec![0; length], it)) })
             }
-            _ => *self = Self::Unseen,
+            Self::Partial(partial) => partial,
+            Self::Hashed(_) | Self::Unseen => return None,
+        };
+        partial.lacking = partial.lacking.checked_sub(part.len())?;
+        if let Some((bytes, _)) = &mut partial.copy {
+            bytes[start..][..part.len()].copy_from_slice(part);
         }
+        if partial.lacking == 0 {
+            return Some(*partial);
+        }
+        *self = Self::Partial(partial);
         None
     }
 }
@@ -282,6 +286,8 @@ mod tests {
     fn parts_that_come_in_any_order_or_by_another_way_give_the_digest_of_what_is_on_the_disk() {
         let folder = tempfile::tempdir().unwrap();
         for seed in 0..50 {
+            let _no_memory =
+                PARTIAL_SECTIONS.try_acquire_many(PARTIAL_SECTIONS_MAX as u32 * (seed % 2) as u32);
             let mut random = fastrand::Rng::with_seed(seed);
             let mut bytes = vec![0; random.usize(1..400_000)];
             random.fill(&mut bytes);
