@@ -47,3 +47,12 @@ So does the first between releases of 0.5.0, whose labels all count as assumed. 
 - A wrong secret, an absent release and a public name now look alike there, and all exit 1.
 - Stored releases have no such file. So a new secret's last four bytes are a hash of the rest, and only such a secret relies on it.
 - The calls of Rust and C stay as they were. A launcher with a secret must read public files, and no working launcher can use the joined form.
+
+## What no recorded fact ends yet
+
+| Known issue | What stands in the way |
+|---|---|
+| A sequel with no label of its own | It is published exactly as a documented preload or beta is. Only a refusal would tell them apart, and that breaks those steps. `publish` warns, and the player keeps copies |
+| A `once` file after a change of keys | Only a later release vouches for an earlier one, so nothing does after a rollback. `key resign` could publish, for the key that it replaces, the digests of the releases in its signing record. That is not built. With the record lost, nobody can tell the studio's release from a thief's |
+| A `restorable` file whose successor is deleted | The bytes are then on no disk and at no origin. Only a whole copy would keep them, which doubles the game at each switch to a beta. A hard link would cost nothing, but bars patching in place |
+| A joined path in a call with one name | Refusing it would stop launchers that read public files with a secret set. A launcher that uses that form fails whenever the release is served, so none can rely on it |

@@ -24,16 +24,15 @@ It now fetches what is lost of every preload's base, and the launch looks for th
 
 **Cost.** The manifest's room, if the disk has it, and a download of what the hotfix took away. For a build of 11 MB, the second preload fell from 5.8 MB to 65 kB or less.
 A launcher of 0.4.0 that comes back with a rollback cannot use the kept manifest.
-A hotfix with no preload after it leaves the patches that it voids for the launch, 12.6 MB for one byte of a 12 MiB pack (`a_secret_preload_outlasts_a_hotfix_just_before_the_launch`).
-That was always so for a first hotfix, but a preload after it used to take the whole build, which no later hotfix could spoil.
-A file that a hotfix moves into a part that is not installed is left for the launch too, 437 kB where it was 3 kB, since the chunks of the whole installed manifest count as present
-(`a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part`).
 After a second secret build, a preload does not fall back on the whole build: if the base is retired, has another secret or has lost over a sixteenth, the voided patches are left for the launch
 (`a_secret_preload_of_a_second_build_outlasts_its_base`).
 
-**What is left.** The whole build is still preloaded if the earlier release has another secret, since a call keeps only one (`a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix`),
-or if it was retired before the preload could fetch from it.
+**Keeping instead of fetching.** All that still lost to a hotfix with no preload after it, 12.6 MB for one byte of a 12 MiB pack, and to an earlier release that was retired or had another secret.
+The hotfix has those bytes on the disk as it replaces them. So it now adds them to the oldest preload that waits, up to a sixteenth of the game and half of the spare room. That needs no secret, no network and no
+second call, and serves public preloads too. The fetch stays for a hotfix that kept nothing, and now counts a file as lost that has moved into an absent part.
+The tests are `a_secret_preload_outlasts_a_hotfix_just_before_the_launch`, `a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix`,
+`a_secret_preload_fetches_what_a_hotfix_has_not_kept_for_it` and `a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part`.
 
-A `later` part that has yet to come is left for the launch (`a_secret_preload_brings_a_part_that_has_yet_to_come`). Without the secret,
+**What is left.** A `later` part that has yet to come is left for the launch (`a_secret_preload_brings_a_part_that_has_yet_to_come`). Without the secret,
 only the whole release is sure to have it. Every new player whose launcher preloads between `--first-parts` and `--complete` would then download the game twice,
 so that takes `--with`. Preloading the installed release's own copy of the part would avoid that, where that release is public. It has not been tried.

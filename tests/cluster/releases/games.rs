@@ -1,9 +1,11 @@
 //! An update must not put another game in the installed one's place, however alike the two are.
 
+use ridgeline_client::{Config, Name};
 use serde_json::json;
 
 use super::player::kept;
 use super::replaced::restored;
+use super::secret_files::{meddle, use_taps};
 use super::{Thing, file, make, small};
 use crate::common::{Overlay, noise};
 
@@ -43,6 +45,28 @@ fn another_game_with_the_same_paths_replaces_the_install_only_when_asked() {
     overlay.line("update /studio/moss game --replace").succeeds();
     overlay.assert_installed("moss");
     overlay.assert_other_game("update /studio/fern game", "moss");
+}
+
+#[test]
+fn an_edge_that_is_too_busy_to_show_a_label_lets_no_other_game_in() {
+    let overlay = small();
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("moss", " --game moss");
+    overlay.line("update /studio/fern game").succeeds();
+
+    let label = "/studio/moss-1/.ridgeline/game".parse::<Name>().unwrap().id().0;
+    // The catalogue's size follows the name, and an edge that has not come so far says "busy".
+    let ask_too_much = move |bytes: &mut [u8]| {
+        if let Some(at) = bytes.windows(label.len()).position(|it| *it == label) {
+            bytes[at + label.len() + 5] = 1;
+        }
+        true
+    };
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.edges[0].udp = meddle(config.edges[0].udp, ask_too_much);
+    use_taps(&overlay, &config);
+    overlay.line("update /studio/moss game --via tcp --timeout 4").fails_with(5);
+    overlay.assert_installed("fern");
 }
 
 #[test]
@@ -140,6 +164,18 @@ fn a_sequel_with_a_delta_and_no_label_of_its_own_deletes_no_game() {
             std::fs::remove_dir_all(overlay.path("game")).unwrap();
         }
     }
+}
+
+#[test]
+fn the_channel_of_a_game_that_was_replaced_deletes_its_successor_no_more() {
+    let overlay = small();
+    make(&overlay.path("moss"), &[("moss.pak", file("only in moss"))]);
+    overlay.publish_alike("fern", "");
+    overlay.publish_alike("moss", "");
+    overlay.line("update /studio/fern game").succeeds();
+    overlay.line("update /studio/moss game --replace").succeeds();
+    let report = overlay.line("update /studio/fern game").succeeds();
+    assert_eq!(kept(&overlay, &report), ["only in moss"]);
 }
 
 #[test]

@@ -252,11 +252,33 @@ fn a_secret_preload_fetches_what_hotfixes_take_from_its_patch() {
     }
 }
 
+/// So it is if the hotfix had no room, or was installed by version 0.5.0.
 #[test]
-#[should_panic(expected = "known issue: a preload is fetched again")]
+fn a_secret_preload_fetches_what_a_hotfix_has_not_kept_for_it() {
+    let (overlay, mut pack) = preload_a_secret_patch();
+    let own = fs::read_dir(overlay.path("game/.ridgeline")).unwrap().map(|it| it.unwrap().path());
+    let preload = own.into_iter().find(|it| it.to_string_lossy().contains("/preload-")).unwrap();
+    let before = fs::read(&preload).unwrap();
+    pack[MIB] ^= 2;
+    install(&overlay, "1.1", &pack, "");
+    fs::write(preload, before).unwrap();
+    assert!(downloaded(&overlay.line(PRELOAD).succeeds()) < MIB / 2);
+    assert!(launch(&overlay, " --secret secret") < 50_000);
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn an_update_that_replaces_much_of_the_game_adds_nothing_to_a_preload() {
+    let (overlay, _) = preload_a_secret_patch();
+    let before = bytes_preloaded(&overlay, "game");
+    install(&overlay, "1.5", &noise(2, MIB), "");
+    assert_eq!(bytes_preloaded(&overlay, "game"), before);
+}
+
+#[test]
 fn a_preload_with_a_new_secret_fetches_little_more_after_a_hotfix() {
     let preloaded = preloaded_after_hotfixes_of_the_pack(" --secret old", " --previous-secret old");
-    assert!(preloaded < MIB / 2, "known issue: a preload is fetched again");
+    assert!(preloaded < MIB / 2, "a preload is fetched again");
 }
 
 /// Preloads two builds of a secret release, and again after a hotfix that changes these bytes of the pack.
@@ -290,18 +312,16 @@ fn a_secret_preload_of_a_second_build_outlasts_its_base() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a hotfix voids a preloaded patch")]
 fn a_secret_preload_outlasts_a_hotfix_just_before_the_launch() {
     let (overlay, mut pack) = preload_a_secret_patch();
     pack[MIB] ^= 2;
     install(&overlay, "1.1", &pack, "");
     let left = launch(&overlay, " --secret secret");
     overlay.assert_installed("2");
-    assert!(left < MIB / 2, "known issue: a hotfix voids a preloaded patch");
+    assert!(left < MIB / 2, "a hotfix voids a preloaded patch");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a moved file is left for the launch")]
 fn a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part() {
     let overlay = small();
     overlay.line("secret new secret").succeeds();
@@ -319,7 +339,7 @@ fn a_secret_preload_fetches_what_a_hotfix_moves_to_an_absent_part() {
     overlay.update();
     overlay.line(PRELOAD).succeeds();
     let left = launch(&overlay, " --secret secret");
-    assert!(left < 50_000, "known issue: a moved file is left for the launch");
+    assert!(left < 50_000, "a moved file is left for the launch");
 }
 
 #[test]

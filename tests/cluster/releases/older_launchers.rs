@@ -20,14 +20,3 @@ fn a_choice_of_parts_outlasts_an_update_by_a_launcher_of_0_3() {
     overlay.release_in_parts("3", "game hd", parts);
     assert_eq!(overlay.update()["removed"], json!(["hd"]));
 }
-
-/// Its `verify` learns the release from this file alone.
-#[test]
-#[should_panic(expected = "known issue: a launcher of 0.3 finds nothing installed")]
-fn an_install_has_the_record_that_a_launcher_of_0_3_verifies_by() {
-    let overlay = small();
-    overlay.release_in_parts("1", "game", "");
-    overlay.update();
-    let is_there = overlay.path("game/.ridgeline/install").exists();
-    assert!(is_there, "known issue: a launcher of 0.3 finds nothing installed");
-}

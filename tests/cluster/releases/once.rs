@@ -150,7 +150,6 @@ fn parts_that_are_new_or_renamed_take_no_file_from_a_player() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it has the other game's parts")]
 fn a_game_that_replaces_another_does_not_get_its_choice_of_parts() {
     let overlay = small();
     let parts = "part.en = { paths = ['en'], default = true }\npart.hd.paths = ['hd']";
@@ -161,9 +160,21 @@ fn a_game_that_replaces_another_does_not_get_its_choice_of_parts() {
         overlay.line(&format!("publish {game} {names} --parts parts.toml")).succeeds();
     }
     overlay.line("update /studio/fern game --with hd --without en").succeeds();
+    let has = || ["game/en", "game/hd"].map(|part| overlay.path(part).exists());
+
+    overlay.line("publisher add buyer").succeeds();
+    overlay
+        .line("publish fern /buyer/1 --channel /buyer/fern --game fern --parts parts.toml")
+        .succeeds();
+    overlay.line("update /buyer/fern game --replace").succeeds();
+    assert_eq!(has(), [false, true], "the same game keeps them under another publisher");
+
+    let listed = overlay.line("parts /studio/moss game").succeeds();
+    assert_eq!([0, 1].map(|part| listed["parts"][part]["chosen"] == true), [true, false]);
+    let preloaded = overlay.line("update /studio/moss game --download-only").succeeds();
+    assert_eq!(preloaded["parts"], json!(["en"]));
     overlay.line("update /studio/moss game --replace").succeeds();
-    let has = ["game/en", "game/hd"].map(|part| overlay.path(part).exists());
-    assert_eq!(has, [true, false], "known issue: it has the other game's parts");
+    assert_eq!(has(), [true, false], "it has the other game's parts");
 }
 
 #[test]

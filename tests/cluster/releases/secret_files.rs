@@ -118,7 +118,15 @@ pub fn tap(edge: SocketAddr, mut hear: impl FnMut(&[u8]) + Clone + Send + 'stati
 /// The same, but what players send is held back until `hear` says true.
 pub fn gate(
     edge: SocketAddr,
-    hear: impl FnMut(&[u8]) -> bool + Clone + Send + 'static,
+    mut hear: impl FnMut(&[u8]) -> bool + Clone + Send + 'static,
+) -> SocketAddr {
+    meddle(edge, move |bytes| hear(bytes))
+}
+
+/// The same, and `hear` may change it.
+pub fn meddle(
+    edge: SocketAddr,
+    hear: impl FnMut(&mut [u8]) -> bool + Clone + Send + 'static,
 ) -> SocketAddr {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap();
@@ -130,8 +138,9 @@ pub fn gate(
             std::thread::spawn(move || {
                 let (mut bytes, mut held) = ([0; 4096], Vec::new());
                 while let Ok(length @ 1..) = (&*player).read(&mut bytes) {
+                    let passes = hear(&mut bytes[..length]);
                     held.extend_from_slice(&bytes[..length]);
-                    if hear(&bytes[..length]) {
+                    if passes {
                         let _ = (&*edge).write_all(&std::mem::take(&mut held));
                     }
                 }
@@ -254,7 +263,7 @@ fn a_release_in_a_folder_is_found_by_a_secret_from_before_blind_names() {
 }
 
 /// Has the command reach edges by the taps in `config`.
-fn use_taps(overlay: &Overlay, config: &Config) {
+pub fn use_taps(overlay: &Overlay, config: &Config) {
     let mut settings = fs::read_to_string(overlay.config_path()).unwrap();
     for (edge, tap) in Config::of(overlay.config()).unwrap().edges.iter().zip(&config.edges) {
         settings = settings.replace(&format!("\"{}\"", edge.udp), &format!("\"{}\"", tap.udp));

@@ -208,3 +208,25 @@ fn an_update_that_has_installed_its_release_succeeds_whatever_fails_afterwards()
     assert!(update.stdout(full).stderr(Stdio::null()).status().unwrap().success());
     assert_eq!(listing(&overlay.path("game")), listing(&overlay.path("2")));
 }
+
+#[test]
+fn a_preloaded_chain_outlasts_a_late_patch_and_the_retiring_of_its_releases() {
+    let overlay = small();
+    let mut pack = noise(1, 2 * MIB);
+    let mut release = |version: usize| {
+        pack.iter_mut().skip(version).step_by(4000).for_each(|byte| *byte ^= 1);
+        overlay.release(&version.to_string(), &[("pack", Thing::File(pack.clone()))]);
+    };
+    release(1);
+    overlay.update();
+    (2..=12).for_each(&mut release);
+    assert!(overlay.preload("stable") < MIB);
+    release(13);
+    for version in 2..12 {
+        overlay.line(&format!("retire /studio/{version}")).succeeds();
+    }
+    eventually("edges have heard", || overlay.get("/studio/11/pack", &[]) == Err(3));
+    let left = downloaded(&overlay.update());
+    assert!(left < MIB / 8, "{left}");
+    overlay.assert_installed("13");
+}

@@ -18,8 +18,7 @@ use crate::commit::replaced::fetch_lost;
 use crate::fetch::fetcher::Fetcher;
 use crate::fetch::release::Release;
 use crate::plan::cheapest::Plan;
-use crate::plan::preloading;
-use crate::plan::supply;
+use crate::plan::{hotfixed, preloading, supply};
 use crate::record::marks::Source;
 use crate::record::syncing::sync_disks_for;
 use crate::stage::Stage;
@@ -111,6 +110,20 @@ impl Call {
             Mode::Update => preloading::overtaken(&fetcher, &preload, &self.release).await,
             _ => Vec::new(),
         };
+        let mut waiting = preload.others.iter().zip(&spent);
+        if let Some(oldest) =
+            waiting.position(|(log, is_spent)| !is_spent && log.subject().is_some())
+        {
+            let paths = Vec::from_iter(findings.changes.paths(&work.manifest).map(String::from));
+            let (preload, local) = (preload.clone(), gaps.local.clone());
+            let room = gaps.room + plan.kept_bytes();
+            let spare = move |work: &Work| {
+                hotfixed::spare(work, (&preload, &preload.others[oldest]), (&local, &paths), room)
+            };
+            if let Err(error) = blocking(&work, spare).await {
+                outcome.warnings.push(format!("a preload may have to be fetched again: {error}"));
+            }
+        }
         let remote = remote.planned();
         drop((kept, lenders));
         let stage = Arc::new(stage);

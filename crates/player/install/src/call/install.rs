@@ -149,9 +149,12 @@ impl Install {
             self.clone().first_parts_only(false).options;
         let name = self.release_for(channel).await?;
         let release = Release::open_with_any(&client, &name, &secrets).await?;
+        let root = folder.clone();
+        let read = move || if root.is_dir() { Site::read_kept(&root) } else { Ok(Kept::default()) };
+        let kept = blocking(read).await?;
+        let choices = kept.choices_under(&release.fetcher, &name, Some(channel)).await?;
         blocking(move || {
-            let kept = if folder.is_dir() { Site::read_kept(&folder)? } else { Kept::default() };
-            let next = kept.next_parts(&folder, &name, release.manifest(), &parts)?;
+            let next = kept.next_parts(&folder, &name, release.manifest(), &parts, choices)?;
             Ok(kept.record.parts.describe(name, release.manifest(), &next))
         })
         .await

@@ -18,7 +18,7 @@ use crate::fetch::fetcher::Fetcher;
 use crate::record::game::Game;
 use crate::record::kept::{Base, Kept};
 use crate::record::marks::{Marks, Source};
-use crate::record::parts::Selection;
+use crate::record::parts::{Choices, Selection};
 use crate::record::rows::{Record, Shipped};
 use crate::record::site::Site;
 use crate::record::syncing::settle_stage;
@@ -102,8 +102,9 @@ impl Call {
         let (fetched, encoded) = fetched.map(|it| (it.manifest, it.encoded)).unzip();
         let manifests = Manifests { fetched, kept: kept.clone() };
         let call = self.clone();
-        let adopt =
-            move |site: &Site| Ok::<_, Error>((call.adopt(site, &manifests, history)?, manifests));
+        let adopt = move |site: &Site| {
+            Ok::<_, Error>((call.adopt(site, &manifests, history, kinship.choices)?, manifests))
+        };
         let (scope, manifests) = blocking(&site, adopt).await?;
         let manifest = scope.manifest.clone();
         let (release, launcher) = (self.release.clone(), self.options.launcher.clone());
@@ -143,12 +144,22 @@ impl Call {
                 standing.read_reclaimed(&fetcher, manifest, self.secret()).await?;
             }
         }
-        let is_other_game = self.options.replacing && kinship.relation != Relation::SameGame;
-        Ok(History { marks, standing, is_other_game })
+        Ok(History { marks, standing, is_other_game: self.replaces_a_game(kinship) })
+    }
+
+    /// Whether the player has said that it is another game, and the studio has not said otherwise.
+    fn replaces_a_game(&self, kinship: Kinship) -> bool {
+        self.options.replacing && kinship.relation != Relation::SameGame
     }
 
     /// Gives what the install is to have of the release.
-    fn adopt(&self, site: &Site, manifests: &Manifests, history: History) -> Result<Scope, Error> {
+    fn adopt(
+        &self,
+        site: &Site,
+        manifests: &Manifests,
+        history: History,
+        choices: Choices,
+    ) -> Result<Scope, Error> {
         let record = &manifests.kept.record;
         let unknown = || ridgeline_client::Error::NotFound(self.release.clone());
         let whole = manifests.whole().ok_or_else(unknown)?;
@@ -160,9 +171,13 @@ impl Call {
             Mode::Download if !is_install && self.options.parts.choices.is_empty() => {
                 Selection::all(whole)
             }
-            _ => {
-                manifests.kept.next_parts(&site.root, &self.release, whole, &self.options.parts)?
-            }
+            _ => manifests.kept.next_parts(
+                &site.root,
+                &self.release,
+                whole,
+                &self.options.parts,
+                choices,
+            )?,
         };
         let scope = Scope::of(&site.root, &manifests.kept, whole, parts, history)?;
         if manifests.fetched.is_none() && !manifests.record_lists(&scope.manifest) {
@@ -292,7 +307,8 @@ impl Call {
             Relation::OtherGame => false,
             Relation::Unstated => resembles(&record.rows, disk, [new, old]),
         };
-        if may_pass && !becomes_a_file {
+        // The channels of a game that is replaced could otherwise delete its successor with no copy.
+        if may_pass && !becomes_a_file && !self.replaces_a_game(kinship) {
             return Ok(record.game.clone().after(kinship.id, self.channel.as_ref()));
         }
         let is_file = |path| matches!(disk.found.get(path), Some(Found::File { .. }));

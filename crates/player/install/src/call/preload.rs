@@ -74,9 +74,12 @@ impl Call {
             encoded: remote.bound.encoded().clone(),
             source: Source::of(file.binding()),
         };
-        // A preload deletes no game, so only the update asks whose version it is.
+        let choices =
+            kept.choices_under(&fetcher.direct(), &self.release, self.channel.as_ref()).await?;
+        // A preload deletes no game, so it is refused for none.
+        let kinship = Kinship { choices, ..Kinship::SAME };
         let (work, findings) =
-            self.look(site.clone(), Some(fetched), &kept, Kinship::SAME, watcher.clone()).await?;
+            self.look(site.clone(), Some(fetched), &kept, kinship, watcher.clone()).await?;
         let (_, gaps) = findings.gaps.expect("only an inspection has none");
         if gaps.first.is_none() && kept.is_installed(remote.encoded()) {
             preloading.remove_earlier().await?;

@@ -2,7 +2,7 @@
 //!
 //! A delta is only ever a short cut. One that is absent, revoked or unsound counts as none.
 
-use futures_util::future::{try_join, try_join_all, try_join3};
+use futures_util::future::{try_join, try_join_all};
 use ridgeline_client::File;
 use ridgeline_proof::Name;
 use ridgeline_release::{
@@ -11,7 +11,7 @@ use ridgeline_release::{
 
 use crate::base::error::Error;
 use crate::fetch::bound::Checked;
-use crate::fetch::fetcher::{Fetcher, Origin, optional};
+use crate::fetch::fetcher::{Absence, Fetcher, Origin, optional};
 use crate::fetch::piece::{Leg, Piece};
 use crate::record::kept::Base;
 
@@ -101,21 +101,28 @@ pub(crate) async fn read_head(
 
 /// The releases that the channel pointed to before `release`, latest first.
 pub(crate) async fn ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<Name>, Error> {
-    Ok(ancestors::decode(&read_ancestors(fetcher, release).await?).unwrap_or_default())
+    Ok(ancestors::decode(&read_ancestors(fetcher, release, Absence::Harmless).await?)
+        .unwrap_or_default())
 }
 
 /// The earlier releases that the publisher of `release` vouches for.
 pub(crate) async fn own_ancestors(
     fetcher: &Fetcher,
     release: &Name,
+    absence: Absence,
 ) -> Result<Vec<ancestors::Mark>, Error> {
-    Ok(ancestors::marks(&read_ancestors(fetcher, release).await?).to_vec())
+    Ok(ancestors::marks(&read_ancestors(fetcher, release, absence).await?).to_vec())
 }
 
 /// Empty if there is no such list.
-async fn read_ancestors(fetcher: &Fetcher, release: &Name) -> Result<Vec<u8>, Error> {
+async fn read_ancestors(
+    fetcher: &Fetcher,
+    release: &Name,
+    absence: Absence,
+) -> Result<Vec<u8>, Error> {
     let Ok(name) = ancestors_name(release) else { return Ok(Vec::new()) };
-    let file = fetcher.open_shortcut(&name).await?.filter(|it| it.len() <= ancestors::BYTES_MAX);
+    let file = fetcher.open_part(&name, absence).await?;
+    let file = file.filter(|it| it.len() <= ancestors::BYTES_MAX);
     let Some(file) = file else { return Ok(Vec::new()) };
     Ok(optional(fetcher.read(&file, 0..file.len()).await)?.unwrap_or_default())
 }
@@ -170,16 +177,20 @@ async fn hops(
     let Some(between) = ancestors.iter().position(|it| it == installed) else {
         return Ok(Vec::new());
     };
-    // The list gives every name, so all are looked up at once.
-    let later = [name].into_iter().chain(&ancestors);
-    let look_ups = later.zip(&ancestors[..between]).map(|(later, base)| {
-        // Any release on the way may have a delta straight from the installed one.
-        let last = find(fetcher, base, Some(installed));
-        try_join3(find(fetcher, later, Some(base)), fetcher.open_shortcut(base), last)
-    });
+    // The list gives every name, so all are looked up at once. They are still opened in turn, since a
+    // preload tells the order of its chain by that.
+    let steps = || [name].into_iter().chain(&ancestors).zip(&ancestors[..between]);
+    for (later, base) in steps() {
+        let deltas = [delta_name(later, Some(base)), delta_name(base, Some(installed))];
+        deltas.into_iter().flatten().for_each(|delta| fetcher.look_ahead(delta));
+        fetcher.look_ahead(base.clone());
+    }
     let (mut hops, mut release) = (Vec::new(), release.clone());
-    for (step, next, last) in try_join_all(look_ups).await? {
-        let (Some(step), Some(next)) = (step, next) else { break };
+    for (later, base) in steps() {
+        let Some(step) = find(fetcher, later, Some(base)).await? else { break };
+        let Some(next) = fetcher.open_shortcut(base).await? else { break };
+        // Any release on the way may have a delta straight from the installed one.
+        let last = find(fetcher, base, Some(installed)).await?;
         let bytes = step.len() + last.as_ref().map_or(0, File::len);
         if bytes > bytes_left || Manifest::check_length(next.len()).is_err() {
             break;

@@ -40,6 +40,15 @@ pub(crate) enum Origin {
     Preloaded(Hash),
 }
 
+/// What follows if a name that a release need not have is taken for absent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Absence {
+    /// More work, or more copies.
+    Harmless,
+    /// Files are replaced that would have stayed.
+    Decisive,
+}
+
 /// One call's way to the overlay.
 #[derive(Clone, Debug)]
 pub(crate) struct Fetcher {
@@ -139,6 +148,15 @@ impl Fetcher {
             }
         };
         optional(self.open_by(look_up).await)
+    }
+
+    /// Opens a name that a release need not have. A decisive absence is believed neither of one edge, nor
+    /// because edges are busy.
+    pub async fn open_part(&self, name: &Name, absence: Absence) -> Result<Option<File>, Error> {
+        match self.open_shortcut(name).await? {
+            None if absence == Absence::Decisive => optional(self.open(name).await),
+            found => Ok(found),
+        }
     }
 
     /// Begins the look-up for the next [`Fetcher::open_shortcut`] of `name`, so that its round trips pass beside others.

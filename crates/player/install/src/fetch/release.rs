@@ -15,7 +15,7 @@ use crate::base::progress::{Meter, Step, Watcher};
 use crate::fetch::bound::Bound;
 use crate::fetch::deltas::{self, Delta};
 use crate::fetch::download::{self, Job, Source};
-use crate::fetch::fetcher::{Fetcher, Origin, optional};
+use crate::fetch::fetcher::{Absence, Fetcher, Origin, optional};
 use crate::fetch::manifest;
 use crate::fetch::wanted::Wanted;
 use crate::record::kept::Kept;
@@ -90,7 +90,7 @@ impl Release {
 
     /// The earlier releases that its publisher vouches for, latest first.
     pub async fn own_ancestors(&self) -> Result<Vec<ridgeline_release::ancestors::Mark>, Error> {
-        deltas::own_ancestors(&self.fetcher, self.name()).await
+        deltas::own_ancestors(&self.fetcher, self.name(), Absence::Harmless).await
     }
 
     /// Downloads each of these chunks of the release, and gives it to `keep` on some other thread.

@@ -5,11 +5,13 @@
 
 use std::collections::HashSet;
 use std::fs;
+use std::ops::Range;
 
 use ridgeline_proof::{Hash, Name};
 use ridgeline_release::limits::MANIFEST_BYTES_MAX;
 use ridgeline_release::{
-    DeltaHead, Header, Manifest, Node, Part, Secret, delta_name, held_runs, is_delta_name,
+    DeltaHead, Header, Manifest, Node, Packing, Part, Run, Secret, delta_name, held_runs,
+    is_delta_name, total_length,
 };
 
 use crate::base::limits::{LENT_MANIFEST_BYTES_MIN, LENT_MANIFEST_FACTOR};
@@ -23,8 +25,11 @@ use crate::record::preload::{Blob, Log, Preload};
 #[derive(Debug)]
 pub(crate) struct Lenders {
     pub legs: Vec<Leg>,
-    /// How many of them are those of other releases. The rest are deltas to this one, from one that is not installed.
-    others: usize,
+    /// Those that the preloads of other releases hold. Before them is what hotfixes have spared in this
+    /// release's own, and after them its deltas from a release that is not installed.
+    others: Range<usize>,
+    /// Where those of them begin that were downloaded, and not spared.
+    downloaded: usize,
 }
 
 impl Lenders {
@@ -36,28 +41,35 @@ impl Lenders {
         secret: Option<&Secret>,
     ) -> (Self, Option<Base>) {
         let mut reader = Reader { preload, kept, secret, legs: Vec::new(), last: None };
+        reader.read_spared(&preload.own);
+        let first = reader.legs.len();
+        for log in &preload.others {
+            reader.read_spared(log);
+        }
+        let downloaded = reader.legs.len();
         for log in &preload.others {
             reader.read(log);
         }
-        let others = reader.legs.len();
+        let others = first..reader.legs.len();
         // After a hotfix, a plan no longer looks for the delta that was preloaded.
         let usual = kept.installed.as_ref().and_then(|it| delta_name(release, Some(&it.name)).ok());
         if usual.is_some_and(|delta| preload.own.part(&delta).is_none()) {
             reader.read_deltas(&preload.own);
         }
-        (Self { legs: reader.legs, others }, reader.last)
+        (Self { legs: reader.legs, others, downloaded }, reader.last)
     }
 
     /// Call it once the preloads of other releases are deleted.
     pub fn forget_others(&mut self) {
-        self.legs.drain(..std::mem::take(&mut self.others));
+        self.legs.drain(std::mem::take(&mut self.others));
+        self.downloaded = 0;
     }
 
     /// Whether at least one in `parts` of their bytes is wanted.
     pub fn lend_one_in(&self, parts: u64, wanted: &Wanted) -> bool {
         let (mut seen, mut all, mut lent) = (HashSet::new(), 0, 0);
-        let chunks =
-            self.legs[..self.others].iter().flat_map(|leg| &leg.pieces).flat_map(Piece::target);
+        let legs = &self.legs[self.downloaded..self.others.end];
+        let chunks = legs.iter().flat_map(|leg| &leg.pieces).flat_map(Piece::target);
         for chunk in chunks.filter(|chunk| seen.insert(chunk.id())) {
             all += u64::from(chunk.length);
             lent += wanted.number(chunk).map_or(0, |_| u64::from(chunk.length));
@@ -75,6 +87,17 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    fn read_spared(&mut self, log: &Log) {
+        for (list, chunks) in log.spared() {
+            let range = list.length..list.length + total_length(&chunks);
+            let length = range.end;
+            let (part, packing) = (Part::Pack, Packing::Plain);
+            let run = Run { part, part_length: length, range, packing, chunks, start: (0, 0) };
+            let origin = Origin::Preloaded(list.digest);
+            self.legs.push(Leg { origin, length, pieces: vec![Piece::Run(run)], secret: None });
+        }
+    }
+
     /// Gives the manifest that the last of them makes.
     fn read_deltas(&mut self, log: &Log) -> Option<Vec<u8>> {
         let mut deltas = log.notes(|notes| {

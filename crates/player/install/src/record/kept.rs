@@ -1,5 +1,6 @@
 //! What an install has kept of earlier calls. All but the record is only a hint, and any of it may be missing.
 
+use std::env::consts::OS;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
@@ -9,7 +10,7 @@ use ridgeline_release::{Content, Header, Manifest};
 
 use crate::base::error::Error;
 use crate::base::files::digest;
-use crate::record::parts::{Selection, Wish, list_of};
+use crate::record::parts::{Choices, Selection, Wish, list_of};
 use crate::record::rows::Record;
 
 /// A release that a delta can start from, or that the disk says so of.
@@ -121,6 +122,7 @@ impl Kept {
         release: &Name,
         manifest: &Manifest,
         wish: &Wish,
+        choices: Choices,
     ) -> Result<Selection, Error> {
         let record = &self.record;
         let looks = !self.has_chosen_for(release, manifest) && root.is_dir();
@@ -129,8 +131,12 @@ impl Kept {
             looks && is_ours() && root.join(path).is_file()
         };
         let earlier = self.manifest_with_parts().map_or(&[][..], list_of);
-        let next =
-            record.parts.keeping_files(manifest, earlier, has_file, wish, std::env::consts::OS)?;
+        let next = match choices {
+            Choices::Stay => record.parts.keeping_files(manifest, earlier, has_file, wish, OS)?,
+            Choices::Lapse => {
+                Selection::default().keeping_files(manifest, &[], |_| false, wish, OS)?
+            }
+        };
         Ok(if manifest.parts().is_some() { next } else { next.undivided() })
     }
 

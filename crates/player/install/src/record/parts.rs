@@ -48,6 +48,14 @@ pub(crate) struct Wish {
     pub is_first_only: bool,
 }
 
+/// What becomes of the player's choices, and of the parts that the install has, under the next release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Choices {
+    Stay,
+    /// They were for another game.
+    Lapse,
+}
+
 /// What an install's record says of its parts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Selection {

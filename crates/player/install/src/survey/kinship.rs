@@ -8,8 +8,11 @@ use ridgeline_proof::{Hash, Name};
 use ridgeline_release::{game_name, given_game_name};
 
 use crate::base::error::Error;
-use crate::fetch::fetcher::{Fetcher, optional};
+use crate::fetch::fetcher::{Absence, Fetcher, optional};
 use crate::record::game::Game;
+use crate::record::kept::Kept;
+use crate::record::parts::Choices;
+use crate::record::rows::Record;
 
 /// How a release stands to an install.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +20,8 @@ pub(crate) struct Kinship {
     /// The release's own [`Game::id`].
     pub id: Option<Hash>,
     pub relation: Relation,
+    /// Whether the player's choice of parts was made for this game.
+    pub choices: Choices,
 }
 
 /// What the studio has said of a release and an install.
@@ -32,7 +37,23 @@ pub(crate) enum Relation {
 }
 
 impl Kinship {
-    pub const SAME: Self = Self { id: None, relation: Relation::SameGame };
+    pub const SAME: Self = Self { id: None, relation: Relation::SameGame, choices: Choices::Stay };
+}
+
+impl Kept {
+    /// Just [`Kinship::choices`], for a call that deletes nothing. It asks only if they could lapse.
+    pub async fn choices_under(
+        &self,
+        fetcher: &Fetcher,
+        release: &Name,
+        channel: Option<&Name>,
+    ) -> Result<Choices, Error> {
+        let Record { game, release: installed, .. } = &*self.record;
+        if game.id.is_none() || channel.is_some_and(|it| game.channels.contains(it)) {
+            return Ok(Choices::Stay);
+        }
+        Ok(game.kinship(fetcher, installed.as_ref(), release, channel).await?.choices)
+    }
 }
 
 impl Game {
@@ -47,8 +68,11 @@ impl Game {
         if installed == Some(release) {
             return Ok(Kinship::SAME);
         }
-        let id = id_of(fetcher, release).await?;
         let is_followed = channel.is_some_and(|channel| self.channels.contains(channel));
+        // A release with no label gets in more easily, and on a followed channel it deletes with no copy.
+        let is_guarded = installed.is_some() && (self.id.is_some() || !is_followed);
+        let absence = if is_guarded { Absence::Decisive } else { Absence::Harmless };
+        let id = id_of(fetcher, release, absence).await?;
         let relation = match installed {
             None => Relation::SameGame,
             Some(installed) if is_followed => self.on_own_channel(fetcher, installed, id).await?,
@@ -56,7 +80,10 @@ impl Game {
             Some(installed) if installed.publisher() != release.publisher() => Relation::OtherGame,
             Some(installed) => self.by_labels(fetcher, [installed, release], id).await?,
         };
-        Ok(Kinship { id, relation })
+        // A game that moves to another publisher is another's too, so only the labels tell.
+        let is_named_apart = self.id.zip(id).is_some_and(|(ours, theirs)| ours != theirs);
+        let is_other = relation == Relation::OtherGame && is_named_apart;
+        Ok(Kinship { id, relation, choices: if is_other { Choices::Lapse } else { Choices::Stay } })
     }
 
     /// A channel that the install follows may change everything.
@@ -68,7 +95,7 @@ impl Game {
     ) -> Result<Relation, Error> {
         let Some(theirs) = theirs else { return Ok(Relation::SameGame) };
         let ours = match self.id {
-            None => id_of(fetcher, installed).await?,
+            None => id_of(fetcher, installed, Absence::Harmless).await?,
             recorded => recorded,
         };
         let is_same = ours.is_none_or(|ours| ours == theirs);
@@ -83,7 +110,7 @@ impl Game {
     ) -> Result<Relation, Error> {
         let Some(theirs) = theirs else { return Ok(Relation::Unstated) };
         let (served, ours_is_given, theirs_is_given) = try_join3(
-            id_of(fetcher, installed),
+            id_of(fetcher, installed, Absence::Decisive),
             is_given(fetcher, installed),
             is_given(fetcher, release),
         )
@@ -106,7 +133,7 @@ impl Game {
         let of_channel = async |channel| match optional(
             fetcher.client().channel(channel).await.map_err(Error::from),
         )? {
-            Some(release) => id_of(fetcher, &release).await,
+            Some(release) => id_of(fetcher, &release, Absence::Harmless).await,
             None => Ok(None),
         };
         let ids = try_join_all(self.channels.iter().map(of_channel)).await?;
@@ -121,7 +148,7 @@ async fn is_given(fetcher: &Fetcher, release: &Name) -> Result<bool, Error> {
 }
 
 /// The binding has the digest, so none of the file is downloaded.
-async fn id_of(fetcher: &Fetcher, release: &Name) -> Result<Option<Hash>, Error> {
+async fn id_of(fetcher: &Fetcher, release: &Name, absence: Absence) -> Result<Option<Hash>, Error> {
     let Ok(name) = game_name(release) else { return Ok(None) };
-    Ok(fetcher.open_shortcut(&name).await?.map(|file| file.binding().digest))
+    Ok(fetcher.open_part(&name, absence).await?.map(|file| file.binding().digest))
 }

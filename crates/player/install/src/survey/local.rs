@@ -53,6 +53,11 @@ impl Local {
         }
     }
 
+    /// The installed release's manifest, with all its parts.
+    pub fn installed(&self) -> &Manifest {
+        &self.installed
+    }
+
     /// What the file at `path` holds.
     pub fn content(&self, path: &str) -> Option<&Content> {
         match self.installed.position(path) {

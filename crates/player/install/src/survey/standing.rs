@@ -8,7 +8,7 @@ use ridgeline_release::{Manifest, Secret, ancestors, reclaimed, reclaimed_name};
 
 use crate::base::error::Error;
 use crate::fetch::deltas;
-use crate::fetch::fetcher::{Fetcher, optional};
+use crate::fetch::fetcher::{Absence, Fetcher, optional};
 use crate::record::kept::Kept;
 use crate::record::marks::{Marks, Source};
 
@@ -97,7 +97,7 @@ async fn under_valid_key(
         Some(key) if source.key != wanted.key && client.is_revoked(key).await? => {}
         _ => return Ok(Some(source.clone())),
     }
-    let own = deltas::own_ancestors(fetcher, &wanted.release).await?;
+    let own = deltas::own_ancestors(fetcher, &wanted.release, Absence::Decisive).await?;
     if source.digest.is_some_and(|digest| own.contains(&ancestors::mark(digest))) {
         return Ok(Some(Source { key: wanted.key, ..source.clone() }));
     }

@@ -78,6 +78,8 @@ pub enum Note {
     Manifest(Blob),
     /// All that the update needs has been fetched.
     Complete,
+    /// A list of chunks that an update has taken from the install since. They follow it, under the same key.
+    Spared(Blob),
 }
 
 /// The release that a preload is for.
@@ -127,6 +129,7 @@ pub(crate) struct Notes {
     pub parts: BTreeMap<Name, (usize, Blob)>,
     pub manifest: Option<Blob>,
     pub is_complete: bool,
+    pub spared: Vec<Blob>,
 }
 
 impl Log {
@@ -197,6 +200,7 @@ impl Notes {
             Note::Part(name, blob) => _ = self.parts.insert(name, (self.parts.len(), blob)),
             Note::Manifest(blob) => self.manifest = Some(blob),
             Note::Complete => self.is_complete = true,
+            Note::Spared(list) => self.spared.push(list),
         }
     }
 }

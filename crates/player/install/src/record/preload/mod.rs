@@ -6,6 +6,7 @@
 //! is made from these bytes is checked against the release as it is bound now.
 
 mod log;
+mod spared;
 
 use std::fs;
 use std::ops::Range;
