@@ -1,8 +1,5 @@
 # The registry's log on the origins
 
-The copies are kept, and the rule is modelled. The wait of rule 1 was built and taken out again, and comes back with the recovery that needs it. It stopped every
-change in an overlay whose origins had no room for their first checkpoint, even the purge that would have made room.
-
 ## The problem
 
 After a restore, `registry redo` guessed the lost history from the difference between two states. It grew from 976 lines to 2,988 in one

@@ -1,6 +1,7 @@
 //! The origins' copies of the registry's log, and what relays keep in a new era.
 
-use std::fs;
+use std::time::Duration;
+use std::{fs, thread};
 
 use crate::common::outages::{ORIGINS, REPLICAS};
 use crate::common::{Overlay, eventually};
@@ -29,7 +30,7 @@ fn publish_names(overlay: &Overlay, release: &str, count: usize, padding: usize)
 }
 
 #[test]
-fn an_origin_that_cannot_store_its_copy_stops_no_change_and_gets_it_later() {
+fn no_change_is_acknowledged_until_an_origin_has_it_in_its_copy() {
     let mut overlay = start();
     overlay.publish("/studio/a", b"a");
     overlay.stop("origin-0").unwrap();
@@ -43,11 +44,15 @@ fn an_origin_that_cannot_store_its_copy_stops_no_change_and_gets_it_later() {
     });
     ORIGINS[1..].iter().for_each(|id| overlay.kill(id).unwrap());
 
-    overlay.line("retire /studio/a").succeeds();
-    assert_eq!(metric(&overlay, "origin-0", "log_copy_last_entry"), -1.0);
+    let entries = || metric(&overlay, "origin-0", "follower_catalogue_entries");
+    let before = entries();
+    let mut command = overlay.command();
+    let mut moving = command.args(["channel", "set", "/studio/new", "/studio/a"]).spawn().unwrap();
+    eventually("its catalogue has the move", || entries() > before);
+    thread::sleep(Duration::from_secs(1));
+    assert_eq!(moving.try_wait().unwrap(), None);
     fs::remove_file(data.join("registry-log.new")).unwrap();
-    ORIGINS[1..].iter().for_each(|id| overlay.revive(id));
-    wait_for_copies(&overlay);
+    assert!(moving.wait().unwrap().success());
 }
 
 #[test]

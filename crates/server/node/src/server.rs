@@ -31,6 +31,7 @@ pub struct Server {
     follower: Follower,
     relay: Arc<Relay>,
     origin: Option<Origin>,
+    keeper: Option<Arc<Keeper>>,
     supply: Mutex<Supply>,
     filter: Filter,
     fitted: Fitted,
@@ -107,14 +108,14 @@ impl Server {
         let board = Switchboard {
             follower: follower.clone(),
             origin: origin.clone(),
-            keeper,
+            keeper: keeper.clone(),
             filter: filter.clone(),
         };
         let control = (!is_edge).then(|| board.listen(addresses, metrics)).transpose()?;
         let listening = Mutex::new(Some((frontend, control)));
         receiving::check(&filter.interfaces(), fitted.workers);
         let (supply, host) = (Mutex::default(), host.into());
-        Ok(Self { follower, relay, origin, supply, filter, fitted, host, listening })
+        Ok(Self { follower, relay, origin, keeper, supply, filter, fitted, host, listening })
     }
 
     /// How much it can serve.
@@ -144,6 +145,9 @@ impl Server {
         }
         if self.follower.is_witness_starting() {
             return Health::Unhealthy("catching up with the witnesses".to_owned());
+        }
+        if self.keeper.as_ref().is_some_and(|keeper| keeper.is_filling()) {
+            return Health::Unhealthy("copying the registry's log".to_owned());
         }
         let health = match &self.origin {
             Some(origin) => match (origin.health(), origin.has_room().and(origin.can_be_whole())) {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ridgeline_control::OUTGOING;
 use ridgeline_proof::{Time, random_bytes};
 use ridgeline_registry_client::ChangeId;
-use ridgeline_witness::Spread;
+use ridgeline_witness::{Keeping, Spread};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -94,8 +94,9 @@ impl Node {
             Some(known) if known.head.bulletin.sequence > self.state.ledger().sequence() => None,
             _ => self.certify(&ledger).await,
         };
+        let keeping = if ledger.hashes_log() { Keeping::StateAndLog } else { Keeping::State };
         let spread = match &state {
-            Some(state) => self.witness.spread(state).await,
+            Some(state) => self.witness.spread(state, keeping).await,
             None => Spread::TooFew,
         };
         self.note_progress(ledger.sequence(), spread);

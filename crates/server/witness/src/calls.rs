@@ -67,11 +67,18 @@ impl Witness {
 
     async fn answer(&self, asker: PublicKey, request: Request) -> Reply {
         let Request { news, recovering, want } = request;
+        // A replica has the log itself.
+        let want = match want {
+            Want::Logged(position, size) if self.me.role == Role::Registry => {
+                Want::State(position, size)
+            }
+            want => want,
+        };
         let theirs = news.holdings;
         if let Err(error) = self.take_news(asker, news).await {
             tracing::debug!("a witness has sent false news: {error}");
         }
-        if matches!(want, Want::State(..) | Want::Revocation(_)) {
+        if matches!(want, Want::State(..) | Want::Logged(..) | Want::Revocation(_)) {
             let holds = self.until(|memory| Some(()).filter(|()| memory.holds(want)));
             let _ = timeout(HOLD_WAIT_MAX, holds).await;
         }
@@ -81,7 +88,7 @@ impl Witness {
         match want {
             Want::News => length = Length::Any,
             Want::Word(nonces) => word = memory.word(self.identity.secret(), nonces),
-            Want::State(..) | Want::Revocation(_) => {}
+            Want::State(..) | Want::Logged(..) | Want::Revocation(_) => {}
         }
         if let Some(life) = recovering {
             memory.help(asker, life);

@@ -29,7 +29,7 @@ mod witness;
 
 pub use head::{Head, State};
 pub use metrics::Metrics;
-pub use polls::{Attested, Spread};
+pub use polls::{Attested, Keeping, Spread};
 pub use rule::have_every_change;
 pub use witness::Witness;
 

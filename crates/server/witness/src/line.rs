@@ -53,18 +53,20 @@ async fn carry(
         return Err(LinkError::Stranger);
     }
     let stall = patience(CALL_STALL_MAX, link.round_trip());
+    let level = link.level();
     let meter = link.meter();
     let (mut reader, mut writer) = link.split();
     let callers = Mutex::new(BTreeMap::<u64, oneshot::Sender<Reply>>::new());
     let sent = Notify::new();
     let write = async {
         for number in 0_u64.. {
-            let Ok(Some((request, caller))) = timeout(LINK_IDLE_MAX, calls.recv()).await else {
+            let Ok(Some((mut request, caller))) = timeout(LINK_IDLE_MAX, calls.recv()).await else {
                 break;
             };
             if callers.lock().len() < CALLS_MAX {
                 callers.lock().insert(number, caller);
                 sent.notify_one();
+                request.want = request.want.at_level(level);
                 writer.send(&(number, request)).await?;
             }
         }

@@ -53,6 +53,8 @@ pub(crate) struct Memory {
     waiting: BTreeMap<Position, State>,
     /// The era and the size of the host's catalogue, once it trusts that.
     entries: Option<(u64, u64)>,
+    /// The era and the last entry of the host's copy of the log.
+    pub log: Option<(u64, u64)>,
     /// The revocations that `tables` lack.
     unlogged: Vec<KeyRow>,
     revocations_digest: Hash,
@@ -80,6 +82,7 @@ impl Memory {
             tables,
             waiting: BTreeMap::new(),
             entries: None,
+            log: None,
             unlogged: Vec::new(),
             revocations_digest: Hash::ZERO,
             first_seating: None,
@@ -358,6 +361,10 @@ impl Memory {
                 Want::State(position, size) => {
                     let ours = stored.position();
                     ours.era == position.era && ours >= position && self.has_entries(ours.era, size)
+                }
+                Want::Logged(position, size) => {
+                    let has_log = |(era, last)| era == position.era && last >= position.sequence;
+                    self.holds(Want::State(position, size)) && self.log.is_some_and(has_log)
                 }
                 Want::Revocation(key) => {
                     self.stored.revocations.contains_key(&key)

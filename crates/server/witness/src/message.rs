@@ -33,6 +33,20 @@ pub(crate) enum Want {
     State(Position, u64),
     /// That this key's revocation is stored, with a state that has the key.
     Revocation(KeyId),
+    /// Like `State`, and that an origin has synced the registry's log up to that state. Since level 5.
+    Logged(Position, u64),
+}
+
+impl Want {
+    /// The nearest that a link of this level can carry.
+    pub fn at_level(self, level: u8) -> Self {
+        match self {
+            Self::Logged(position, size) if level < crate::LOG_COPIES_LEVEL => {
+                Self::State(position, size)
+            }
+            want => want,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

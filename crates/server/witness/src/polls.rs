@@ -41,6 +41,15 @@ pub enum Spread {
     TooFew,
 }
 
+/// What an origin must have before it holds a state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Keeping {
+    /// The tables and the catalogue. Rules before level 4 give origins no more.
+    State,
+    /// Those, and its copy of the log up to that state.
+    StateAndLog,
+}
+
 impl Witness {
     /// Gathers enough words for these nonces, if it can.
     pub async fn attest(&self, nonces: Hash) -> Option<Attested> {
@@ -122,7 +131,7 @@ impl Witness {
     }
 
     /// Asks the witnesses once to hold a state, whose endorsements the caller has checked.
-    pub async fn spread(&self, state: &State) -> Spread {
+    pub async fn spread(&self, state: &State, keeping: Keeping) -> Spread {
         self.learn(state.clone());
         let head = &state.head;
         let latest = self.latest().map(|latest| latest.head);
@@ -130,7 +139,10 @@ impl Witness {
             return Spread::TooFew;
         }
         let Bulletin { era, catalogue, .. } = head.bulletin;
-        let want = Want::State(head.position(), catalogue.size);
+        let want = match keeping {
+            Keeping::State => Want::State(head.position(), catalogue.size),
+            Keeping::StateAndLog => Want::Logged(head.position(), catalogue.size),
+        };
         let spread = self.ask_to_hold(head.seating(), want, Some(state)).await;
         if spread == Spread::Acknowledged {
             let seating = head.seating().rank();

@@ -15,7 +15,7 @@
 //!    witness can forget that it had moved on. So until then a lease must include a holder under each.
 //!    That first change also carries every revocation over: its holders must have all that any answer showed.
 //!
-//! Two more rules would let the registry be recovered from origins alone. No change waits for the first yet:
+//! Two more rules let the registry be recovered from origins alone:
 //!
 //! 5. An origin holds a change only once its copy of the log has it. A new copy begins only while its
 //!    witness counts, and from no earlier state than that holds.

@@ -83,6 +83,11 @@ impl Witness {
         self.update(|memory| memory.note_entries(era, size));
     }
 
+    /// Takes note of the era and the last entry of the log that its origin has synced, if it has any.
+    pub fn note_log(&self, end: Option<(u64, u64)>) {
+        self.update(|memory| memory.log = end);
+    }
+
     /// Waits until it knows the last entry that a new copy of this era's log must have, so that the
     /// copy lacks nothing that was ever acknowledged on this witness's word.
     pub async fn owed_entry(&self, era: u64) -> u64 {

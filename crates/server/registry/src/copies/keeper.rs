@@ -3,8 +3,10 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::FutureExt;
+use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::blocking;
 use ridgeline_metrics::{Counter, Gauge, metrics};
@@ -37,6 +39,9 @@ pub struct Keeper {
     store: Arc<Store>,
     /// Held while the checkpoint's logs are written or read, even by work whose link has ended.
     logs: Arc<tokio::sync::Mutex<()>>,
+    /// The era and the last entry that are synced.
+    synced: Arc<Mutex<Option<(u64, u64)>>>,
+    is_filling: AtomicBool,
     metrics: Arc<Metrics>,
 }
 
@@ -69,6 +74,15 @@ pub(super) fn weight_of(entries: &[LogEntry]) -> usize {
     entries.iter().map(|entry| size_of::<LogEntry>() + length_of(entry)).sum()
 }
 
+/// Shows a first checkpoint as under way, until it is dropped.
+struct Filling<'a>(&'a AtomicBool);
+
+impl Drop for Filling<'_> {
+    fn drop(&mut self) {
+        self.0.store(false, Ordering::Relaxed);
+    }
+}
+
 impl Keeper {
     /// The name of its folder inside an origin's.
     pub const FOLDER: &str = "registry-log";
@@ -77,7 +91,18 @@ impl Keeper {
     pub fn open(anchor: PublicKey, data_dir: &Path, metrics: Metrics) -> io::Result<Self> {
         let store = Arc::new(Store::open(data_dir.join(Self::FOLDER), anchor)?);
         metrics.last_entry.set(store.end().map_or(-1, |end| end.sequence() as i64));
-        Ok(Self { store, logs: Arc::default(), metrics: Arc::new(metrics) })
+        Ok(Self {
+            store,
+            logs: Arc::default(),
+            synced: Arc::default(),
+            is_filling: AtomicBool::new(false),
+            metrics: Arc::new(metrics),
+        })
+    }
+
+    /// Whether it has no copy, and is being sent one. Its witness helps with no change until then.
+    pub fn is_filling(&self) -> bool {
+        self.is_filling.load(Ordering::Relaxed)
     }
 
     /// Serves a replica's link until it ends.
@@ -98,7 +123,7 @@ impl Keeper {
                 Some(Ok(request)) => request,
                 // The last words of a leader that has died are kept too.
                 ended => {
-                    self.sync(&mut link, &mut pending).await?;
+                    self.sync(witness, &mut link, &mut pending).await?;
                     ended.transpose()?;
                     link.recv().await?
                 }
@@ -108,7 +133,7 @@ impl Keeper {
             }
             match request {
                 Request::Holdings => {
-                    let holdings = self.change(|_| Ok(())).await?;
+                    let holdings = self.change(witness, |_| Ok(())).await?;
                     within(TRANSFER_TIMEOUT, link.send(&holdings)).await?;
                 }
                 Request::Entries(entries) => pending.add(entries)?,
@@ -128,24 +153,34 @@ impl Keeper {
         }
     }
 
-    async fn sync(&self, link: &mut Link, pending: &mut Pending) -> Result<(), LinkError> {
+    async fn sync(
+        &self,
+        witness: &Witness,
+        link: &mut Link,
+        pending: &mut Pending,
+    ) -> Result<(), LinkError> {
         let Some(batch) = pending.take_signed() else { return Ok(()) };
-        let holdings = self.change(move |store| store.append(batch)).await?;
+        let holdings = self.change(witness, move |store| store.append(batch)).await?;
         self.metrics.syncs.inc();
         within(TRANSFER_TIMEOUT, link.send(&holdings)).await
     }
 
-    /// Works on the store, and says how far that then reaches.
+    /// Works on the store, and tells the witness how far that then reaches.
     async fn change(
         &self,
+        witness: &Witness,
         work: impl FnOnce(&Store) -> io::Result<()> + Send + 'static,
     ) -> io::Result<Holdings> {
         let store = self.store.clone();
+        let synced = self.synced.clone();
         let metrics = self.metrics.clone();
         let note = move |end: Option<Position>| {
             metrics.last_entry.set(end.map_or(-1, |end| end.sequence as i64));
+            *synced.lock() = end.map(|end| (end.era, end.sequence));
         };
         let (outcome, holdings) = blocking(move || (work(&store), store.holdings(note))).await;
+        let synced = self.synced.lock();
+        witness.note_log(*synced);
         if let Err(error) = &outcome {
             OUTGOING.warn(format_args!("cannot add to the copy of the registry's log: {error}"));
         }
@@ -170,13 +205,15 @@ impl Keeper {
             return Err(LinkError::Malformed);
         }
         let vetted = offer.clone();
-        self.change(move |store| store.vet(&vetted)).await?;
+        let holdings = self.change(witness, move |store| store.vet(&vetted)).await?;
+        self.is_filling.store(holdings.end.is_none(), Ordering::Relaxed);
+        let _filling = Filling(&self.is_filling);
         let image = receive_file(link, self.store.scratch_folder()).await?;
         let take = move |store: &Store| {
             let _logs = logs;
             store.take_checkpoint(&offer, image)
         };
-        let holdings = self.change(take).await?;
+        let holdings = self.change(witness, take).await?;
         self.metrics.checkpoints.inc();
         within(TRANSFER_TIMEOUT, link.send(&holdings)).await
     }

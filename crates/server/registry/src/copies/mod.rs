@@ -1,4 +1,4 @@
-//! The origins' copies of the registry's log, which outlive the replicas' disks.
+//! The origins' copies of the registry's log, from which it is recovered when the replicas' disks are lost.
 //!
 //! A copy is a *checkpoint*, which is a whole state, and the *tail* of committed entries after it. A quorum of
 //! seats has signed both. So an origin applies no rules, and neither it nor one replica can invent history.
@@ -8,7 +8,7 @@
 //! | `milestone`, `tail`, `message` | Both | What the seats sign, how entries are checked against that, and the protocol |
 //! | `feed` | The leader | Sends entries as it applies them, their signatures once it has those, and checkpoints |
 //! | `store` | An origin | The copy's folder |
-//! | `keeper` | An origin | Serves the replicas' links |
+//! | `keeper` | An origin | Serves the replicas' links, and tells the witness how far the copy is synced |
 
 pub(crate) mod feed;
 mod keeper;
