@@ -57,6 +57,21 @@ however many origins the overlay has.
 The time that this adds to a change has not been measured yet. By construction it is one signature at each seat, three checks and one sync at each origin,
 and a second copy of a commit's bytes on the way to it.
 
+## The recovery
+
+`restore` and `recover` differ only in the state that they have at hand. Both ask every origin that any state, seed or answer names. If a copy reaches further, they
+fetch it whole, check it against the seats' signatures, and apply its entries in a folder of their own. That takes the replica's place only once the era is signed.
+
+A surviving disk wins only if its log has the copy's hash at the copy's last entry. Comparing terms would not do, since a disk's last entries may never have been committed.
+
+| Option | Why not |
+|---|---|
+| Add only the tail to the backup or the disk | It saves one transfer of the catalogue. But the state at hand would change before the root key has answered, and a log that has diverged needs the whole copy anyway |
+| Go on when an origin is silent, and let it object later | The new era's first checkpoint replaces its copy, which may be the only one |
+| Keep the redo for rewinds | A rewind is meant to lose those changes. The command lists what would be served again, from any origin's word, and no rule acts on that |
+
+The rules that the redo logged stay, since stored logs are replayed: an order in another's name, barred names, and the wait as a list of origins.
+
 ## Relays in a new era
 
 A relay emptied its catalogue whenever the era changed. With 2 million names that stopped delivery for 48-54 s. The era's seating already names the catalogue that it

@@ -83,6 +83,6 @@ fn reopen(archive: &Path) {
         cluster.kill(replica).unwrap();
     }
     fs::remove_dir_all(&cluster.node("registry-0").unwrap().data_dir).unwrap();
-    run(&cluster, &["registry", "restore", "backup", "cluster/nodes/registry-0/node.toml"])
-        .succeeds();
+    let node = "cluster/nodes/registry-0/node.toml";
+    run(&cluster, &["registry", "restore", "backup", node, "--rewind"]).succeeds();
 }

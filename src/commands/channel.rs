@@ -95,7 +95,7 @@ async fn set(
 ) -> Result<Report> {
     let config = context.config()?;
     let (client, _) = registry::connect_for(config, &channel).await?;
-    let footing = client.fence_channel(&channel).await.map_err(failed)?;
+    client.fence_channel(&channel).await.map_err(failed)?;
     if !allow_kind_change {
         deltas.check_form(config, &client, &channel, &release).await?;
     }
@@ -115,9 +115,6 @@ async fn set(
     let before = move_channel(&client, &channel, &release, allow_kind_change, check).await;
     let before = before.map_err(move_failed)?;
     if before.release.as_ref() == Some(&release) {
-        if aborted.is_none() {
-            footing.check_firm().map_err(failed)?;
-        }
         client.choose_present_target(&before).await.map_err(failed)?;
     }
     let previous = before.release;

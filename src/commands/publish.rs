@@ -11,8 +11,7 @@ use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
 use ridgeline_publisher::{Error, Item, Progress, Published, Publisher, Stage, guard_file};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Fenced, Footing, Form, NameState, Outlook, Refusal,
-    Statement,
+    ChannelStart, Error as RegistryError, Fenced, Form, NameState, Outlook, Refusal, Statement,
 };
 use ridgeline_release::{game_name, given_game_name, is_short_cut};
 use serde_json::json;
@@ -137,10 +136,6 @@ async fn publish(args: &Args, config: &Config) -> Result<Report> {
             checks,
             release,
             unchanged_for,
-            footing: match args.revive {
-                true => publisher.registry().footing().await.map_err(registry::failed)?,
-                false => Footing::Firm,
-            },
         };
         return if args.follow { loose.follow().await } else { loose.publish().await };
     }
@@ -248,10 +243,7 @@ async fn publish_with(
 async fn check_still_served(publisher: &Publisher, args: &Args) -> Result<()> {
     let name = &args.name;
     let states = async {
-        let footing = publisher.registry().fence_off(Fenced::Withdrawals, name).await?;
-        if args.revive {
-            footing.check_firm()?;
-        }
+        publisher.registry().fence_off(Fenced::Withdrawals, name).await?;
         publisher.registry().look_up(std::slice::from_ref(name)).await
     };
     match states.await.map_err(registry::failed)?[..] {

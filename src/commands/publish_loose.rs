@@ -12,7 +12,6 @@ use ridgeline_proof::Name;
 use ridgeline_publisher::live::{Followed, LiveError};
 use ridgeline_publisher::{Form, LooseFiles, Publisher};
 use ridgeline_registry_client::Fenced;
-use ridgeline_registry_client::Footing;
 use serde_json::json;
 use tokio::sync::OnceCell;
 
@@ -37,8 +36,6 @@ pub struct Loose<'a> {
     pub release: &'a ReleaseArgs,
     /// How long a file must have been unchanged.
     pub unchanged_for: Duration,
-    /// Whether it is enough to find a file published. It is not for a revival that a redo would reverse.
-    pub footing: Footing,
 }
 
 impl Loose<'_> {
@@ -55,16 +52,13 @@ impl Loose<'_> {
             tokio::time::sleep(longest.min(STILL_TIME)).await;
             files = waiting.into_iter().map(|(file, _)| file).collect();
         }
-        if tally.standing > 0 {
-            self.footing.check_firm().map_err(crate::registry::failed)?;
-        }
         self.report(tally)
     }
 
     /// A file that is found published logs nothing that would stop a cancelled retire of it.
     async fn fence_off(&self, publisher: &Publisher) -> Result<()> {
         let fence = publisher.registry().fence_off(Fenced::Withdrawals, self.folder);
-        fence.await.map(drop).map_err(registry::failed)
+        fence.await.map_err(registry::failed)
     }
 
     fn report(&self, tally: Tally) -> Result<Report> {

@@ -180,9 +180,6 @@ fn set(
     }
     if let Some((old, tables)) = old.zip(tables.as_ref()) {
         pool.check_copied(old, tables, context)?;
-        if account.must_follow_redo(old) {
-            check_redone(context)?;
-        }
     }
     let root = context.config()?.root_key()?;
     let mut deleted = Vec::new();
@@ -236,16 +233,6 @@ fn salt(context: &Context, name: &Label) -> Result<Option<Hash>> {
         );
     }
     Ok(None)
-}
-
-/// The registry cannot tell this command from the redo, since both hold the root key.
-fn check_redone(context: &Context) -> Result<()> {
-    let client = registry::as_operator(context.config()?)?;
-    match context.block_on(async { Ok(client.awaited_origins().await) })? {
-        Ok(awaited) if !awaited.is_empty() => Err(failed(Refusal::AwaitsRedo)),
-        Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => Ok(()),
-        Err(error) => Err(failed(error)),
-    }
 }
 
 async fn list(context: &Context) -> Result<Report> {

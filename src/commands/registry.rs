@@ -16,11 +16,13 @@ use ridgeline_overlay::{ERA_MAX, EraTerms, Operator};
 use ridgeline_proof::{EraPermit, EraRequest, Hash, Label, Role};
 use ridgeline_publisher::stored_seatings;
 #[cfg(unix)]
-use ridgeline_registry::recovery::{self, Summary};
+use ridgeline_registry::recovery::{self, ServedAgain, Summary, Terms, Verdict};
 use serde_json::json;
 
 use crate::context::Context;
 use crate::output::Report;
+#[cfg(unix)]
+use crate::output::excerpt;
 use crate::registry::{self, failed};
 
 #[derive(clap::Args)]
@@ -42,7 +44,7 @@ enum Action {
         /// The file of a stopped replica whose data folder is empty
         node_file: PathBuf,
     },
-    /// Begin again from a backup, when no replica's state is left. Needs the root key, or --era
+    /// Begin again from a backup and all that the origins hold, when no replica's state is left. Needs the root key, or --era
     #[cfg(unix)]
     Restore {
         /// From `registry backup`
@@ -50,22 +52,27 @@ enum Action {
         /// The file of a stopped replica whose data folder is empty
         node_file: PathBuf,
         #[command(flatten)]
-        era: EraArgs,
-    },
-    /// Begin again from one replica's state, when too few replicas are left to start
-    #[cfg(unix)]
-    Recover {
-        /// The file of a stopped replica
-        node_file: PathBuf,
-        /// Do it. Without this, only say what would be kept and what may be lost
-        #[arg(long)]
-        force: bool,
+        replay: ReplayArgs,
         #[command(flatten)]
         era: EraArgs,
     },
-    /// After a restore or a recovery: make again the retires and moves of channels that it lost, as
-    /// the origins heard of them, and resume delivery. Needs the root key
-    Redo(super::redo::Args),
+    /// Begin again from one replica's state and all that the origins hold, when too few replicas are left to start
+    #[cfg(unix)]
+    Recover {
+        /// The file of a stopped replica. Its data folder may be empty
+        node_file: PathBuf,
+        /// Do it. Without this, only say how far this replica has got
+        #[arg(long)]
+        force: bool,
+        #[command(flatten)]
+        replay: ReplayArgs,
+        #[command(flatten)]
+        era: EraArgs,
+    },
+    /// After a rewind: let delivery resume. Needs the root key
+    Resume,
+    /// Has nothing to do, since a restore or a recovery replays what the origins hold
+    Redo(super::resume::RedoArgs),
     /// Sign the era that a restore or a recovery has asked for, where the root key is
     BeginEra {
         /// The request that `registry restore` or `recover` wrote
@@ -107,6 +114,25 @@ impl TermsArgs {
         }
         let above_era = self.above_era.unwrap_or(0);
         operator.begin_era(request, &EraTerms { above_era, stored, missed: self.missed.clone() })
+    }
+}
+
+#[cfg(unix)]
+#[derive(clap::Args)]
+struct ReplayArgs {
+    /// Replay nothing from the origins, and lose every later change but revocations. Delivery then waits for `registry resume`
+    #[arg(long)]
+    rewind: bool,
+    /// Go on without this origin, which is gone for good or has lost its disk
+    #[arg(long, value_name = "ID")]
+    without: Vec<Label>,
+}
+
+#[cfg(unix)]
+impl ReplayArgs {
+    fn terms(self, node: &NodeFile) -> Result<Terms> {
+        let Self { rewind, without } = self;
+        Ok(Terms { rewind, without, seeds: node.seeds()?, seating: node.seating()? })
     }
 }
 
@@ -158,7 +184,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         Action::Backup { file } => {
             backup(context, &file).with_context(|| format!("cannot back up to {}", file.display()))
         }
-        Action::Redo(args) => super::redo::run(&args, context),
+        Action::Resume => super::resume::run(context),
+        Action::Redo(args) => super::resume::redo(&args, context),
         Action::BeginEra { request, output, terms } => {
             begin_era(&request, &output, &terms, context)
         }
@@ -180,18 +207,20 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             Ok(Report::new(text, json!({"era": era})))
         }
         #[cfg(unix)]
-        Action::Restore { backup, node_file, era } => {
+        Action::Restore { backup, node_file, replay, era } => {
             let node = NodeFile::load(&node_file)?;
             let identity = node.identity()?;
             let permit = |request: &_| era.permit(request, &node, context);
-            let restore =
-                || recovery::restore(&identity, node.data_dir(), File::open(&backup)?, permit);
+            let terms = replay.terms(&node)?;
+            let restore = || {
+                recovery::restore(&identity, node.data_dir(), File::open(&backup)?, &terms, permit)
+            };
             let summary =
                 restore().with_context(|| format!("cannot restore {}", backup.display()))?;
             Ok(report(&summary, true))
         }
         #[cfg(unix)]
-        Action::Recover { node_file, force, era } => {
+        Action::Recover { node_file, force, replay, era } => {
             let node = NodeFile::load(&node_file)?;
             let identity = node.identity()?;
             let id = &identity.member().context("it is not a node's file")?.id;
@@ -200,7 +229,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
                 return Ok(report(&recovery::inspect(&identity, node.data_dir())?, false));
             }
             let permit = |request: &_| era.permit(request, &node, context);
-            let summary = recovery::recover(&identity, node.data_dir(), permit)?;
+            let summary =
+                recovery::recover(&identity, node.data_dir(), &replay.terms(&node)?, permit)?;
             // The disk may have moved to a new host, whose replica has another id.
             DataDir::hand_over(node.data_dir(), identity.anchor(), id)?;
             Ok(report(&summary, true))
@@ -303,7 +333,7 @@ fn report(summary: &Summary, done: bool) -> Report {
         )
     } else {
         "Nothing was changed. Run this on each replica that is left, and then with --force on the \
-         one with the highest era, term and entry, in that order."
+         one with the highest era, term and entry, in that order. That adds what the origins hold."
             .to_owned()
     };
     let paused = match summary.paused_expiries {
@@ -314,14 +344,49 @@ fn report(summary: &Summary, done: bool) -> Report {
         true => "The backup lacks figures of `usage`. Copy in an old served.redb to keep them.\n",
         false => "",
     };
-    let text = format!(
+    let mut text = format!(
         "Era {era}, term {term}, entry {sequence}: {catalogue_entries} catalogue entries and {keys} \
-         keys, of which {} revoked.\n\
-         Whatever was acknowledged after that entry is lost: publishes, retires, channel moves, new keys, \
-         changes of members, and REVOCATIONS. Check `key list` afterwards and revoke again. \
-         Once the origins are back, run `registry redo`. It makes the lost retires and moves again, \
-         and delivery waits for it if there are any.\n{paused}{usage}{next}",
+         keys, of which {} revoked.\n",
         revoked.len()
     );
-    Report::new(text, json!({"done": done, "state": summary}))
+    if let Some(origin) = &summary.replayed_from {
+        text += &format!("That is the copy of the log on {origin}.\n");
+    }
+    text += &excerpt("These origins did not answer:", &summary.silent_origins);
+    text += match summary.verdict {
+        None => "",
+        Some(Verdict::Whole) => {
+            "It has every change that the witnesses acknowledged. Repeat any change of a node, a key or \
+             an account that was made while too few of them ran.\n"
+        }
+        Some(Verdict::NothingKnownLost) => {
+            "No origin that answered knows of a later change, but one from the registry's last moments \
+             may have reached none of them. Check `key list` and `channel list`.\n"
+        }
+        Some(Verdict::Rewound) => {
+            "Whatever came after that entry is lost, apart from revocations that nodes remember. \
+             Delivery waits until you run `registry resume`.\n"
+        }
+    };
+    text.extend(summary.served_again.iter().map(describe_losses));
+    Report::new(text + paused + usage + &next, json!({"done": done, "state": summary}))
+}
+
+#[cfg(unix)]
+fn describe_losses(again: &ServedAgain) -> String {
+    let ServedAgain { names, channels, paywalls, is_whole } = again;
+    let mut text = excerpt(
+        "These names had been withdrawn, and would be served again:",
+        &Vec::from_iter(names),
+    );
+    text += &excerpt("These channels had moved on or been deleted:", &Vec::from_iter(channels));
+    text += &excerpt(
+        "These publishers' paid folders or ticket keys had changed:",
+        &Vec::from_iter(paywalls),
+    );
+    if !is_whole {
+        text += "No origin can tell all that would be served again. Check `ls`, `channel list` and \
+                 `publisher list`.\n";
+    }
+    text
 }

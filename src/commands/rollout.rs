@@ -5,7 +5,6 @@ use std::num::NonZeroUsize;
 use anyhow::Result;
 use ridgeline_proof::Name;
 use ridgeline_publisher::rollout::{Rollout, RolloutError, Share, State};
-use ridgeline_registry_client::{Error as RegistryError, Footing, RegistryClient};
 use serde_json::json;
 
 use super::channel_delta::DeltaArgs;
@@ -92,7 +91,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     context.block_on(async {
         let (client, tables) = registry::connect_for(config, channel).await?;
         if !matches!(args.action, Action::Show { .. }) {
-            fence(&client, channel, &args.action).await.map_err(registry::failed)?;
+            client.fence_channel(channel).await.map_err(registry::failed)?;
         }
         let rollout = Rollout::of(&client, channel)
             .map_err(failed)?
@@ -126,22 +125,6 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         };
         Ok(report(&args.action, channel, state.map_err(failed)?, &cost))
     })
-}
-
-/// Before a redo, the only safe step is one that ends a rollout.
-async fn fence(
-    client: &RegistryClient,
-    channel: &Name,
-    step: &Action,
-) -> Result<(), RegistryError> {
-    let footing = client.fence_channel(channel).await?;
-    if footing == Footing::AwaitsRedo
-        && matches!(step, Action::Abort(_))
-        && client.see_channel_state(channel).await?.state().is_some_and(|it| it.rollout.is_some())
-    {
-        return Ok(());
-    }
-    footing.check_firm()
 }
 
 fn report(action: &Action, channel: &Name, state: State, cost: &str) -> Report {

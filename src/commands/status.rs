@@ -89,6 +89,8 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let printed = context.output().report(&Report::new(text, json));
     if nodes.iter().all(|node| matches!(node.health, Health::Down(_))) {
         Err(Exit::Unavailable.because(anyhow!("no node answers")))
+    } else if args.check && nodes.iter().any(Reading::awaits_resume) {
+        Err(Exit::Unavailable.because(anyhow!("the registry waits for `registry resume`")))
     } else if args.check && nodes.iter().any(fails_the_check) {
         Err(Exit::Unavailable.because(anyhow!("not every node is healthy")))
     } else if let Some(role) = unfilled.filter(|_| args.check) {
@@ -107,8 +109,6 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             .because(anyhow!("the old key of {id} is still admitted: run `overlay sync`")))
     } else if args.check && verdict.state == Delivery::Stopped {
         Err(Exit::Unavailable.because(anyhow!("players are not being served")))
-    } else if args.check && nodes.iter().any(Reading::awaits_redo) {
-        Err(Exit::Unavailable.because(anyhow!("the registry waits for `registry redo`")))
     } else {
         printed.map(|()| Report::silent())
     }

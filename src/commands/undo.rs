@@ -7,7 +7,7 @@ use anyhow::{Result, anyhow, bail};
 use ridgeline_config::Config;
 use ridgeline_proof::{KeyId, Label, Name, Tables};
 use ridgeline_publisher::Publisher;
-use ridgeline_registry_client::{Footing, Life, Refusal};
+use ridgeline_registry_client::{Life, Refusal};
 use ridgeline_retiring::{
     Damage, Error, Original, Recorded, Recovered, Recovery, Since, Tasks, Theft,
 };
@@ -110,8 +110,6 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let publisher = publisher_with(config, &tables, &args.key_id)?;
         let owner = Publisher::connect(config, &publisher).await.map_err(publish::failed)?;
         let (client, _) = registry::connect(config, Some(publisher)).await?;
-        // The thief's lost changes would come back after this.
-        client.footing().await.and_then(Footing::check_firm).map_err(registry::failed)?;
         let recovered = recovery.run(&client, &owner).await.map_err(retire::failed)?;
         report(&args, &tables, &recovered)
     })

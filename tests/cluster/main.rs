@@ -34,6 +34,7 @@ mod registry_recovery;
 mod relay;
 mod relay_disks;
 mod releases;
+mod replay;
 mod seats;
 mod stolen_relays;
 mod stolen_replicas;

@@ -188,11 +188,12 @@ fn relays_follow_a_restored_and_then_a_recovered_registry() {
     assert_eq!(overlay.get("/studio/lost", &[]).unwrap(), b"lost");
 
     let file = node_file(&overlay, "registry-1");
-    let restore = ["registry", "restore", "backup", &file];
+    let restore = ["registry", "restore", "backup", &file, "--rewind"];
     assert!(overlay.ridgeline(&restore).fails_with(1).contains("a running replica is using it"));
     REPLICAS.iter().for_each(|id| overlay.wipe(id));
     assert_eq!(overlay.ridgeline(&restore).succeeds()["state"]["catalogue_entries"], 1);
     REPLICAS.iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("delivery may resume", || overlay.line("registry resume").code == 0);
     eventually("the lost name is gone", || overlay.get("/studio/lost", &[]) == Err(3));
     overlay.publish("/studio/later", b"later");
 

@@ -9,13 +9,14 @@ fn one_replica() -> Overlay {
     Overlay::start_with(|it| (it.registries, it.origins, it.cores, it.edges) = (1, 1, 1, 1))
 }
 
-/// Loses the only replica's disk, and brings back `backup`. Returns the new era.
+/// Loses the only replica's disk, and goes back to `backup`. Returns the new era.
 fn restore(overlay: &mut Overlay, options: &[&str]) -> u64 {
     overlay.wipe("registry-0");
     let file = overlay.operator().node_file(&"registry-0".parse().unwrap());
-    let arguments = [&["registry", "restore", "backup", text(&file)], options].concat();
+    let arguments = [&["registry", "restore", "backup", text(&file), "--rewind"], options].concat();
     let era = overlay.ridgeline(&arguments).succeeds()["state"]["era"].as_u64().unwrap();
     overlay.revive("registry-0");
+    overlay.line("registry resume").succeeds();
     era
 }
 
@@ -62,7 +63,6 @@ fn a_revocation_that_a_restore_lost_comes_back_from_the_nodes_that_saw_it() {
     let is_revoked = |it: &Overlay| it.line("key list").succeeds()["keys"][0]["revoked"] == true;
     assert!(!is_revoked(&overlay));
     overlay.restart("core-0").unwrap();
-    overlay.line("registry redo --force").succeeds();
     eventually("the key is revoked again", || is_revoked(&overlay));
 }
 
@@ -80,7 +80,6 @@ fn delivery_resumes_after_a_restore_only_with_every_revocation_that_an_origin_sa
     eventually("the origin has heard", || rounds() > before + 2.0);
 
     restore(&mut overlay, &[]);
-    eventually("delivery may resume", || overlay.line("registry redo").code == 0);
     let listed = overlay.line("key list").succeeds()["keys"].take();
     let revoked = listed.as_array().unwrap().iter().filter(|key| key["revoked"] == true);
     assert_eq!(revoked.count(), keys.len());
@@ -125,7 +124,6 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     let before = fs::read(&latest).unwrap();
     let ahead = restore(&mut overlay, &["--above-era", &(7_u64 << 50).to_string()]);
     overlay.publish("/studio/lost", b"lost");
-    // Delivery waits for the origin, so that has heard of the era by then.
     eventually("delivery has resumed", || overlay.get("/studio/lost", &[]).is_ok());
 
     fs::write(&latest, before).unwrap();
@@ -133,7 +131,7 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     let file = "cluster/nodes/registry-0/node.toml";
     // It would tell the command of that era.
     overlay.pause("origin-0").unwrap();
-    overlay.ridgeline(&["registry", "restore", "backup", file]).succeeds();
+    overlay.ridgeline(&["registry", "restore", "backup", file, "--without", "origin-0"]).succeeds();
     overlay.resume("origin-0").unwrap();
     overlay.restart("registry-0").unwrap();
     let log = overlay.path("cluster/logs/registry-0.log");

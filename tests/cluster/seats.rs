@@ -241,11 +241,19 @@ fn a_replica_whose_record_is_lost_is_a_former_witness_of_the_new_era() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the new era leaves out a replica")]
 fn nor_does_one_that_reaches_no_origin_begin_an_era_without_it() {
     let (mut overlay, _) = lose_all_but_an_added_replica();
     overlay.kill("origin-0").unwrap();
-    assert!(overlay.line(RESTORE).code != 0, "known issue: the new era leaves out a replica");
+    assert!(overlay.line(RESTORE).fails_with(1).contains("later changes: origin-0 ("));
+}
+
+#[test]
+#[should_panic(expected = "known issue: the new era leaves out a replica")]
+fn nor_does_one_that_is_told_to_do_without_every_origin() {
+    let (mut overlay, _) = lose_all_but_an_added_replica();
+    overlay.kill("origin-0").unwrap();
+    let outcome = overlay.line(&format!("{RESTORE} --without origin-0"));
+    assert!(outcome.code != 0, "known issue: the new era leaves out a replica");
 }
 
 #[test]
@@ -332,7 +340,7 @@ fn a_folder_from_a_backup_begins_no_era_with_a_replica_that_was_expelled_or_its_
 }
 
 #[test]
-fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
+fn a_restore_finds_an_origin_that_both_the_backup_and_the_folder_lack() {
     let mut overlay = start(1, 1);
     let folder = FolderBackup::take(&overlay);
     overlay.line("registry backup backup").succeeds();
@@ -341,8 +349,9 @@ fn delivery_waits_for_an_origin_that_both_the_backup_and_the_folder_lack() {
     let entries = || overlay.metrics("origin-0").unwrap().sum("origin_whole_entries");
     eventually("the first origin has heard", || entries() > 0.0);
     folder.put_back(&overlay);
-    overlay.restore_registry();
-    assert!(overlay.line("registry redo").fails_with(1).contains("no record of origin-1"));
+    overlay.kill("origin-1").unwrap();
+    overlay.wipe("registry-0");
+    assert!(overlay.line(RESTORE).fails_with(1).contains("origin-1 ("));
 }
 
 #[test]

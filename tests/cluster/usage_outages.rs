@@ -57,5 +57,5 @@ fn a_backup_without_the_figures_fails_and_replaces_none() {
     assert!(overlay.line("registry backup backup").fails_with(1).contains("backup.without-usage"));
     assert!(!overlay.path("backup").exists());
     fs::rename(overlay.path("backup.without-usage"), overlay.path("backup")).unwrap();
-    overlay.restore_registry();
+    overlay.rewind_registry();
 }

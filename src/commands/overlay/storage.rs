@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ridgeline_overlay::Condition;
 use ridgeline_proof::{Label, Member, Tables};
-use ridgeline_registry_client::{Footing, RegistryClient};
+use ridgeline_registry_client::RegistryClient;
 
 use super::guard::Seen;
 use crate::context::Context;
@@ -24,21 +24,21 @@ pub enum Storage {
 }
 
 impl Storage {
-    /// An unused group stores nothing only if no redo is awaited, and each group in use has a whole origin.
+    /// An unused group stores nothing only if no rewind is being mended, and each group in use has a whole origin.
     pub fn of(group: &Label, client: &RegistryClient, context: &Context) -> Self {
         let doubt = |why: &str| {
             Self::InDoubt(format!(
                 "the group {group} may have the last copy of a file, since {why}"
             ))
         };
-        // In this order, or a redo that ends in between would leave the tables behind.
+        // In this order, or a wait that ends in between would leave the tables behind.
         let read = context.block_on(async {
-            Ok((client.footing().await?, client.tables_for_changing_nodes().await?))
+            Ok((client.holds_back_delivery().await?, client.tables_for_changing_nodes().await?))
         });
         let tables = match read {
             Ok((_, tables)) if tables.uses_group(group) => return Self::InUse,
-            Ok((Footing::Firm, tables)) => tables,
-            Ok(_) => return doubt("the registry was restored and waits for `registry redo`"),
+            Ok((false, tables)) => tables,
+            Ok(_) => return doubt("the registry was rewound and waits for `registry resume`"),
             Err(error) => return doubt(&format!("the registry did not answer ({error})")),
         };
         let used = tables.publishers.rows().flat_map(|account| account.groups());
@@ -53,7 +53,7 @@ impl Storage {
 }
 
 /// Whether no account uses a group, and an origin of each of its heirs is whole: a removed group keeps its copies
-/// until then. That is enough for an expulsion that was judged when it was signed, and that a redo may wait for.
+/// until then. That is enough for an expulsion that was judged when it was signed.
 pub fn is_given_up(group: &Label, tables: &Tables, context: &Context) -> bool {
     let is_whole = |seen: &Seen, origin: &Member| seen.of(origin) == Condition::Whole;
     !tables.uses_group(group)

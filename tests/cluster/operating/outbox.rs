@@ -38,17 +38,6 @@ fn dead_witnesses_are_expelled_behind_a_revocation_that_waits_for_them() {
 }
 
 #[test]
-fn an_account_that_a_redo_would_overwrite_waits_for_it() {
-    let mut overlay = start([1, 1, 1, 1]);
-    overlay.line("registry backup backup").succeeds();
-    overlay.kill("origin-0").unwrap();
-    overlay.restore_registry();
-    overlay.take_the_root_key_offline();
-    overlay.line("publisher set studio --quota-bytes 99TB --quota-names 9").succeeds();
-    assert!(overlay.submit_all().fails_with(1).contains("registry redo"));
-}
-
-#[test]
 fn a_revocation_is_delivered_behind_a_file_whose_replicas_are_gone() {
     let mut overlay = start([1, 1, 1, 1]);
     overlay.publish("/studio/a", b"a");

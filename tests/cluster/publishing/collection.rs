@@ -81,11 +81,7 @@ fn after_a_restore_only_the_trees_that_the_backup_lacks_are_collected() {
     overlay.ridgeline(&["registry", "backup", "backup"]).succeeds();
     overlay.publish("/studio/lost", b"lost");
     overlay.settle(&ORIGINS, 2);
-    overlay.kill("registry-0").unwrap();
-    let registry = overlay.node("registry-0").unwrap().clone();
-    fs::remove_dir_all(&registry.data_dir).unwrap();
-    overlay.ridgeline(&["registry", "restore", "backup", &registry.command[2]]).succeeds();
-    overlay.revive("registry-0");
+    overlay.rewind_registry();
     overlay.settle(&ORIGINS, 1);
     assert_eq!(overlay.get("/studio/kept", &[]).unwrap(), b"kept");
 }

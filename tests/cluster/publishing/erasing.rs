@@ -63,9 +63,12 @@ impl Overlay {
     fn restore(&mut self, backup: &str) {
         self.await_indexes();
         self.wipe("registry-0");
-        self.line(&format!("registry restore {backup} cluster/nodes/registry-0/node.toml"))
-            .succeeds();
+        self.line(&format!(
+            "registry restore {backup} cluster/nodes/registry-0/node.toml --rewind"
+        ))
+        .succeeds();
         self.revive("registry-0");
+        self.line("registry resume").succeeds();
         self.await_indexes();
     }
 
@@ -195,7 +198,6 @@ fn an_erased_file_that_a_restore_revives_does_not_keep_its_neighbours_from_a_new
     overlay.settle(&ORIGINS, 1);
     assert_eq!(overlay.purge_leak(), "");
     overlay.restore("backup");
-    overlay.line("registry redo --discard").succeeds();
     overlay.replace_disk("origin-0", None);
     eventually("it has the neighbours", || overlay.metric("origin-0", "origin_trees") == 1);
     overlay.line("key add studio").succeeds();
@@ -219,7 +221,6 @@ fn an_old_purge_in_a_backup_erases_no_file_that_a_later_backup_lists() {
         eventually("the neighbour is erased", || !overlay.stores(id, "/studio/left"));
     }
     overlay.restore("tuesday");
-    overlay.line("registry redo").succeeds();
     assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
 }
 
@@ -238,7 +239,6 @@ fn purging_its_last_neighbour_deletes_no_file_that_a_later_backup_lists() {
         assert_eq!(FILES.map(|file| overlay.stores(id, file)), [false, true, false], "{id}");
     }
     overlay.restore("tuesday");
-    overlay.line("registry redo").succeeds();
     assert!(overlay.get("/studio/leak", &[]).unwrap() == bytes_of("/studio/leak"));
 }
 
@@ -443,9 +443,8 @@ fn a_purge_from_before_a_restore_reaches_an_origin_that_was_down() {
     let mut overlay = with_a_slow_origin_down();
     overlay.line("retire /studio/leak --now").succeeds();
     overlay.line("registry backup backup").succeeds();
-    overlay.restore_registry();
+    overlay.rewind_registry();
     overlay.revive("origin-0");
-    overlay.line("registry redo").succeeds();
     overlay.settle(&ORIGINS, 0);
 }
 
@@ -475,7 +474,7 @@ fn with_a_purge_and_two_restores_missed() -> Overlay {
     overlay.line("retire /studio/leak --now").succeeds();
     for _ in 0..2 {
         overlay.line("registry backup backup").succeeds();
-        overlay.restore_registry();
+        overlay.rewind_registry();
         fs::remove_file(overlay.path("backup")).unwrap();
     }
     overlay

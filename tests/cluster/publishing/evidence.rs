@@ -33,11 +33,17 @@ impl Overlay {
         self.metrics(id).unwrap().sum("follower_compactions") > 0.0
     }
 
-    /// From the file `backup`.
-    pub fn restore_registry(&mut self) {
+    /// Goes back to the file `backup`, and lets delivery resume.
+    pub fn rewind_registry(&mut self) {
+        self.restore_registry(&["--rewind"]);
+        self.line("registry resume").succeeds();
+    }
+
+    /// From the file `backup`, with these options.
+    pub fn restore_registry(&mut self, options: &[&str]) {
         self.wipe("registry-0");
         let file = self.node("registry-0").unwrap().command[2].clone();
-        self.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+        self.ridgeline(&[&["registry", "restore", "backup", &file], options].concat()).succeeds();
         self.revive("registry-0");
     }
 
@@ -105,7 +111,7 @@ fn a_tree_whose_name_a_restore_lost_outlasts_its_upload_and_its_key() {
     let is_live = |id: &&str| overlay.metrics(id).unwrap().sum("follower_catalogue_entries") > 0.0;
     eventually("origins know of the name", || ORIGINS.iter().all(is_live));
     overlay.settle(&ORIGINS, 1);
-    overlay.restore_registry();
+    overlay.rewind_registry();
     overlay.line("key add studio").succeeds();
     overlay.revoke_key();
 
@@ -131,7 +137,7 @@ fn a_restore_does_not_make_an_old_purge_delete_what_was_published_again() {
     overlay.line("retire /studio/marker --now").succeeds();
     overlay.await_bytes(&ORIGINS, 16);
     overlay.settle(&ORIGINS, 2);
-    overlay.restore_registry();
+    overlay.rewind_registry();
 
     // A purge that is new still counts, also where the old catalogue had a later binding.
     overlay.line("retire /studio/signed --now").succeeds();
@@ -167,7 +173,7 @@ fn an_old_purge_spares_a_tree_whose_commit_an_origin_had_yet_to_read_at_the_rest
     overlay.settle(&ORIGINS, 1);
     // To this origin, that looks the same.
     overlay.upload_to_a_minority("/studio/back", b"back", 2);
-    overlay.restore_registry();
+    overlay.rewind_registry();
     sleep(TIME_TO_COLLECT);
     overlay.settle(&["origin-0"], 2);
 }
@@ -183,7 +189,7 @@ fn a_purge_after_a_restore_deletes_what_the_lost_catalogue_had_published_again()
     overlay.settle(&ORIGINS, 2);
     overlay.line("retire /studio/marker --now").succeeds();
     overlay.settle(&ORIGINS, 1);
-    overlay.restore_registry();
+    overlay.rewind_registry();
     let entries = |id, metric| overlay.metrics(id).unwrap().sum(metric);
     let restored = || entries("registry-0", "registry_catalogue_entries");
     for id in ORIGINS {
@@ -228,7 +234,7 @@ fn an_origin_that_has_compacted_gets_over_a_lost_index_and_a_restore() {
     overlay.revive("origin-0");
     overlay.settle(&ORIGINS, 2);
 
-    overlay.restore_registry();
+    overlay.rewind_registry();
     overlay.publish("/studio/new", b"new");
     overlay.line("retire /studio/kept --now").succeeds();
     overlay.await_bytes(&ORIGINS, 7);

@@ -76,7 +76,7 @@ fn a_publisher_that_comes_back_to_a_group_keeps_what_it_publishes_again() {
     overlay.settle(&ORIGINS, 1);
 
     // No binding in the other group, old or new, says anything of a publish that the restore has lost.
-    overlay.restore_registry();
+    overlay.rewind_registry();
     ORIGINS.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
     std::thread::sleep(std::time::Duration::from_secs(2));
     overlay.publish_purged("/studio/back", b"back");

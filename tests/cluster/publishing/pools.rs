@@ -371,7 +371,7 @@ fn the_last_origin_of_a_group_that_is_removed_too_early_is_not_expelled() {
 }
 
 #[test]
-fn a_restore_that_forgets_a_handover_loses_nothing() {
+fn a_handover_outlasts_a_restore() {
     let mut overlay = three_groups();
     for id in B {
         overlay
@@ -387,10 +387,9 @@ fn a_restore_that_forgets_a_handover_loses_nothing() {
     overlay.line("publisher set studio --drain-group main=b").succeeds();
     overlay.remove_group("main");
     overlay.settle_groups_at([0, in_main, in_c]);
-    overlay.restore_registry();
+    overlay.restore_registry(&[]);
     B.iter().for_each(|id| overlay.wait_until_healthy(id).unwrap());
     std::thread::sleep(3 * TIME_TO_COLLECT);
-    overlay.line("registry redo").succeeds();
     overlay.settle_groups_at([0, in_main, in_c]);
     overlay.assert_replays(0..8);
 }
@@ -403,44 +402,6 @@ fn no_origin_is_expelled_from_a_group_whose_new_use_a_restore_has_forgotten() {
 #[test]
 fn nor_is_one_that_has_the_last_copy_of_a_name_that_is_only_held() {
     check_forgotten_use(&["retire /studio/game"]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the expulsion and the redo wait for each other")]
-fn a_dead_origin_of_an_unused_group_can_be_expelled_so_that_the_redo_goes_on() {
-    let mut overlay = three_groups();
-    add_origin(&mut overlay, "origin-6", "b");
-    overlay.line("registry backup backup").succeeds();
-    overlay.kill("origin-6").unwrap();
-    overlay.restore_registry();
-    eventually("the redo waits for it alone", || {
-        let said = overlay.line("registry redo --dry-run").stderr;
-        said.contains("origin-6") && said.matches("origin-").count() == 1
-    });
-    let expelled = overlay.line("overlay expel origin-6");
-    assert!(
-        !expelled.stderr.contains("waits for `registry redo`"),
-        "known issue: the expulsion and the redo wait for each other"
-    );
-    expelled.succeeds();
-    overlay.line("registry redo").succeeds();
-}
-
-#[test]
-#[should_panic(expected = "known issue: the heir of a lost drain is replaced")]
-fn no_origin_that_runs_is_expelled_before_the_redo_has_brought_back_a_drain() {
-    let mut overlay = three_groups();
-    overlay.publish("/studio/game", b"game");
-    overlay.line("publisher add indie --group c").succeeds();
-    overlay.line("registry backup backup").succeeds();
-    overlay.line("publisher set studio --drain-group main=c").succeeds();
-    overlay.remove_group("main");
-    overlay.settle_groups_at([0, 0, 1]);
-    overlay.restore_registry();
-    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
-    add_origin(&mut overlay, "origin-6", "c");
-    let expelled = overlay.line("overlay expel origin-5");
-    assert!(expelled.code != 0, "known issue: the heir of a lost drain is replaced");
 }
 
 fn check_forgotten_use(before_backup: &[&str]) {
@@ -456,8 +417,7 @@ fn check_forgotten_use(before_backup: &[&str]) {
     overlay.line("publisher set studio --drain-group main=b").succeeds();
     overlay.remove_group("main");
     overlay.settle_groups_at([0, 1, 0]);
-    overlay.restore_registry();
-    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
+    overlay.restore_registry(&["--rewind"]);
 
     let assert_kept = |leaving: &[&str], why: &str| {
         let mut layout = overlay.layout();
@@ -471,10 +431,10 @@ fn check_forgotten_use(before_backup: &[&str]) {
         let refusal = refusal.fails_with(1);
         assert!(refusal.contains(why), "{refusal}");
     };
-    assert_kept(&B, "`registry redo`");
+    assert_kept(&B, "`registry resume`");
     // The origin that would stay is whole only because nothing is asked of it.
-    assert_kept(&B[..1], "`registry redo`");
-    overlay.line("registry redo --discard").succeeds();
+    assert_kept(&B[..1], "`registry resume`");
+    overlay.line("registry resume").succeeds();
     // Until they have given up on a held tree, they are not whole anyway.
     let has_given_up = |id| overlay.metric(id, "origin_held_trees_lost") > 0;
     eventually("they give up", || {
@@ -494,15 +454,13 @@ fn a_purge_reaches_a_group_that_a_restore_has_forgotten() {
     overlay.settle_groups_at([1, 0, 1]);
     overlay.set_full(&ORIGINS, false);
 
-    overlay.restore_registry();
-    overlay.line("registry redo").succeeds();
+    overlay.rewind_registry();
     overlay.publish_replays([0]);
     overlay.line(&format!("retire {} --now", replay(0))).succeeds();
     eventually("that group has deleted it", || overlay.metric(C[0], "origin_trees") == 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: only another group has the name's bytes")]
 fn a_name_that_was_revived_into_another_group_outlasts_a_restore() {
     let mut overlay = three_groups();
     overlay.publish("/studio/game", b"game");
@@ -516,12 +474,10 @@ fn a_name_that_was_revived_into_another_group_outlasts_a_restore() {
     overlay.settle_groups_at([1, 0, 1]);
     overlay.set_full(&ORIGINS, false);
 
-    overlay.restore_registry();
-    let redone = overlay.line("registry redo");
-    let is_named = format!("{}{}", redone.json, redone.stderr).contains(&replay(0));
+    overlay.restore_registry(&[]);
     std::thread::sleep(TIME_TO_COLLECT);
-    let is_copied_back = overlay.metric(ORIGINS[0], "origin_trees") == 2;
-    assert!(is_named || is_copied_back, "known issue: only another group has the name's bytes");
+    overlay.settle_groups_at([1, 0, 1]);
+    overlay.assert_replays([0]);
 }
 
 #[test]
@@ -541,24 +497,4 @@ fn a_revived_name_is_kept_by_the_group_that_acknowledged_it() {
         assert!(overlay.metric(id, "origin_trees") > 0, "{id} has deleted what it acknowledged");
     }
     assert!(overlay.get("/studio/game/pack", &[]).unwrap() == noise(1, REPLAY_BYTES));
-}
-
-#[test]
-fn a_redo_removes_no_group_whose_heir_lacks_what_came_after_the_restore() {
-    let mut overlay = three_groups();
-    overlay.publish("/studio/game", b"game");
-    overlay.line("registry backup backup").succeeds();
-    overlay.line("publisher set studio --drain-group main=b").succeeds();
-    overlay.remove_group("main");
-    overlay.settle_groups_at([0, 1, 0]);
-    overlay.set_full(&B, true);
-    overlay.restore_registry();
-    eventually("every origin answers", || overlay.line("registry redo --dry-run").code == 0);
-    overlay.publish_replays([0]);
-    assert!(overlay.line("registry redo").fails_with(1).contains("copied main"));
-
-    overlay.set_full(&B, false);
-    overlay.settle(&B, 2);
-    overlay.line("registry redo").succeeds();
-    overlay.assert_replays([0]);
 }

@@ -1,7 +1,6 @@
 //! The catalogue's format: an append-only Merkle log whose head is in every bulletin.
 
 pub mod compaction;
-pub mod lost;
 mod sworn;
 pub mod withdrawals;
 

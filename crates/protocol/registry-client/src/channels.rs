@@ -17,9 +17,6 @@ pub fn chosen_channel(log: &Name) -> Option<Name> {
     log.as_str().strip_suffix(CHOICE_LOG_ENDING)?.parse().ok()
 }
 
-/// The log of a channel's name with this ending has the times at which a key has asked for no rollout at all.
-pub const NO_ROLLOUT_LOG_ENDING: &str = "/.ridgeline/no-rollout";
-
 /// A channel as its mover saw it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sighting {
@@ -117,38 +114,15 @@ impl RegistryClient {
 
     /// Logs that this key too wants the channel where it was `seen`, if another key had moved it there. That
     /// one may turn out to be stolen. The channel's own log would not do, since an abort adds to it too.
-    ///
-    /// After a restore it always does, since a later redo could move the channel otherwise.
     pub async fn choose_present_target(&self, seen: &Sighting) -> Result<(), Error> {
         let mover = seen.last_move.as_ref().and_then(|(_, moved)| moved.by.key);
         let is_anothers = mover.is_some_and(|key| key != self.identity().secret().public().id());
         match format!("{}{CHOICE_LOG_ENDING}", seen.channel).parse() {
-            Ok(log) if is_anothers || self.was_restored().await? => {
-                match self.keep_channel(log).await {
-                    Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
-                    outcome => outcome,
-                }
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// After a restore, logs that this key wants no rollout on a channel that has none. A later redo could
-    /// bring a lost one back otherwise.
-    pub async fn choose_no_rollout(&self, channel: &Name) -> Result<(), Error> {
-        match format!("{channel}{NO_ROLLOUT_LOG_ENDING}").parse() {
-            Ok(log) if self.was_restored().await? => match self.keep_channel(log).await {
+            Ok(log) if is_anothers => match self.keep_channel(log).await {
                 Err(Error::Refused(Refusal::HistoryFull { .. })) => Ok(()),
                 outcome => outcome,
             },
             _ => Ok(()),
-        }
-    }
-
-    async fn was_restored(&self) -> Result<bool, Error> {
-        match self.seats().await {
-            Err(Error::Refused(Refusal::NotUpgraded)) => Ok(false),
-            seats => Ok(seats?.in_force.is_some_and(|seating| seating.era.is_some())),
         }
     }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::catalogue::Act;
 use ridgeline_proof::{
     Binding, Challenge, Label, Member, Name, Publisher, Receipt, Revocation, Signed, SignedSeating,
     Tables, UploadId,
@@ -30,7 +29,6 @@ pub struct RegistryClient {
     pub(crate) patience: Duration,
     pub(crate) seating: Option<SignedSeating>,
     has_outbox: bool,
-    pub(crate) redoes: Option<Act>,
     /// What orders are signed from, and when the registry said so.
     pub(crate) last_moment: Arc<Mutex<Option<(Instant, Moment)>>>,
 }
@@ -43,7 +41,6 @@ impl RegistryClient {
             patience: PATIENCE,
             seating: None,
             has_outbox: false,
-            redoes: None,
             last_moment: Arc::default(),
         }
     }

@@ -4,11 +4,9 @@
 //! So a command that could be undone first puts up a fence, and only then reads. The fence voids every order
 //! about its names that was signed before it. An author that still waits signs its order again.
 
-use std::time::Duration;
-
 use ridgeline_proof::{Name, random_bytes};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{Change, ChangeId, Error, Query, Refusal, RegistryClient};
 
@@ -25,65 +23,20 @@ pub enum Fenced {
     Withdrawals,
 }
 
-/// How long an author waits before it asks a restored registry again.
-const REDO_PAUSE: Duration = Duration::from_millis(250);
-
-/// How far a command can rely on what it reads behind its fence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Footing {
-    /// The registry has every change.
-    Firm,
-    /// It was restored, and `registry redo` has yet to make the lost changes again.
-    AwaitsRedo,
-}
-
-impl Footing {
-    /// Fails before a redo. That leaves alone only what has changed, so it would reverse a command that
-    /// found nothing to do. Nor may a command go on from a state that a lost change had ended.
-    pub fn check_firm(self) -> Result<(), Error> {
-        if self == Self::Firm { Ok(()) } else { Err(awaits_redo(Duration::ZERO)) }
-    }
-}
-
 impl RegistryClient {
-    /// Whether a redo is still to come.
-    pub async fn footing(&self) -> Result<Footing, Error> {
-        match self.awaited_origins().await {
-            Ok(awaited) if !awaited.is_empty() => Ok(Footing::AwaitsRedo),
-            Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => Ok(Footing::Firm),
-            Err(error) => Err(error),
-        }
-    }
-
-    /// Waits until no redo is to come. After a restore that has lost nothing, that takes seconds.
-    pub async fn await_redo(&self) -> Result<(), Error> {
-        let began = Instant::now();
-        while self.footing().await? == Footing::AwaitsRedo {
-            if began.elapsed() >= self.patience {
-                return Err(awaits_redo(self.patience));
-            }
-            sleep(REDO_PAUSE).await;
-        }
-        Ok(())
-    }
-
     /// Like [`RegistryClient::fence`], for the moves and deletions of a channel and the steps of its rollout.
-    pub async fn fence_channel(&self, channel: &Name) -> Result<Footing, Error> {
+    pub async fn fence_channel(&self, channel: &Name) -> Result<(), Error> {
         self.fence_off(Fenced::Channel, channel).await
     }
 
     /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
     /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
-    pub async fn fence(&self, name: &Name) -> Result<Footing, Error> {
+    pub async fn fence(&self, name: &Name) -> Result<(), Error> {
         self.fence_off(Fenced::Names, name).await
     }
 
     /// Like [`RegistryClient::fence`], for these orders.
-    pub async fn fence_off(&self, orders: Fenced, name: &Name) -> Result<Footing, Error> {
-        Ok(tokio::try_join!(biased; self.put_up_fence(orders, name), self.footing())?.1)
-    }
-
-    async fn put_up_fence(&self, orders: Fenced, name: &Name) -> Result<(), Error> {
+    pub async fn fence_off(&self, orders: Fenced, name: &Name) -> Result<(), Error> {
         let outcome = self.change(Change::Fence(name.clone(), orders)).await;
         *self.last_moment.lock() = None;
         match outcome {
@@ -94,26 +47,11 @@ impl RegistryClient {
         }
     }
 
-    /// After a restore that has lost nothing, the wait ends by itself within seconds.
-    async fn change_after_redo(&self, id: ChangeId, change: &Change) -> Result<(), Error> {
-        let began = Instant::now();
-        loop {
-            match self.change_once(id, change.clone()).await {
-                Err(Error::Refused(Refusal::AwaitsRedo)) if change.moves_channels() => {}
-                outcome => return outcome,
-            }
-            if began.elapsed() >= self.patience {
-                return Err(awaits_redo(self.patience));
-            }
-            sleep(REDO_PAUSE).await;
-        }
-    }
-
     pub(crate) async fn change(&self, change: Change) -> Result<(), Error> {
         let mut first_refusal = None;
         loop {
             let id = ChangeId(random_bytes());
-            match self.change_after_redo(id, &change).await {
+            match self.change_once(id, change.clone()).await {
                 Err(Error::Refused(Refusal::Overtaken)) => {}
                 outcome => return outcome,
             }
@@ -126,9 +64,4 @@ impl RegistryClient {
             }
         }
     }
-}
-
-fn awaits_redo(waited: Duration) -> Error {
-    let cause = "it was restored, and this must wait for `ridgeline registry redo`";
-    Error::Unavailable { waited, cause: cause.to_owned() }
 }

@@ -30,11 +30,11 @@ mod witnesses;
 
 pub use acts::{actor, date};
 pub use channel_state::{StateChange, StateSighting};
-pub use channels::{CHOICE_LOG_ENDING, NO_ROLLOUT_LOG_ENDING, Sighting, chosen_channel};
+pub use channels::{CHOICE_LOG_ENDING, Sighting, chosen_channel};
 pub use client::RegistryClient;
 pub use confirmation::{Confirmation, Finding, Question};
 pub use facts::{Committed, Event, Fact, Topic};
-pub use fence::{Fenced, Footing};
+pub use fence::Fenced;
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,

@@ -190,8 +190,7 @@ pub enum Change {
     ClaimWithin(UploadClaim, u64),
     /// Another change, with its author's signature.
     Ordered(SignedOrder),
-    /// An origin's word that the restore which began this era brings back nothing withdrawn, or the
-    /// operator's that delivery may resume whatever origins say.
+    /// The operator's word that delivery may resume in this era, which a rewind began.
     SettleEra(u64),
     /// Like [`Change::DeleteChannels`], but only if a channel is still as it was seen.
     DeleteChannelsIf(Deletion),
@@ -201,7 +200,7 @@ pub enum Change {
     SetChannelState(StateChange),
     /// Voids the orders about this name, and those under it, that were signed before now.
     Fence(Name, crate::Fenced),
-    /// Has publishes treat these names as purged, though a restore has lost them. Operator only.
+    /// Has publishes treat these names as purged, though a restore has lost them. Only version 0.5 sent it.
     Bar(#[serde(deserialize_with = "batch")] Vec<Name>),
     /// Says that the author is about to sign the names of these earlier keys again. They lose no right,
     /// but a running publisher that holds a later key moves on to that.

@@ -43,8 +43,7 @@ pub struct Order {
     pub from: Moment,
     /// What is to be done.
     pub change: Change,
-    /// Who had made that change before a restore lost it. Only the operator may say so, and only to a
-    /// registry that has been restored or recovered.
+    /// Who had made that change before a restore lost it. Only logs that version 0.5 wrote have this.
     #[serde(skip_serializing_if = "Option::is_none", deserialize_with = "codec::tail")]
     pub redoes: Option<Act>,
 }
@@ -60,17 +59,7 @@ pub struct SignedOrder(Signed<Order>);
 impl SignedOrder {
     /// Signs a change.
     pub fn sign(author: &Identity, id: ChangeId, from: Moment, change: Change) -> Self {
-        Self::sign_redoing(author, id, from, change, None)
-    }
-
-    fn sign_redoing(
-        author: &Identity,
-        id: ChangeId,
-        from: Moment,
-        change: Change,
-        redoes: Option<Act>,
-    ) -> Self {
-        let order = Order { author: author.credential().clone(), id, from, change, redoes };
+        let order = Order { author: author.credential().clone(), id, from, change, redoes: None };
         Self(author.secret().sign(&order))
     }
 
@@ -133,12 +122,6 @@ impl Change {
 }
 
 impl RegistryClient {
-    /// Has its changes logged as this act. See [`Order::redoes`].
-    pub fn redoing(mut self, act: Act) -> Self {
-        self.redoes = Some(act);
-        self
-    }
-
     /// The request for a change. It is signed if it needs that, and the registry can read orders.
     pub async fn request(&self, id: ChangeId, change: Change) -> Result<Request, Error> {
         let from = match change {
@@ -148,7 +131,7 @@ impl RegistryClient {
             _ => None,
         };
         let Some(from) = from else { return Ok(Request::Change(id, change)) };
-        let order = SignedOrder::sign_redoing(self.identity(), id, from, change, self.redoes);
+        let order = SignedOrder::sign(self.identity(), id, from, change);
         Ok(Request::Change(id, Change::Ordered(order)))
     }
 

@@ -223,8 +223,7 @@ pub enum Refusal {
     )]
     GroupNotCopied { group: Label, heir: Label },
     #[error(
-        "run `ridgeline registry redo` first, or it would put back the quotas and ticket keys from \
-         before the restore"
+        "the registry was restored by version 0.5; run `ridgeline registry redo` of that version first"
     )]
     AwaitsRedo,
     #[error("later commands about the same names keep overtaking this one")]

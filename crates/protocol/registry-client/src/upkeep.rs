@@ -69,22 +69,17 @@ impl RegistryClient {
         self.in_batches(positions.chunks(NAMES_MAX), Change::EndHolds).await
     }
 
-    /// The origins that delivery waits for, after a restore or a recovery.
-    pub async fn awaited_origins(&self) -> Result<Vec<Label>, Error> {
+    /// Whether delivery waits for the operator, after a rewind.
+    pub async fn holds_back_delivery(&self) -> Result<bool, Error> {
         match self.query(Query::AwaitedOrigins).await? {
-            Answer::AwaitedOrigins(origins) => Ok(origins),
+            Answer::AwaitedOrigins(origins) => Ok(!origins.is_empty()),
             _ => Err(Error::Unexpected),
         }
     }
 
-    /// Ends that wait in this era: an origin for itself, and the operator for all.
+    /// Ends that wait in this era. Operator only.
     pub async fn settle_era(&self, era: u64) -> Result<(), Error> {
         self.change(Change::SettleEra(era)).await
-    }
-
-    /// See [`Change::Bar`].
-    pub async fn bar(&self, names: &[Name]) -> Result<(), Error> {
-        self.in_batches(name_batches(names), Change::Bar).await
     }
 
     /// Aborts uploads of one publisher. Origins only.

@@ -92,14 +92,8 @@ pub enum Request {
         /// Where that byte is in the manifest.
         offset: u64,
     },
-    /// Gets [`Success::Files`] for a publisher's trees that no name is bound to. Only the operator
-    /// may ask. Since level 2.
-    Unfinished {
-        /// The publisher.
-        publisher: Label,
-        /// Where the page before ended.
-        after: Option<Hash>,
-    },
+    /// No longer sent. It keeps the later variants in their places.
+    Unused0,
     /// Has every copy of some content erased that no live or held name is bound to. Gets
     /// [`Success::Kept`] for one page of the publisher's trees. Only the operator may ask. Since level 3.
     Purge {
@@ -122,25 +116,12 @@ pub enum Request {
     AbandonSpared(Label),
     /// Gets [`Success::Weight`] for these stored trees. Since level 3.
     Weight(Vec<Hash>),
-    /// Gets [`Success::Bytes`] of the origin's file of changes that the last restore or recovery has
-    /// lost, and none at its end or if there is no file. Only the operator may ask. Since level 3.
-    LostChanges {
-        /// The era that began then. An origin that is not in it yet is [`Refused::Unavailable`].
-        era: u64,
-        /// Where the piece begins.
-        offset: u64,
-    },
-    /// Has the origin forget those lost changes, and gets empty [`Success::Bytes`]. Only the operator
-    /// may ask. Since level 3.
-    DiscardLostChanges {
-        /// As in [`Request::LostChanges`].
-        era: u64,
-    },
-    /// Like [`Request::LostChanges`], for its file of the accounts that it last saw. Since level 3.
-    KnownAccounts {
-        /// Where the piece begins.
-        offset: u64,
-    },
+    /// Like [`Request::Unused0`].
+    Unused1,
+    /// The same.
+    Unused2,
+    /// The same.
+    Unused3,
     /// Gets [`Success::Keeps`]. The operator may ask too. Since level 3.
     Keeps(Vec<Name>),
     /// Gets [`Success::Uncopied`]. Only the operator may ask. Since level 3.
@@ -210,13 +191,8 @@ pub enum Success {
     Working,
     /// The next bytes, at most [`crate::limits::PIECE_BYTES`].
     Bytes(Vec<u8>),
-    /// One page of the files that some trees have bytes of.
-    Files {
-        /// Each one's name and digest. A page may be empty and still not the last.
-        files: Vec<(Name, Hash)>,
-        /// What to pass as `after` for the next page. `None` on the last.
-        next: Option<Hash>,
-    },
+    /// No longer sent. It keeps the later variants in their places.
+    Unused,
     /// What one page of trees has left of purged content.
     Kept {
         /// The most lasting reason why any is left.

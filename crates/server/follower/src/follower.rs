@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::JoinHandle;
@@ -91,8 +91,6 @@ pub(crate) struct Shared {
     pub children: Children,
     /// Only an origin has one.
     pub witness: Option<Witness>,
-    /// The latest era whose registry is known to have every revocation that this node has seen.
-    pub revocations_returned: Mutex<Option<u64>>,
     /// Replicas that have called this origin, and that it may not know of.
     pub newcomers: Mutex<BTreeMap<Label, Member>>,
     pub unreported: Unreported,
@@ -188,7 +186,6 @@ impl Follower {
             poke: Notify::new(),
             late_replies: Semaphore::new(LATE_REPLIES_MAX),
             children: Children::default(),
-            revocations_returned: Mutex::default(),
             newcomers: Mutex::default(),
             unreported: Unreported::default(),
             metrics: metrics::register(metrics, shared.clone()),
@@ -259,21 +256,9 @@ impl Follower {
         self.0.folder.unsaved.lock().as_ref()?.fault(now)
     }
 
-    /// On an origin, the file with the changes that were lost when this era began. There is one only
-    /// if a restore or a recovery began it. `None` until the catalogue of the latest view's era is here, and
-    /// the registry has this node's revocations back. So delivery does not resume without those.
-    pub fn lost_changes_file(&self) -> Option<PathBuf> {
-        let era = self.view()?.bulletin.era;
-        let has_compared = *self.0.names.compared_era.lock() == Some(era);
-        if !has_compared || *self.0.revocations_returned.lock() != Some(era) {
-            return None;
-        }
-        Some(crate::lost::path(&self.0.folder.path, era))
-    }
-
-    /// Forgets the changes that were lost when `era` began, so that no later restore brings them up. Blocks.
-    pub fn discard_lost_changes(&self, era: u64) -> io::Result<()> {
-        crate::lost::discard(&self.0.folder.path, era)
+    /// How far the registry is known to have got, also from before this node's start.
+    pub fn mark(&self) -> Option<crate::Mark> {
+        self.0.rounds.lock().lease.mark()
     }
 
     /// An origin's witness.

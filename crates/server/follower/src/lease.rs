@@ -75,9 +75,12 @@ impl View {
 /// other founding, no earlier era, and no registry that has lost part of this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Mark {
-    pub(crate) era: u64,
-    pub(crate) sequence: u64,
-    pub(crate) catalogue_size: u64,
+    /// The era.
+    pub era: u64,
+    /// The last entry of the log.
+    pub sequence: u64,
+    /// The size of the catalogue.
+    pub catalogue_size: u64,
     /// How many were ever admitted, or 0 if that is not known.
     pub(crate) replicas: usize,
 }

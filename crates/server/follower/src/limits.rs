@@ -8,21 +8,6 @@ use ridgeline_wire::Priority;
 
 use crate::Scope;
 
-/// How many of each channel's moves an origin keeps through a compaction. After a restore they tell
-/// `key undo` who had moved the channel, and from where.
-pub(crate) const MOVES_KEPT: usize = 16;
-
-/// The same for the moves of all channels that have been deleted.
-pub(crate) const DELETED_MOVES_KEPT: usize = 4096;
-
-/// How many of a key's names an origin tells a redo of, if they had been signed again. One command signs
-/// them all, so a few show whether it has been repeated.
-pub const SIGNED_AGAIN_KEPT: usize = 256;
-
-/// The deleted names that an origin remembers past a compaction, so that a redo can bar them. It is half
-/// of what the registry can bar, which leaves room for held names. Past it, the oldest are forgotten.
-pub(crate) const DELETED_NAMES_KEPT: usize = 1 << 15;
-
 /// From the start of a core's or an origin's round to the next, when nobody is waiting. Where
 /// rounds usually take longer than [`ROUND_LATE`], every node starts one this often, so that they
 /// overlap and its lease stays long.

@@ -18,8 +18,6 @@ pub(crate) struct Names {
     pub compaction: ArcSwapOption<Compaction>,
     /// A copy of the saved era, whose lock is held across a sync.
     pub era: AtomicU64,
-    /// On an origin, the latest era whose losses have been worked out.
-    pub compared_era: Mutex<Option<u64>>,
     pub refilling: AtomicBool,
     pub damage: Mutex<Damage>,
     /// See [`crate::Follower::keep_entries_from`].
@@ -43,7 +41,6 @@ impl Names {
             catalogue: CatalogueCopy::new(catalogue),
             compaction: ArcSwapOption::from_pointee(compaction),
             era: AtomicU64::new(era),
-            compared_era: Mutex::default(),
             refilling: AtomicBool::new(false),
             damage: Mutex::default(),
             needed_from: AtomicU64::new(if role == Role::Origin { 0 } else { u64::MAX }),

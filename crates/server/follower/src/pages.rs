@@ -21,7 +21,6 @@ use crate::follower::Shared;
 use crate::limits::{
     COMPACTION_DELAY, DISK_RETRY_PAUSE, PAGE_TIME_MIN, RETRY_PAUSE_MAX, SHORTCUT_GAIN,
 };
-use crate::lost::{self, Checkpoint, Occasion};
 use crate::obstacle::{self, Obstacle};
 use crate::parents::leader_address;
 use crate::race::{Suppliers, warn_if_late};
@@ -35,8 +34,6 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
     let mut views = shared.published.watch();
     let mark = shared.rounds.lock().lease.mark();
     let was_lone = mark.is_some_and(|mark| mark.replicas == 1);
-    let own_mark = mark.filter(|mark| mark.era == shared.names.era.load(Ordering::Acquire));
-    let mut attested_size = own_mark.map_or(0, |mark| mark.catalogue_size);
     let mut pages = Pages {
         shared,
         observer,
@@ -49,16 +46,11 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
         was_lone,
         compactor: Compactor::default(),
         refill: None,
-        checkpointed: None,
     };
     loop {
         let view = views.borrow_and_update().clone();
         let level = match view {
-            Some(view) => {
-                keep_lost(&pages.shared, &view, attested_size).await;
-                attested_size = view.acknowledged.size;
-                pages.step(&view).await
-            }
+            Some(view) => pages.step(&view).await,
             None => Ok(true),
         };
         match level {
@@ -69,21 +61,6 @@ pub(crate) async fn follow(shared: &Arc<Shared>, observer: &Arc<dyn Observer>) {
                 sleep(DISK_RETRY_PAUSE).await;
             }
         }
-    }
-}
-
-/// If `view` begins an era on an origin, keeps the state before it. A failure must not stop the origin,
-/// which then has no word on what was lost.
-async fn keep_lost(shared: &Arc<Shared>, view: &View, attested_size: u64) {
-    let era = shared.names.era.load(Ordering::Acquire);
-    if shared.me.role != Role::Origin || view.bulletin.era == era || view.branch().is_none() {
-        return;
-    }
-    let kept = in_folder(shared, move |shared| {
-        lost::keep(&shared.folder.path, &shared.names.catalogue.current(), era, attested_size)
-    });
-    if let Err(error) = kept.await {
-        tracing::error!("cannot keep the retires and moves that the registry has lost: {error}");
     }
 }
 
@@ -105,7 +82,6 @@ struct Pages {
     was_lone: bool,
     compactor: Compactor,
     refill: Option<Refill>,
-    checkpointed: Option<Occasion>,
 }
 
 /// How far the catalogue has come since the start or the last rewind.
@@ -176,7 +152,6 @@ impl Pages {
             self.progress = Progress::Following;
             self.failing_since = None;
             self.was_lone = is_lone;
-            self.prepare_for_restores(view).await?;
             return Ok(self.refill.is_some() || !self.compactor.step(&self.shared, view).await);
         }
         if self.progress == Progress::Unasked {
@@ -219,10 +194,6 @@ impl Pages {
         if shared_size < catalogue.compacted_size().max(1) || catalogue.is_damaged() {
             return Ok(false);
         }
-        // An origin compares every entry of the new era with what it had.
-        if self.shared.me.role == Role::Origin && catalogue.compacted_size() > 0 {
-            return Ok(false);
-        }
         if let Some(refill) = self.refill.take() {
             refill.abandon().await;
         }
@@ -246,33 +217,6 @@ impl Pages {
         in_folder(&self.shared, move |shared| cut_back(shared, &observer, era, kept)).await?;
         crate::driver::publish(&self.shared, &mut self.shared.rounds.lock());
         Ok(true)
-    }
-
-    /// On an origin whose catalogue is level with `view`: works out what this era has lost, and keeps
-    /// what a compaction would hide from the next.
-    async fn prepare_for_restores(&mut self, view: &View) -> io::Result<()> {
-        let era = view.bulletin.era;
-        let size = view.bulletin.catalogue.size;
-        let compaction =
-            compactions::latest(&self.shared, view).map_or(0, |it| it.size().min(size));
-        let occasion = Occasion { era, members: view.tables.members.head(), compaction };
-        if self.shared.me.role != Role::Origin || self.checkpointed == Some(occasion) {
-            return Ok(());
-        }
-        let branch = view.branch();
-        let checkpoint = Checkpoint::new(era, branch, size, &view.tables);
-        let work = move |shared: &Shared| {
-            let catalogue = shared.names.catalogue.current();
-            if let Some(branch) = branch {
-                lost::compare(&shared.folder.path, &catalogue, era, branch)?;
-            }
-            let saved = checkpoint.save(&shared.folder.path, &catalogue);
-            *shared.names.compared_era.lock() = Some(era);
-            saved
-        };
-        in_folder(&self.shared, work).await?;
-        self.checkpointed = Some(occasion);
-        Ok(())
     }
 
     /// A compaction that it could begin again from.
@@ -504,7 +448,7 @@ async fn append(
         let is_full = is_full(&catalogue, &sparse, &head);
         let Ok(entries) = catalogue.append_sparse(page, subtrees, &head)? else { return Ok(false) };
         observer.appended(&entries);
-        // After a restore of the registry, an origin's copy is the only one of the latest changes.
+        // Its witness is about to say that it has these entries.
         if shared.me.role == Role::Origin && catalogue.size() == head.size {
             catalogue.sync()?;
         }

@@ -47,9 +47,6 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 saved = kept.len();
             }
             let has_all = give_back(shared, &kept, &view.tables).await;
-            if has_all {
-                *shared.revocations_returned.lock() = Some(view.bulletin.era);
-            }
             if !has_all || saved < kept.len() {
                 sleep(DISK_RETRY_PAUSE).await;
                 continue;

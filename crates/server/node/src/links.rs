@@ -7,10 +7,10 @@ use std::thread::available_parallelism;
 use prometheus_client::registry::Registry;
 use ridgeline_control::{Link, Listener, Purpose};
 use ridgeline_filter::Filter;
-use ridgeline_follower::Follower;
+use ridgeline_follower::{Follower, Mark};
 use ridgeline_origin::Origin;
 use ridgeline_proof::Addresses;
-use ridgeline_registry::copies::Keeper;
+use ridgeline_registry::copies::{Followed, Heard, Keeper};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::limits::{FOLDER_RELEASE_TIME_MAX, UPLOAD_THREADS_MAX};
@@ -94,7 +94,14 @@ impl Switchboard {
         let follower = self.follower.clone();
         tokio::spawn(async move {
             if let Some(witness) = follower.witness() {
-                keeper.serve(witness, link).await;
+                let followed = || Followed {
+                    heard: follower.mark().map(|Mark { era, sequence, catalogue_size, .. }| {
+                        Heard { era, sequence, catalogue_size }
+                    }),
+                    catalogue: follower.catalogue().current(),
+                    tables: witness.latest().map(|state| state.tables),
+                };
+                keeper.serve(witness, followed, link).await;
             }
         });
     }

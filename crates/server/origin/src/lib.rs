@@ -27,7 +27,6 @@ mod quota;
 mod reads;
 mod remnants;
 mod repair;
-mod restores;
 mod scrubber;
 mod seal;
 mod session;
@@ -43,7 +42,7 @@ use std::collections::HashSet;
 use std::convert::Infallible;
 use std::io;
 use std::ops::Deref;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -80,10 +79,6 @@ struct Parts {
     me: Member,
     group: Label,
     settings: Settings,
-    /// Holds its [`KnownAccounts`](ridgeline_proof::catalogue::lost::KnownAccounts).
-    accounts_file: PathBuf,
-    /// The era of the accounts in that file, once it is known to have delivered. Zero until then.
-    accounts_era: std::sync::atomic::AtomicU64,
     store: Store,
     intake: Intake,
     unsynced: Unsynced,
@@ -122,8 +117,6 @@ impl Origin {
             me,
             group,
             settings,
-            accounts_file: data_dir.join("accounts"),
-            accounts_era: 0.into(),
             store,
             intake,
             unsynced,
@@ -152,8 +145,6 @@ impl Origin {
             never = collector::run(replica) => never,
             never = handovers::run(replica) => never,
             never = holds::run(replica) => never,
-            never = restores::run(replica) => never,
-            never = restores::remember_accounts(replica) => never,
             never = scrubber::run(replica) => never,
             never = scrubber::check_suspects(replica) => never,
             never = upgrade::run(replica) => never,

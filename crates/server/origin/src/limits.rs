@@ -122,9 +122,6 @@ pub const DISK_HUNG_AFTER: Duration = Duration::from_secs(30);
 /// The publisher is then told to try again.
 pub const CATCH_UP_TIME_MAX: Duration = Duration::from_secs(5);
 
-/// How long a question about a restore waits for the origin to hear of it. The operator is then told to try again.
-pub const NEW_ERA_TIME_MAX: Duration = Duration::from_secs(15);
-
 /// The pause between passes of repair, which also lets a slow upload finish by itself.
 pub const REPAIR_PAUSE: Duration = Duration::from_secs(1);
 
@@ -185,11 +182,8 @@ pub const REVIEW_BATCH: usize = 4096;
 /// those are written and freed.
 pub const REVIEW_WORK_MAX: usize = 2 * REVIEW_BATCH;
 
-/// Trees that are looked at for one page of unfinished files, or of a purge. Each may cost a seek.
+/// Trees that are looked at for one page of a purge. Each may cost a seek.
 pub const LISTED_TREES_MAX: usize = 256;
-
-/// Such a page ends with the tree that brings it to so many files, so that it fits a frame.
-pub const LISTED_FILES_MAX: usize = 512;
 
 /// The least that a tree counts against the scrub rate, since each one costs a seek.
 pub const SCRUB_BYTES_MIN: u64 = 64 << 10;

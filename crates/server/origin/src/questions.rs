@@ -1,18 +1,12 @@
 //! What a command must know of retired content before it deletes that or brings it back.
 
-use std::fs::File;
-use std::io::{Read, Seek, SeekFrom};
-use std::path::PathBuf;
-
-use ridgeline_durable::if_present;
-use ridgeline_proof::{Hash, Kind, Label, Name};
+use ridgeline_proof::{Hash, Kind, Name};
 use ridgeline_upload::limits::{PIECE_BYTES, SOUGHT_NAMES_MAX};
 use ridgeline_upload::{Layout, Need, Offered, Ranges, Refused, Reply, Success};
 
 use crate::Replica;
-use crate::limits::{LISTED_FILES_MAX, LISTED_TREES_MAX};
 use crate::session::{check_count, disk, invalid};
-use crate::store::{Purpose, TreeRow};
+use crate::store::TreeRow;
 
 /// Which of any publisher's trees the index has no good copy of.
 pub async fn lacking(replica: &Replica, trees: Vec<Offered>) -> Reply {
@@ -49,53 +43,6 @@ pub async fn keeps(replica: &Replica, names: Vec<Name>) -> Reply {
 pub fn gaps(rows: Vec<Option<TreeRow>>) -> Success {
     let gaps = |row: Option<TreeRow>| Some(row?.intact()?.gaps.clone());
     Success::Gaps(rows.into_iter().map(gaps).collect())
-}
-
-/// A page of the files in a publisher's unfinished uploads, and in the trees whose names a restore took.
-pub async fn unfinished(replica: &Replica, publisher: Label, after: Option<Hash>) -> Reply {
-    if after.is_none() {
-        replica.catch_up().await?;
-    }
-    let read = move |replica: &Replica| {
-        let batch = replica.store.summary().review_after(after, LISTED_TREES_MAX);
-        let roots = Vec::from_iter(batch.into_iter().map(|(root, _)| root));
-        let (mut files, mut next) = (Vec::new(), None);
-        for (root, row) in roots.iter().zip(replica.store.rows(&roots)?) {
-            if row
-                .is_some_and(|it| it.publisher == publisher && it.purpose() == Purpose::Unfinished)
-                && let Some(tree) = replica.store.describe(root)?
-            {
-                files.extend(
-                    tree.header.layout.runs().iter().map(|it| (it.name.clone(), it.digest)),
-                );
-            }
-            next = Some(*root);
-            if files.len() >= LISTED_FILES_MAX {
-                break;
-            }
-        }
-        Ok(Success::Files { files, next })
-    };
-    replica.blocking(read).await.map_err(disk)
-}
-
-/// A piece of the file of lost changes, from `offset` on.
-pub async fn lost_changes(replica: &Replica, era: u64, offset: u64) -> Reply {
-    let path = crate::restores::lost_changes_file(replica, era).await?;
-    piece_of_file(replica, path, offset).await
-}
-
-/// A piece of one of the origin's files, from `offset` on. An absent file is empty.
-pub async fn piece_of_file(replica: &Replica, path: PathBuf, offset: u64) -> Reply {
-    let read = move |_: &Replica| {
-        let mut piece = Vec::new();
-        if let Some(mut file) = if_present(File::open(path))? {
-            file.seek(SeekFrom::Start(offset))?;
-            file.take(PIECE_BYTES as u64).read_to_end(&mut piece)?;
-        }
-        Ok(Success::Bytes(piece))
-    };
-    replica.blocking(read).await.map_err(disk)
 }
 
 /// A piece of the manifest `name`, from `offset` on.

@@ -71,9 +71,6 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
             Request::Manifest { name, root, offset } => {
                 questions::manifest(replica, name, root, offset).await
             }
-            Request::Unfinished { publisher, after } => {
-                questions::unfinished(replica, publisher, after).await
-            }
             Request::Purge { publisher, purged, after } => {
                 purge::page(replica, publisher, purged, after).await
             }
@@ -81,13 +78,6 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),
                 Err(refused) => Err(refused),
             },
-            Request::LostChanges { era, offset } => {
-                questions::lost_changes(replica, era, offset).await
-            }
-            Request::DiscardLostChanges { era } => crate::restores::discard(replica, era).await,
-            Request::KnownAccounts { offset } => {
-                questions::piece_of_file(replica, replica.accounts_file.clone(), offset).await
-            }
             Request::Keeps(names) => questions::keeps(replica, names).await,
             Request::Inherited { publisher, from } => {
                 handovers::uncopied(replica, publisher, from).await
@@ -185,14 +175,14 @@ impl Session<'_> {
                 }
                 other => Err(other.err().unwrap_or(Refused::NotAllowed)),
             },
-            Request::Unfinished { .. }
+            Request::Unused0
             | Request::Inherited { .. }
             | Request::Seating
             | Request::Purge { .. }
             | Request::AbandonSpared(_)
-            | Request::DiscardLostChanges { .. }
-            | Request::KnownAccounts { .. }
-            | Request::LostChanges { .. } => Err(Refused::NotAllowed),
+            | Request::Unused1
+            | Request::Unused2
+            | Request::Unused3 => Err(Refused::NotAllowed),
         };
         Ok(ready(reply).boxed())
     }
@@ -343,7 +333,6 @@ impl Session<'_> {
             seal::check_signatures(&bindings, &key).map(|needed| (bindings, needed))
         };
         let (bindings, needed) = self.replica.blocking(check_signatures).await?;
-        crate::restores::check_spread(self.replica, &bindings).await?;
         let roots = Vec::from_iter(needed.keys().copied());
         // Pinned first, so that no tree can be collected once it has been looked at.
         let rows =

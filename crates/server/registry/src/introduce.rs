@@ -14,7 +14,8 @@ use crate::node::Node;
 /// The handshake is all that it takes. Only an origin's publish port admits an address that it does not know.
 pub(crate) async fn run(node: &Node) -> Infallible {
     // A restore is made while the replica is stopped, so it shows from the start.
-    while node.state.ledger().holds_back_delivery() {
+    let era = node.state.ledger().seats().in_force.as_ref().and_then(|seating| seating.era);
+    while era.is_some_and(|era| era.replica == node.me.key) {
         sleep(INTRODUCTION_PAUSE).await;
         let ledger = node.state.ledger();
         let mut calls = Vec::new();
@@ -27,6 +28,9 @@ pub(crate) async fn run(node: &Node) -> Infallible {
             }
         }
         drop(ledger);
+        if calls.is_empty() {
+            break;
+        }
         join_all(calls).await;
     }
     std::future::pending().await

@@ -446,3 +446,9 @@ pub const FEED_PAUSE_MAX: Duration = Duration::from_secs(60);
 
 /// The pause if that origin runs a version that keeps no copy, and between two checkpoints.
 pub const FEED_LONG_PAUSE: Duration = Duration::from_secs(2);
+
+/// The withdrawn names that an origin lists for a rewind. The longest still fit in one frame.
+pub const LATER_NAMES_MAX: usize = 16_384;
+
+/// The longest tail that a recovery takes from an origin, whose checkpoints may long have failed.
+pub const FETCHED_TAIL_BYTES_MAX: u64 = 64 * COPY_TAIL_BYTES;

@@ -85,7 +85,7 @@ metrics! {
         stranded_publishers: Gauge,
         /// 1 for an origin group that no publisher uses, as after its removal.
         group_is_unused: Family<[(&'static str, String); 1], Gauge>,
-        /// 1 while delivery waits for `registry redo`, after a restore or a recovery.
+        /// 1 while delivery waits for `registry resume`, after a rewind.
         awaits_redo: Gauge,
     }
 }

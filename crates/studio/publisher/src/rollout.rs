@@ -343,9 +343,6 @@ impl Rollout {
                 (_, Some(_)) if target == release => return Err(RolloutError::Finished(release)),
                 (Step::Abort, None) if target != release => {
                     self.confirm_no_rollout(seen).await?;
-                    if meant.is_none() {
-                        self.client.choose_no_rollout(&self.rows.channel).await?;
-                    }
                     return Ok(State { from: target, release, share: None });
                 }
                 _ => {}

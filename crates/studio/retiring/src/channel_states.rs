@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use ridgeline_proof::{Name, Tables};
-use ridgeline_registry_client::{
-    Error as RegistryError, NameState, Refusal, RegistryClient, StateSighting,
-};
+use ridgeline_registry_client::{Error as RegistryError, RegistryClient, StateSighting};
 use ridgeline_release::rollout::{ChannelState, channel_of, rows_below};
 
 use crate::Error;
@@ -46,31 +44,6 @@ impl Return {
     pub(crate) fn opens_rollout(&self) -> bool {
         let staged = self.wanted.as_ref().and_then(|wanted| wanted.rollout.as_ref());
         staged.is_some_and(|staged| Some(&staged.release) != self.found.rows[1].as_ref())
-    }
-
-    /// Fails as [`Return::make`] would for want of a release, once the names in `revived` are back.
-    pub(crate) async fn foresee(
-        &self,
-        client: &RegistryClient,
-        tables: &Tables,
-        revived: &[Name],
-    ) -> Result<(), Error> {
-        let Some(wanted) = &self.wanted else { return Ok(()) };
-        let staged = wanted.rollout.as_ref().map(|staged| &staged.release);
-        let rows = [Some(&wanted.target), staged].into_iter().zip(&self.found.rows);
-        let changed =
-            rows.filter_map(|(wanted, found)| wanted.filter(|_| wanted != found.as_ref()));
-        let names = Vec::from_iter(changed.cloned());
-        for (name, state) in names.iter().zip(client.look_up(&names).await?) {
-            let refusal = match state {
-                NameState::Bound(it) if tables.is_revoked(it.key) => Refusal::KeyRevoked(it.key),
-                NameState::Bound(_) => continue,
-                _ if revived.contains(name) => continue,
-                _ => Refusal::UnknownName(name.clone()),
-            };
-            return Err(RegistryError::from(refusal).into());
-        }
-        Ok(())
     }
 
     /// Makes the change. If the registry refuses it, this still ends a rollout that should not be there,

@@ -17,7 +17,6 @@
 //! | [`Retire`] | [`Withdrawal::plan`] |
 //! | [`Revive`] | [`Revival::plan`] |
 //! | [`Recovery`] | [`Theft::assess`] |
-//! | [`Redo::run`] | `Redo::plan` |
 //!
 //! It trusts the registry's record of what each publish bound. It does not trust a manifest or a
 //! listing under a revoked key, since a thief's may have the owner's names.
@@ -28,7 +27,6 @@ mod handover;
 mod inventory;
 mod reading;
 mod recovery;
-mod redo;
 mod repeats;
 mod retire;
 mod revival;
@@ -43,7 +41,6 @@ mod withdrawal;
 pub use error::Error;
 pub use inventory::{Belonging, Inventory, Provenance, Recorded};
 pub use recovery::{Recovered, Recovery, Tasks};
-pub use redo::Redo;
 pub use retire::{Remains, Retire, Retired};
 pub use revival::{Broken, Revival};
 pub use revive::{Revive, Revived, Unstored};

@@ -8,7 +8,7 @@ use ridgeline_proof::limits::REVOCATION_WINDOW;
 use ridgeline_proof::{Label, Name, Role, Tables};
 use ridgeline_publisher::{Left, Origins, Purged};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Fenced, Footing, Known, Life, Log, Refusal, RegistryClient, Span};
+use ridgeline_registry_client::{Fenced, Known, Life, Log, Refusal, RegistryClient, Span};
 use ridgeline_release::STATE_FOLDER;
 
 use crate::Error;
@@ -65,8 +65,9 @@ impl Retire {
     pub async fn run(&self, client: &RegistryClient) -> Result<Retired, Error> {
         // An upload that lands late is young.
         let orders = if self.older_than.is_some() { Fenced::Retention } else { Fenced::Names };
-        let footing =
-            if self.dry_run { Footing::Firm } else { client.fence_off(orders, &self.name).await? };
+        if !self.dry_run {
+            client.fence_off(orders, &self.name).await?;
+        }
         let tables = client.tables().await?;
         let mut reader = Reader::new(client);
         reader.around(&self.name).await?;
@@ -97,9 +98,6 @@ impl Retire {
         };
         let plan = |all: &Inventory| Withdrawal::plan(all, &tables, &self.name, &reach, self.depth);
         let mut withdrawal = plan(&reader.inventory)?;
-        if self.depth == Depth::Retire && (self.recursive || withdrawal.names.is_empty()) {
-            footing.check_firm()?;
-        }
         if self.depth != Depth::Retire {
             reader.with_content(&self.name.publisher(), &withdrawal).await?;
             reader.deltas_from(&bases(&withdrawal, &reader.inventory)).await?;

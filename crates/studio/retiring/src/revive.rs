@@ -8,7 +8,7 @@ use ridgeline_proof::{Binding, Name, Tables};
 use ridgeline_publisher::{Error as PublishError, Origins, Publisher};
 use ridgeline_registry_client::limits::{PATIENCE, name_batches};
 use ridgeline_registry_client::{
-    Error as RegistryError, Fenced, Footing, Log, NameState, Refusal, RegistryClient, Span,
+    Error as RegistryError, Fenced, Log, NameState, Refusal, RegistryClient, Span,
 };
 
 use crate::inventory::{Inventory, Recorded};
@@ -53,11 +53,9 @@ impl Revive {
     /// Does it. A name whose key is revoked or being replaced is also signed again with a key of
     /// `config`, but only if that machine's record has it.
     pub async fn run(&self, config: &Config, client: &RegistryClient) -> Result<Revived, Error> {
-        let footing = if self.dry_run {
-            Footing::Firm
-        } else {
-            client.fence_off(Fenced::Retention, &self.name).await?
-        };
+        if !self.dry_run {
+            client.fence_off(Fenced::Retention, &self.name).await?;
+        }
         let tables = client.tables().await?;
         let is_revoked = |item: &Recorded| tables.is_revoked(item.binding.key);
         let mut reader = Reader::new(client);
@@ -74,9 +72,6 @@ impl Revive {
         };
 
         let mut revival = plan(&|_| true)?;
-        if self.recursive || revival.names.is_empty() {
-            footing.check_firm()?;
-        }
         let unsigned = Vec::from_iter(revival.names.iter().filter(|item| is_revoked(item)));
         let signer = signer(config, &unsigned).await?;
         revival = match &signer {

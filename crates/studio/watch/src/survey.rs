@@ -190,7 +190,7 @@ impl Reading {
     }
 
     /// Whether it is a replica that holds delivery back after a restore.
-    pub fn awaits_redo(&self) -> bool {
+    pub fn awaits_resume(&self) -> bool {
         self.metrics.as_ref().is_some_and(|metrics| metrics.sum("registry_awaits_redo") > 0.0)
     }
 

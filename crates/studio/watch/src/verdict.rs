@@ -175,8 +175,8 @@ fn worst_fault(nodes: &[Node]) -> Option<Fault> {
         return fault(Unknown, effect, "no node answers".into(), &all);
     }
 
-    if replicas.with(|node| node.reading.awaits_redo()).any() {
-        let cause = "the registry was restored, and waits for `ridgeline registry redo`";
+    if replicas.with(|node| node.reading.awaits_resume()).any() {
+        let cause = "the registry was rewound, and waits for `ridgeline registry resume`";
         // Witnesses that have not heard of the restore go on giving leases.
         let unaware = edges.with(delivers);
         if unaware.any() {

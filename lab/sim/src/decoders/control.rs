@@ -363,7 +363,6 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Seal(vec![binding()]),
         upload::Request::Sign(CHALLENGE),
         upload::Request::Manifest { name: binding().name, root, offset: 1 },
-        upload::Request::Unfinished { publisher: binding().name.publisher(), after: Some(root) },
     ];
     let fetches = [
         Fetch::Describe(vec![root]),
@@ -381,9 +380,6 @@ fn upload_requests() -> Vec<Vec<u8>> {
         upload::Request::Gaps { upload: Some(UPLOAD), roots: vec![root] },
         upload::Request::AbandonSpared(publisher),
         upload::Request::Weight(vec![root]),
-        upload::Request::KnownAccounts { offset: 9 },
-        upload::Request::LostChanges { era: 2, offset: 9 },
-        upload::Request::DiscardLostChanges { era: 2 },
         upload::Request::Keeps(vec![name("/a/b")]),
         upload::Request::Inherited { publisher: label("a"), from: label("main") },
     ];
@@ -414,7 +410,6 @@ fn upload_replies() -> Vec<Vec<u8>> {
         Ok(Success::Lacking(vec![None, Some(need())])),
         Ok(Success::Receipt(receipt())),
         Ok(Success::Bytes(vec![1])),
-        Ok(Success::Files { files: vec![(binding().name, binding().digest)], next: None }),
         Err(Refused::Disk("full".into())),
     ];
     let of_level_3: [upload::Reply; 7] = [

@@ -5,9 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use ridgeline_durable::folder_of;
-use ridgeline_proof::catalogue::lost::{Fate, FirstFormat, KnownAccounts, LostChanges};
-use ridgeline_proof::catalogue::{Act, Entry};
-use ridgeline_proof::testing::{label, name, operator, replica};
+use ridgeline_proof::testing::{name, operator, replica};
 use ridgeline_proof::{Hash, KeyId, Revocation, Signed, codec};
 use ridgeline_release::{Content, STATE_FOLDER};
 
@@ -22,8 +20,6 @@ pub const ALL: &[Decoder] = &[
         feed: |bytes| replicas("known-replicas", bytes),
     },
     Decoder { name: "revocations", samples: || body(REVOCATIONS), feed: revocations },
-    Decoder { name: "lost-changes", samples: lost, feed: lost_changes },
-    Decoder { name: "known-accounts", samples: accounts, feed: known_accounts },
     Decoder { name: "install-details", samples: details, feed: install_details },
     Decoder { name: "install-record", samples: record, feed: install_record },
     Decoder { name: "install-replaced", samples: replaced, feed: install_replaced },
@@ -68,38 +64,6 @@ fn replicas(file: &str, bytes: &[u8]) -> bool {
 fn revocations(bytes: &[u8]) -> bool {
     let kept = message::<(u8, BTreeMap<KeyId, Signed<Revocation>>)>(bytes);
     kept.is_some_and(|(_, kept)| kept.values().all(|it| it.peek_unverified().is_ok()))
-}
-
-fn lost() -> Vec<Vec<u8>> {
-    let lost = LostChanges {
-        reached: (1, 9),
-        branch: 5,
-        names: [(name("/a/2"), Fate::Held)].into(),
-        channels: [(name("/a/stable"), Some(name("/a/1")))].into(),
-        has_all_channels: true,
-        is_whole: true,
-        withdrawn: [name("/a/3")].into(),
-        deleted: [(name("/a/3"), [1; 6])].into(),
-        signed_again: [(KeyId([1; 16]), vec![(name("/a/1"), KeyId([2; 16]))])].into(),
-        known_sizes: [(1, 9)].into(),
-        origins: vec![label("origin-0")],
-        acts: vec![Entry::Hold { name: name("/a/2"), by: Act { key: None, unix_seconds: 7 } }],
-    };
-    vec![codec::encode(&(LostChanges::FORMAT, lost))]
-}
-
-fn accounts() -> Vec<Vec<u8>> {
-    let account = codec::decode(&codec::encode(&("a", "main", 9u64, 8u64, 7u64)));
-    let known = KnownAccounts { as_of: (1, 9), accounts: account.into_iter().collect() };
-    vec![codec::encode(&(KnownAccounts::FORMAT, known))]
-}
-
-fn known_accounts(bytes: &[u8]) -> bool {
-    message::<(u8, KnownAccounts)>(bytes).is_some()
-}
-
-fn lost_changes(bytes: &[u8]) -> bool {
-    message::<(u8, LostChanges)>(bytes).is_some() || message::<(u8, FirstFormat)>(bytes).is_some()
 }
 
 /// The format, each file's time of change, the adopted paths, and the written ones.

@@ -175,7 +175,7 @@ fn a_group_that_is_removed_after_a_restore_deletes_its_copies() {
     overlay.publish("/studio/before", b"before");
     overlay.line("registry backup backup").succeeds();
     overlay.publish("/studio/spared", b"spared");
-    overlay.restore_registry();
+    overlay.rewind_registry();
     eventually("it delivers", || overlay.get("/studio/before", &[]).is_ok());
     overlay.publish("/studio/after", b"after");
     overlay.line("publisher set studio --drain-group east=main").succeeds();

@@ -1,4 +1,4 @@
-//! `key undo` and `registry redo` put a channel back together with its rollout.
+//! `key undo` puts a channel back together with its rollout.
 
 use super::{publish, start, versions};
 use crate::common::Overlay;
@@ -157,84 +157,6 @@ fn an_undo_brings_back_all_but_the_folder_that_the_owner_has_retired_again() {
     let undone = overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
     assert_eq!(undone["restored"], serde_json::json!(["/studio/replays/new/1"]));
     assert_eq!(undone["left_alone"], 2);
-}
-
-#[test]
-fn a_redo_ships_no_release_whose_rollout_was_aborted_since_the_restore() {
-    let overlay = restored(|it| _ = it.line("channel set /studio/stable /studio/3").succeeds());
-    take_steps(&overlay, &["abort /studio/stable"], "");
-    overlay.line("registry redo").succeeds();
-    assert_eq!(versions(&overlay), "111");
-}
-
-/// Restores a backup in which `/studio/3` is rolled out to all, and which lacks what `lost` does.
-fn restored(lost: impl FnOnce(&Overlay)) -> Overlay {
-    let mut overlay = start();
-    publish(&overlay, 3, "");
-    take_steps(&overlay, &["start /studio/stable /studio/3 --percent 100"], "");
-    overlay.line("registry backup backup").succeeds();
-    take_steps(&overlay, &["abort /studio/stable"], "");
-    lost(&overlay);
-    restore(&mut overlay);
-    overlay
-}
-
-fn restore(overlay: &mut Overlay) {
-    crate::undo::restores::await_index(overlay, "origin-0");
-    overlay.wipe("registry-0");
-    overlay.line("registry restore backup cluster/nodes/registry-0/node.toml").succeeds();
-    overlay.revive("registry-0");
-    crate::undo::restores::await_answers(overlay);
-}
-
-#[test]
-fn a_redo_gives_a_rollout_its_own_share() {
-    let overlay =
-        restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
-    overlay.line("registry redo").succeeds();
-    assert_eq!(versions(&overlay), "211");
-}
-
-#[test]
-fn a_redo_makes_a_move_that_followed_an_abort() {
-    let overlay = restored(|it| _ = it.line("channel set /studio/stable /studio/2").succeeds());
-    overlay.line("registry redo").succeeds();
-    assert_eq!(versions(&overlay), "222");
-}
-
-#[test]
-fn a_redo_ends_an_aborted_rollout_though_the_next_ones_release_is_lost() {
-    let overlay = restored(|overlay| {
-        publish(overlay, 4, "");
-        take_steps(overlay, &["start /studio/stable /studio/4 --percent 100"], "");
-    });
-    assert!(overlay.line("registry redo").fails_with(1).contains("/studio/4"));
-    overlay.line("rollout show /studio/stable").fails_with(3);
-}
-
-#[test]
-fn no_share_is_set_before_the_redo_brings_a_lost_rollout_back() {
-    let overlay =
-        restored(|it| take_steps(it, &["start /studio/stable /studio/2 --percent 1"], ""));
-    overlay.line("rollout set /studio/stable --percent 99").fails_with(5);
-    overlay.line("registry redo").succeeds();
-    let rollout = overlay.line("rollout show /studio/stable").succeeds();
-    assert_eq!(rollout["release"], "/studio/2");
-    assert_eq!(rollout["percent"], 1.0);
-}
-
-#[test]
-fn an_undo_ends_a_thiefs_rollout_that_a_redo_made_again() {
-    let mut overlay = start();
-    let stolen = steal_key(&overlay);
-    overlay.line("registry backup backup").succeeds();
-    take_steps(&overlay, &["start /studio/stable /studio/2 --percent 100"], AS_THIEF);
-    restore(&mut overlay);
-    overlay.line("registry redo").succeeds();
-    assert_eq!(versions(&overlay), "222");
-    overlay.line(&format!("key revoke {stolen}")).succeeds();
-    overlay.line(&format!("key undo {stolen} --since 1h")).succeeds();
-    assert_eq!(versions(&overlay), "111");
 }
 
 #[test]

@@ -19,29 +19,19 @@ fn restore_elsewhere(overlay: &mut Overlay) {
     overlay.wait_until_healthy("registry-1").unwrap();
 }
 
-fn awaits_redo(overlay: &Overlay) -> bool {
-    let page = overlay.metrics("registry-1").unwrap();
-    // Both are zero until they are first set.
-    page.sum("registry_era") == 0.0 || page.sum("registry_awaits_redo") > 0.0
-}
-
 #[test]
 fn origins_find_a_registry_that_is_restored_on_a_new_host() {
     let mut overlay = start();
     overlay.publish("/studio/a", b"a");
     overlay.line("registry backup backup").succeeds();
-    overlay.publish("/studio/lost", b"lost");
-    eventually("the edge has that", || overlay.get("/studio/lost", &[]).is_ok());
+    overlay.publish("/studio/later", b"later");
+    eventually("the edge has that", || overlay.get("/studio/later", &[]).is_ok());
     ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     overlay.wipe("registry-0");
     restore_elsewhere(&mut overlay);
-    eventually("origins find nothing lost", || !awaits_redo(&overlay));
-    let metric = |id, gauge| overlay.metrics(id).unwrap().sum(gauge);
-    eventually("the edge follows it", || {
-        metric("edge-0", "follower_catalogue_entries")
-            == metric("registry-1", "registry_catalogue_entries")
-    });
-    eventually("the edge serves", || overlay.get("/studio/a", &[]).is_ok());
+    let synced = |id| overlay.metrics(id).unwrap().sum("log_copy_checkpoints_total");
+    eventually("origins follow it", || ORIGINS.into_iter().all(|id| synced(id) > 1.0));
+    eventually("the edge serves", || overlay.get("/studio/later", &[]).is_ok());
 }
 
 #[test]
@@ -51,5 +41,7 @@ fn origins_leave_no_running_registry_for_a_rehearsed_restore() {
     restore_elsewhere(&mut overlay);
     // It calls them every 2 s.
     sleep(Duration::from_secs(7));
-    assert!(awaits_redo(&overlay));
+    for id in ORIGINS {
+        assert_eq!(overlay.metrics(id).unwrap().sum("log_copy_checkpoints_total"), 1.0, "{id}");
+    }
 }

@@ -16,7 +16,7 @@ use ridgeline_witness::Witness;
 use super::message::{Description, Holdings, Offer, Request};
 use super::store::{Reading, Store};
 use super::tail::Batch;
-use super::{Milestone, Position};
+use super::{Followed, Milestone, Position};
 use crate::limits::{TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX};
 use crate::raft::{LogEntry, length_of};
 use crate::state::ImageWriter;
@@ -106,13 +106,18 @@ impl Keeper {
     }
 
     /// Serves a replica's link until it ends.
-    pub async fn serve(&self, witness: &Witness, link: Link) {
-        if let Err(error) = self.answer(witness, link).await {
+    pub async fn serve(&self, witness: &Witness, followed: impl Fn() -> Followed, link: Link) {
+        if let Err(error) = self.answer(witness, followed, link).await {
             tracing::debug!(%error, "a link to the copy of the log has ended");
         }
     }
 
-    async fn answer(&self, witness: &Witness, mut link: Link) -> Result<(), LinkError> {
+    async fn answer(
+        &self,
+        witness: &Witness,
+        followed: impl Fn() -> Followed,
+        mut link: Link,
+    ) -> Result<(), LinkError> {
         let peer = link.peer().member().filter(|peer| peer.role == Role::Registry).cloned();
         let peer = peer.ok_or(LinkError::Stranger)?;
         let mut pending = Pending::default();
@@ -143,10 +148,16 @@ impl Keeper {
                     let store = self.store.clone();
                     let description = Description {
                         end: blocking(move || store.end()).await,
+                        heard: followed().heard,
                         seating: witness.seating_in_force(),
                         revocations: witness.revocations(),
                     };
                     link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&description)).await?;
+                }
+                Request::Later(earlier) => {
+                    let followed = followed();
+                    let later = blocking(move || followed.later_than(earlier)).await?;
+                    link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&later)).await?;
                 }
                 Request::Fetch => self.send_copy(&mut link).await?,
             }

@@ -2,10 +2,11 @@
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::KEYS_MAX;
-use ridgeline_proof::{KeyRow, SignedSeating, codec};
+use ridgeline_proof::{KeyRow, Name, SignedSeating, TablesChanges, codec};
 use serde::{Deserialize, Serialize};
 
 use super::{Milestone, Position};
+use crate::limits::LATER_NAMES_MAX;
 use crate::raft::LogEntry;
 
 /// From the replica. An origin that cannot do as asked closes the link.
@@ -23,6 +24,8 @@ pub(crate) enum Request {
     Describe,
     /// Gets the checkpoint's milestone, its image, and the tail.
     Fetch,
+    /// Gets what has come [`Later`] than this catalogue.
+    Later(Head),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -47,9 +50,34 @@ pub(crate) struct Offer {
 pub(crate) struct Description {
     /// The end of its copy, if it has one.
     pub(crate) end: Option<Milestone>,
+    /// How far it has followed the registry, if at all.
+    pub(crate) heard: Option<Heard>,
     /// The latest that its witness knows to have been in force.
     pub(crate) seating: Option<SignedSeating>,
     /// Its witness's, which the log may lack.
     #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
     pub(crate) revocations: Vec<KeyRow>,
+}
+
+/// How far an origin knows the registry to have got. Nobody has signed this.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Heard {
+    /// The era.
+    pub era: u64,
+    /// The last entry of the log.
+    pub sequence: u64,
+    /// The size of the catalogue.
+    pub catalogue_size: u64,
+}
+
+/// What an origin has followed since a state that the registry goes back to. It is only shown to the operator.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Later {
+    /// The names that were withdrawn, and have not come back.
+    #[serde(deserialize_with = "codec::at_most::<LATER_NAMES_MAX, _, _>")]
+    pub(crate) withdrawn: Vec<Name>,
+    /// False if there are more, or a compaction may have dropped some.
+    pub(crate) is_whole: bool,
+    /// Every row of its latest tables.
+    pub(crate) tables: Option<TablesChanges>,
 }

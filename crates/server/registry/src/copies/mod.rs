@@ -8,9 +8,11 @@
 //! | `milestone`, `tail`, `message` | Both | What the seats sign, how entries are checked against that, and the protocol |
 //! | `feed` | The leader | Sends entries as it applies them, their signatures once it has those, and checkpoints |
 //! | `store` | An origin | The copy's folder |
+//! | `followed` | An origin | What it can tell of changes that the registry is about to lose |
 //! | `keeper` | An origin | Serves the replicas' links, and tells the witness how far the copy is synced |
 
 pub(crate) mod feed;
+mod followed;
 mod keeper;
 pub(crate) mod message;
 mod milestone;
@@ -19,7 +21,9 @@ pub(crate) mod tail;
 #[cfg(test)]
 mod tests;
 
+pub use followed::Followed;
 pub use keeper::{Keeper, Metrics};
+pub use message::Heard;
 pub(crate) use milestone::{Digest, Milestone, Position, Statement};
 use ridgeline_proof::{Member, Role};
 

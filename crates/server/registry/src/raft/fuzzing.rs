@@ -89,7 +89,13 @@ pub fn samples() -> Vec<Vec<u8>> {
         codec::encode(&message::Description {
             seating: Some(milestone.seating().clone()),
             end: Some(milestone),
+            heard: Some(message::Heard { era: 1, sequence: 9, catalogue_size: 7 }),
             revocations: vec![TestKey::new("studio", 0).row],
+        }),
+        codec::encode(&message::Later {
+            withdrawn: vec![ridgeline_proof::testing::name("/studio/a")],
+            is_whole: true,
+            tables: Some(ledger.tables.all_rows()),
         }),
         request(Call::Age(86_400)),
         request(Call::Offer(Offer::of(&ledger))),
@@ -122,6 +128,7 @@ pub fn read(bytes: &[u8]) -> bool {
         | codec::decode::<message::Holdings>(bytes).is_ok()
         | codec::decode::<message::Offer>(bytes).is_ok()
         | codec::decode::<message::Description>(bytes).is_ok()
+        | codec::decode::<message::Later>(bytes).is_ok()
         | codec::decode::<Batch>(bytes).is_ok()
         | codec::decode::<Page>(bytes).is_ok()
         | codec::decode::<LogEntry>(bytes).is_ok()

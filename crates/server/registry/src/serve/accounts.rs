@@ -3,31 +3,21 @@
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use ridgeline_control::{LinkError, Peer, Purpose, dial, within};
+use ridgeline_control::{LinkError, Purpose, dial, within};
 use ridgeline_proof::{Label, Member, Publisher, Tables, lab};
 use ridgeline_registry_client::Refusal;
 use ridgeline_upload::{Reply, Request, Success};
 
-use super::requests::{Asker, Desk};
+use super::requests::Desk;
 use crate::limits::HEIR_PATIENCE;
 use crate::state::Ledger;
 
 impl Desk {
-    /// Refuses an account that a redo would overwrite, or that removes a group too early.
-    pub(super) async fn vet_timing(
-        &self,
-        asker: &Asker,
-        ledger: &Ledger,
-        new: &Publisher,
-    ) -> Result<(), Refusal> {
+    /// Refuses an account that removes a group too early.
+    pub(super) async fn vet_timing(&self, ledger: &Ledger, new: &Publisher) -> Result<(), Refusal> {
         let Some(old) = ledger.account(&new.name).ok().filter(|old| old.serial < new.serial) else {
             return Ok(());
         };
-        // The operator's own link may be the redo's.
-        if ledger.holds_back_delivery() && asker.peer != Peer::Operator && new.must_follow_redo(old)
-        {
-            return Err(Refusal::AwaitsRedo);
-        }
         let balance = ledger.balance(&new.name);
         if (balance.live + balance.held).names == 0 || lab::switch("heir-is-not-asked") {
             return Ok(());

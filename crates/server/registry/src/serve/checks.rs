@@ -153,14 +153,6 @@ impl Checker<'_> {
             self.in_good_standing()?;
             key = self.publisher_key().ok().map(GrantedKey::id);
         }
-        // Its author has seen a state that a lost change may have ended. The root key may be the redo's.
-        if key.is_some()
-            && change.moves_channels()
-            && self.arrival.is_some()
-            && self.ledger.holds_back_delivery()
-        {
-            return Err(Refusal::AwaitsRedo);
-        }
         Ok(Proposal { id, key, action: self.action(change)?, lengths_max: None })
     }
 
@@ -207,7 +199,7 @@ impl Checker<'_> {
                 Ok(Step::Publish(self.commit(commit)?, terms))
             }
             Change::Begin(name, start) => {
-                // A redo records the starts that a restore has lost.
+                // Logs of version 0.5 have the operator's too.
                 if *self.peer != Peer::Operator || self.ledger.level() < 3 {
                     self.publisher_key()?;
                 }

@@ -62,9 +62,7 @@ pub(super) async fn run(node: Arc<Node>, latest: Latest) {
     let mut compactor = Compactor { node: node.clone(), latest, scans: BTreeMap::new(), own: None };
     loop {
         sleep(SCAN_PAUSE).await;
-        // If it were restored again before the redo, origins would need every entry of this era.
         if node.health().is_ok()
-            && !node.state.ledger().holds_back_delivery()
             && let Err(error) = compactor.step().await
         {
             return node.fail(error);

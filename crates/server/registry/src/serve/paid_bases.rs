@@ -28,7 +28,7 @@ impl Desk {
     ) -> Result<Option<Place>, Unanswered> {
         let Action::SetSignedPublisher(signed) = action else { return Ok(None) };
         let account: Publisher = signed.peek_unverified().or(Err(Refusal::Malformed))?;
-        asker.wait(self.vet_timing(asker, &self.node.state.ledger(), &account)).await??;
+        asker.wait(self.vet_timing(&self.node.state.ledger(), &account)).await??;
         let ledger = self.node.state.ledger();
         let Some(search) = Search::begin(&ledger, &account)? else { return Ok(None) };
         // Anyone may send a refused account again, so a refusal must hold up none of its publisher's changes.

@@ -506,6 +506,16 @@ pub(crate) fn set_aside(folder: &Path) -> io::Result<PathBuf> {
     Ok(aside)
 }
 
+/// Moves a state from the folder `from` into one that has none. The ledger goes last, so a crash leaves
+/// what looks like an empty disk.
+pub(crate) fn move_in(from: &Path, folder: &Path) -> io::Result<()> {
+    for name in Logs::FOLDERS.into_iter().chain([INDEX, "ledger"]) {
+        std::fs::rename(from.join(name), folder.join(name))?;
+        sync_folder(folder)?;
+    }
+    std::fs::remove_dir_all(from)
+}
+
 /// Also says whether an index beside the file is of the current format.
 fn read_ledger(path: &Path) -> io::Result<(Ledger, bool)> {
     let is_other = |error: &io::Error| error.kind() == ErrorKind::Unsupported;

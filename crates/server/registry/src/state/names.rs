@@ -177,7 +177,7 @@ impl<'a> Names<'a> {
     }
 
     /// The binding of a name that is not retired.
-    pub(super) fn live(&self, name: &Name) -> io::Result<Option<Binding>> {
+    pub(crate) fn live(&self, name: &Name) -> io::Result<Option<Binding>> {
         let latest = self.rows.history(name, u64::MAX, |_| true)?.pop();
         latest.filter(is_binding).map(|it| self.binding(name, it.position)).transpose()
     }

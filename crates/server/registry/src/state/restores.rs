@@ -1,9 +1,9 @@
-//! Holds delivery back after a restore or a recovery, which may have lost retires and moves.
+//! Holds delivery back after a rewind, which has lost retires and moves.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ridgeline_proof::{Audience, Label, Name, Role};
+use ridgeline_proof::{Audience, KeyRow, Label, Name, PublicKey, Role};
 use ridgeline_registry_client::Refusal;
 
 use super::Ledger;
@@ -14,10 +14,21 @@ impl Ledger {
         if self.holds_back_delivery() { Audience::OriginsOnly } else { Audience::All }
     }
 
-    /// For the state that an era begins from. Only origins know what came after it.
-    pub(crate) fn await_origins(&mut self) {
+    /// For the state that an era begins from. The wait is stored as one for every origin.
+    pub(crate) fn hold_back_delivery(&mut self) {
         let origins = self.tables.serving_as(Role::Origin).map(|origin| origin.id.clone());
         self.sections.awaited_origins = Arc::new(origins.collect());
+    }
+
+    /// For the same state. The row is a witness's, and counts only if it proves its key's end.
+    pub(crate) fn take_revocation(&mut self, row: &KeyRow, anchor: &PublicKey) {
+        let own = self.tables.keys.get(&row.id);
+        if let Some((own, signed)) = own.zip(row.revocation.as_ref())
+            && own.is_ended_by(signed, anchor)
+        {
+            // The table has the row, so there is room.
+            let _ = self.revoke(row.id, signed.clone());
+        }
     }
 
     pub(crate) fn awaited_origins(&self) -> &BTreeSet<Label> {
@@ -29,7 +40,7 @@ impl Ledger {
         !self.awaited_origins().is_empty()
     }
 
-    /// Whether a redo may still be run: one can follow a forced one at any time.
+    /// Whether a restore or a recovery has begun this era.
     pub(crate) fn was_restored(&self) -> bool {
         self.holds_back_delivery()
             || self.seats().in_force.as_ref().is_some_and(|seating| seating.era.is_some())

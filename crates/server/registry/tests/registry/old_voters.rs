@@ -6,6 +6,7 @@ use ridgeline_proof::{Era, EraPermit, EraRequest, Member, Seating, SignedSeating
 use ridgeline_registry::recovery::{found, inspect, recover, restore};
 
 use crate::group::{Group, copy_folder, eventually, identity, is_revoked};
+use crate::recovery::rewind;
 
 impl Group {
     /// Signs a replica's next record.
@@ -151,9 +152,15 @@ async fn replicas_that_a_restore_lost_block_no_later_start_once_they_are_expelle
     group.grow(3, 4).await;
     group.grow(4, 5).await;
     (0..5).for_each(|at| group.wipe(at));
-    restore(&identity(&group.replica_record(0)), &group.folder(0), &backup[..], group.permit())
-        .unwrap();
-    group.redo_once_started(0);
+    restore(
+        &identity(&group.replica_record(0)),
+        &group.folder(0),
+        &backup[..],
+        &rewind(),
+        group.permit(),
+    )
+    .unwrap();
+    group.resume_once_started(0);
     group.start_each(0..3);
     for at in 3..5 {
         group.set_standing(at, Standing::Expelled, 2).await;
@@ -253,8 +260,9 @@ async fn after_a_reboot_the_only_replica_waits_for_the_operators_word() {
     assert!(waiting.contains("registry recover --force"), "{waiting}");
 
     group.crash([0]);
-    recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
-    group.redo_once_started(0);
+    recover(&identity(&group.replica_record(0)), &group.folder(0), &rewind(), group.permit())
+        .unwrap();
+    group.resume_once_started(0);
     group.start_each([0]);
     assert!(is_revoked(&group.next_round().await.2, &group.key));
 }
@@ -265,9 +273,14 @@ async fn a_recovered_replica_that_has_lost_its_seal_starts_with_the_others() {
     let survivor = group.leader().await;
     group.revoke_and_crash().await;
     (0..3).filter(|&at| at != survivor).for_each(|at| group.wipe(at));
-    recover(&identity(&group.replica_record(survivor)), &group.folder(survivor), group.permit())
-        .unwrap();
-    group.redo_once_started(survivor);
+    recover(
+        &identity(&group.replica_record(survivor)),
+        &group.folder(survivor),
+        &rewind(),
+        group.permit(),
+    )
+    .unwrap();
+    group.resume_once_started(survivor);
     group.reboot([survivor]);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
@@ -341,7 +354,7 @@ fn recover_without_the_root_key(group: &Group, at: usize) -> u64 {
         let seating = SignedSeating::sign(&thief, Seating::of(Some(era), 99, [&record]));
         Ok(EraPermit { seating, replicas: Vec::new() })
     };
-    recover(&me, &group.folder(at), permit).unwrap().era
+    recover(&me, &group.folder(at), &rewind(), permit).unwrap().era
 }
 
 /// Replica 3 is expelled, and its thief recovers and starts it. `absent` hear nothing of that.
@@ -430,8 +443,9 @@ async fn an_empty_replica_joins_a_recovered_one_once_the_lost_ones_are_expelled(
     eventually(async || group.round(0).await).await;
     group.crash(0..3);
     group.wipe(1);
-    recover(&identity(&group.replica_record(0)), &group.folder(0), group.permit()).unwrap();
-    group.redo_once_started(0);
+    recover(&identity(&group.replica_record(0)), &group.folder(0), &rewind(), group.permit())
+        .unwrap();
+    group.resume_once_started(0);
     group.start_each(0..2);
     let says_how = |why: &String| why.contains("registry-2.") && why.contains("overlay expel");
     eventually(async || group.replica(1).health().err().filter(says_how)).await;
@@ -480,9 +494,10 @@ async fn a_reinstalled_replica_whose_seeds_name_only_an_expelled_one_waits() {
     group.start_each([2]);
     group.assert_no_bulletins_from([0]).await;
     group.crash([0, 2]);
-    recover(&identity(&group.replica_record(2)), &group.folder(2), group.permit()).unwrap();
+    recover(&identity(&group.replica_record(2)), &group.folder(2), &rewind(), group.permit())
+        .unwrap();
     group.wipe(0);
-    group.redo_once_started(2);
+    group.resume_once_started(2);
     group.start_each([0, 2]);
     let (_, tables) = eventually(async || group.round(0).await).await;
     assert!(is_revoked(&tables, &group.key));

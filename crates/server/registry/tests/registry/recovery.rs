@@ -3,15 +3,20 @@
 use ridgeline_control::{Purpose, dial};
 use ridgeline_durable::state_file;
 use ridgeline_proof::{EraPermit, EraRequest, Seating, SignedSeating};
-use ridgeline_registry::recovery::{inspect, recover, restore};
+use ridgeline_registry::recovery::{Terms, inspect, recover, restore};
 use ridgeline_registry_client::RegistryClient;
 use ridgeline_registry_client::{NameState, Refusal};
 
 use crate::group::{Group, copy_folder, eventually, files, identity, is_revoked, refusal};
 
+/// These groups' origins are only records, so they have nothing to replay.
+pub fn rewind() -> Terms {
+    Terms { rewind: true, ..Terms::default() }
+}
+
 impl Group {
     /// Has the operator resume delivery as soon as this restored or recovered replica answers.
-    pub fn redo_once_started(&self, at: usize) {
+    pub fn resume_once_started(&self, at: usize) {
         let replica = Vec::from_iter(self.replica_record(at).addresses.publish);
         let operator = RegistryClient::new(self.operator().identity().clone(), replica);
         tokio::spawn(async move {
@@ -36,9 +41,10 @@ async fn a_backup_whose_usage_is_damaged_is_restored_once_it_is_cut_as_the_error
     *backup.last_mut().unwrap() ^= 1;
     group.wipe(0);
     let (me, folder) = (identity(&group.replica_record(0)), group.folder(0));
-    let error = restore(&me, &folder, &backup[..], group.permit()).unwrap_err().to_string();
+    let error =
+        restore(&me, &folder, &backup[..], &rewind(), group.permit()).unwrap_err().to_string();
     let length: usize = error.split_once("head -c ").unwrap().1.trim_matches('`').parse().unwrap();
-    let summary = restore(&me, &folder, &backup[..length], group.permit()).unwrap();
+    let summary = restore(&me, &folder, &backup[..length], &rewind(), group.permit()).unwrap();
     assert_eq!((summary.catalogue_entries, summary.lacks_usage), (1, true));
 }
 
@@ -51,21 +57,25 @@ async fn a_backup_brings_back_its_moment_in_a_new_era() {
     let lost = group.publish("/studio/lost").await;
     let (me, folder) = (identity(&group.replica_record(1)), group.folder(1));
     group.crash(0..3);
-    let error = restore(&me, &folder, backup.as_slice(), group.permit()).unwrap_err().to_string();
+    let error = restore(&me, &folder, backup.as_slice(), &rewind(), group.permit())
+        .unwrap_err()
+        .to_string();
     assert!(error.ends_with("holds a replica's state; move it away first"), "{error}");
     (0..3).for_each(|at| group.wipe(at));
 
     for at in [3, 100, backup.len() / 2, backup.len() - 1] {
         let mut flipped = backup.clone();
         flipped[at] ^= 1;
-        assert!(restore(&me, &folder, flipped.as_slice(), group.permit()).is_err());
-        assert!(restore(&me, &folder, &backup[..at], group.permit()).is_err());
+        assert!(restore(&me, &folder, flipped.as_slice(), &rewind(), group.permit()).is_err());
+        assert!(restore(&me, &folder, &backup[..at], &rewind(), group.permit()).is_err());
     }
     assert_eq!(
-        restore(&me, &folder, backup.as_slice(), group.permit()).unwrap().catalogue_entries,
+        restore(&me, &folder, backup.as_slice(), &rewind(), group.permit())
+            .unwrap()
+            .catalogue_entries,
         4000
     );
-    group.redo_once_started(0);
+    group.resume_once_started(0);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
     group.wait_until_healthy().await;
@@ -89,6 +99,7 @@ async fn a_key_whose_grant_a_restore_lost_cannot_bring_it_back() {
         &identity(&group.replica_record(0)),
         &group.folder(0),
         backup.as_slice(),
+        &rewind(),
         group.permit(),
     )
     .unwrap();
@@ -112,8 +123,8 @@ async fn one_survivor_is_recovered_and_the_old_era_cannot_come_back() {
     let (me, folder) = (identity(&group.replica_record(survivor)), group.folder(survivor));
     let seen = inspect(&me, &folder).unwrap();
     assert_eq!((seen.catalogue_entries, seen.revoked), (1, vec![group.key.row.id]));
-    let era = recover(&me, &folder, group.permit()).unwrap().era;
-    group.redo_once_started(survivor);
+    let era = recover(&me, &folder, &rewind(), group.permit()).unwrap().era;
+    group.resume_once_started(survivor);
     group.start_each([survivor]);
     group.wait_until_healthy().await;
     group.assert_no_bulletins().await;
@@ -142,7 +153,7 @@ async fn an_era_needs_the_root_key_and_serves_one_request() {
         let seating = SignedSeating::sign(me.secret(), Seating::clone(&permit.seating));
         Ok(EraPermit { seating, ..permit })
     };
-    let error = recover(&me, &folder, own_word).unwrap_err().to_string();
+    let error = recover(&me, &folder, &rewind(), own_word).unwrap_err().to_string();
     assert!(error.contains("not signed by this overlay's operator"), "{error}");
 
     // The root key is elsewhere, so the first attempt only asks.
@@ -152,11 +163,11 @@ async fn an_era_needs_the_root_key_and_serves_one_request() {
         answer = Some(group.permit()(request)?);
         Err(std::io::Error::other("not here"))
     };
-    restore(&me, &folder, &backup[..], ask).unwrap_err();
+    restore(&me, &folder, &backup[..], &rewind(), ask).unwrap_err();
     let answer = |_: &EraRequest| Ok(answer.clone().unwrap());
-    restore(&me, &folder, &backup[..], answer).unwrap();
+    restore(&me, &folder, &backup[..], &rewind(), answer).unwrap();
     group.wipe(0);
-    let error = restore(&me, &folder, &backup[..], answer).unwrap_err().to_string();
+    let error = restore(&me, &folder, &backup[..], &rewind(), answer).unwrap_err().to_string();
     assert!(error.contains("another request"), "{error}");
 }
 

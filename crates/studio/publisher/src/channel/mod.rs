@@ -18,8 +18,8 @@ mod rerun;
 
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Footing, Life, Log, NameState, Refusal, RegistryClient,
-    Run, Sighting, Span, starts_log,
+    ChannelStart, Error as RegistryError, Life, Log, NameState, Refusal, RegistryClient, Run,
+    Sighting, Span, starts_log,
 };
 use ridgeline_release::parts_mark_name;
 
@@ -191,28 +191,14 @@ pub struct Announcement {
 
 impl Announcement {
     /// Looks at the channel. Call it before anything is read or sent. With `if_at`, the channel must
-    /// point to that, and moves from before it came there do not count. After a restore it waits for the redo.
+    /// point to that, and moves from before it came there do not count.
     pub async fn begin(
         client: &RegistryClient,
         channel: &Name,
         release: &Name,
         if_at: Option<&Name>,
     ) -> Result<Self, MoveError> {
-        let look =
-            async || tokio::try_join!(client.see_channel(channel), earlier_runs(client, release));
-        let (footing, mut seen) = tokio::try_join!(biased; client.footing(), look())?;
-        // The moves that a redo makes again would pass for later ones, and overtake every rerun.
-        if footing == Footing::AwaitsRedo {
-            client.await_redo().await.map_err(|error| match error {
-                RegistryError::Unavailable { waited, cause } => {
-                    let cause =
-                        format!("{cause}. If that lacks this release, leave out the channel");
-                    RegistryError::Unavailable { waited, cause }
-                }
-                error => error,
-            })?;
-            seen = look().await?;
-        }
+        let seen = tokio::try_join!(client.see_channel(channel), earlier_runs(client, release))?;
         let (at_start, runs) = seen;
         let known = if runs.is_empty() { None } else { client.known(release).await? };
         let has_been_there = match &known {

@@ -25,7 +25,7 @@ pub(super) enum Intent {
 impl Draft<'_> {
     pub(super) fn commit(&mut self, stored: Stored, intent: Intent) -> Result<(), Failure> {
         let only_live = intent == Intent::SignAgain;
-        // Any name may be one whose withdrawal a restore has lost. The redo leaves revivals alone.
+        // Any name may be one whose withdrawal a restore has lost.
         let revives_all = intent == Intent::Revive
             && self.ledger.level() >= 3
             && self.ledger.holds_back_delivery();

@@ -9,6 +9,7 @@ use ridgeline_proof::{Seating, SignedSeating, codec};
 use ridgeline_registry_client::{Answer, Error, RegistryClient, Reply, Request, Span};
 
 use crate::group::{Group, files, identity};
+use crate::recovery::rewind;
 
 /// Signs that every node is upgraded.
 async fn upgrade(group: &Group) -> Option<SignedSeating> {
@@ -182,9 +183,15 @@ async fn one_replica_cannot_put_a_false_entry_in_anothers_archive() {
     group.operator().backup(&mut backup).await.unwrap();
     (0..3).for_each(|at| group.wipe(at));
     let first = identity(&group.replica_record(0));
-    ridgeline_registry::recovery::restore(&first, &group.folder(0), &backup[..], group.permit())
-        .unwrap();
-    group.redo_once_started(0);
+    ridgeline_registry::recovery::restore(
+        &first,
+        &group.folder(0),
+        &backup[..],
+        &rewind(),
+        group.permit(),
+    )
+    .unwrap();
+    group.resume_once_started(0);
     group.start_each(0..3);
     group.wait_for_voters(3).await;
     upgrade(&group).await;

@@ -1,7 +1,15 @@
 //! The operator's ways to begin an [`era`], on the folder of a stopped replica.
 //!
-//! The two ways back from a lost majority need the root key's [`EraPermit`], and make the replica the
-//! only voter. The others join it once their folders are empty, and delivery resumes with a quorum of seats.
+//! The two ways back from a lost majority, [`restore`] and [`recover`], differ only in the state that they
+//! have at hand. Both ask the origins, and replay the furthest [copy of the log](crate::copies) if that has more.
+//! They need the root key's [`EraPermit`], and make the replica the only voter. The others join it once their
+//! folders are empty, and delivery resumes with a quorum of seats.
+
+mod choice;
+mod losses;
+mod origins;
+mod replay;
+mod verdict;
 
 use std::io::{self, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
@@ -16,17 +24,35 @@ use ridgeline_proof::{
 };
 use serde::Serialize;
 
+use self::choice::{Candidate, REPLAYED};
+pub use self::losses::ServedAgain;
+use self::origins::Origins;
+use self::verdict::Findings;
+pub use self::verdict::Verdict;
 use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
 use crate::replica::{cannot_open, open_seeds, own_record};
 use crate::serve::carry_ages;
-use crate::state::{LEVEL, Ledger, ServedBook, State};
+use crate::state::{LEVEL, Ledger, ServedBook, State, move_in, set_aside};
 
 /// Holds the draw of a request for an era, until that is answered.
 const DRAW_FILE: &str = "era-draw";
 const DRAW_FORMAT: u8 = 1;
 
-/// What a replica's state holds. Whatever was acknowledged later is lost if it is recovered.
+/// How to go about a restore or a recovery.
+#[derive(Clone, Debug, Default)]
+pub struct Terms {
+    /// Go back to the state at hand, whatever the origins hold.
+    pub rewind: bool,
+    /// Origins that are not to be asked or waited for.
+    pub without: Vec<Label>,
+    /// The replica's seeds, which may name origins that the state at hand does not.
+    pub seeds: Vec<Signed<Member>>,
+    /// The same for its seating.
+    pub seating: Option<SignedSeating>,
+}
+
+/// What a replica's state holds.
 #[derive(Clone, Debug, Serialize)]
 pub struct Summary {
     /// Its era.
@@ -47,6 +73,14 @@ pub struct Summary {
     pub lacks_usage: bool,
     /// The other replicas that are not expelled.
     pub other_replicas: Vec<Label>,
+    /// The origin whose copy was replayed, if that had more than the state at hand.
+    pub replayed_from: Option<Label>,
+    /// The origins that were asked and have not answered.
+    pub silent_origins: Vec<Label>,
+    /// `None` until an era has begun from it.
+    pub verdict: Option<Verdict>,
+    /// After a rewind, what delivery waits for the operator to see.
+    pub served_again: Option<ServedAgain>,
 }
 
 impl Summary {
@@ -63,28 +97,36 @@ impl Summary {
             paused_expiries: ledger.sections.paused_expiries.len(),
             lacks_usage: false,
             other_replicas: others.map(|other| other.id.clone()).collect(),
+            replayed_from: None,
+            silent_origins: Vec::new(),
+            verdict: None,
+            served_again: None,
         }
     }
 }
 
-/// Says what [`recover`] would keep, and changes nothing that a replica relies on.
+/// Says how far this replica has got. It asks no origin, and changes nothing that a replica relies on.
 pub fn inspect(identity: &Identity, data_dir: &Path) -> io::Result<Summary> {
     let me = own_record(identity)?;
-    let (_lock, state) = replay(identity, data_dir)?;
-    Ok(Summary::of(&state.ledger(), &me))
+    if !data_dir.is_dir() {
+        return Err(no_state(data_dir));
+    }
+    let log = open_log(data_dir)?;
+    let own = apply_own_log(identity, &log, data_dir)?.ok_or_else(|| no_state(data_dir))?;
+    Ok(Summary::of(&own.ledger, &me))
 }
 
-/// Begins a new era from all that this replica has.
+/// Begins a new era from all that this replica and the origins have. Its folder may be empty.
 pub fn recover(
     identity: &Identity,
     data_dir: &Path,
+    terms: &Terms,
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
-    let (log, state) = replay(identity, data_dir)?;
-    let ledger = state.ledger();
-    let summary = begin_era(identity, &log, &state, Ledger::clone(&ledger), permit)?;
-    carry_ages(data_dir, &ledger, summary.era);
-    Ok(summary)
+    own_record(identity)?;
+    let log = open_log(data_dir)?;
+    let own = apply_own_log(identity, &log, data_dir)?;
+    begin_era(identity, (log, data_dir), own, terms, permit)
 }
 
 /// Lets an overlay's only replica start after a reboot, in the era that it had. The caller must know
@@ -116,11 +158,12 @@ pub fn found(
     Ok(era)
 }
 
-/// Begins a new era from a backup, in a folder that has no state.
+/// Begins a new era from all that a backup and the origins have, in a folder that has no state.
 pub fn restore(
     identity: &Identity,
     data_dir: &Path,
     backup: impl Read,
+    terms: &Terms,
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
     own_record(identity)?;
@@ -137,7 +180,8 @@ pub fn restore(
              restore a copy that is cut with `head -c {image_bytes}`"
         ))
     })?;
-    Ok(Summary { lacks_usage, ..begin_era(identity, &log, &state, ledger, permit)? })
+    let own = Some(Candidate::committed(state, ledger));
+    Ok(Summary { lacks_usage, ..begin_era(identity, (log, data_dir), own, terms, permit)? })
 }
 
 /// Only for the folder's owner. The replica could not read another user's files, or find the seal.
@@ -167,32 +211,128 @@ fn open_empty(identity: &Identity, data_dir: &Path) -> io::Result<(Log, State)> 
     Ok((log, state))
 }
 
-/// Applies the whole log, since any entry in it may have been acknowledged.
-fn replay(identity: &Identity, data_dir: &Path) -> io::Result<(Log, State)> {
-    let empty = || io::Error::other(format!("{} holds no replica's state", data_dir.display()));
-    if !data_dir.is_dir() {
-        return Err(empty());
-    }
-    let log = open_log(data_dir)?;
+fn no_state(data_dir: &Path) -> io::Error {
+    io::Error::other(format!("{} holds no replica's state", data_dir.display()))
+}
+
+/// Applies the whole log, since any entry in it may have been acknowledged. `None` if there is no state.
+fn apply_own_log(identity: &Identity, log: &Log, data_dir: &Path) -> io::Result<Option<Candidate>> {
     let state =
         State::open_for_trial(data_dir, *identity.anchor()).map_err(cannot_open(data_dir))?;
     let saved = state.ledger().applied.clone();
-    saved.as_ref().ok_or_else(empty)?;
+    if saved.is_none() {
+        return Ok(None);
+    }
     log.fit_to(&saved).map_err(cannot_open(data_dir))?;
+    let mut hashes = Vec::new();
     for entry in log.entries(saved.next_index()..) {
         // A refusal is an outcome like any other.
         let _ = state.apply(entry)?;
+        hashes.push(state.ledger().log_hash());
     }
-    Ok((log, state))
+    let ledger = Ledger::clone(&state.ledger());
+    Ok(Some(Candidate { state, ledger, unsure: (saved.next_index(), hashes), origin: None }))
+}
+
+/// Asks every origin that any state names, and gives the furthest state.
+fn choose(
+    identity: &Identity,
+    data_dir: &Path,
+    mut best: Option<Candidate>,
+    terms: &Terms,
+    origins: &mut Origins,
+) -> io::Result<Candidate> {
+    origins.ask(&open_seeds(identity, &terms.seeds)?, terms.seating.as_deref())?;
+    let mut has_compared = false;
+    loop {
+        let mut has_news = !has_compared;
+        if let Some(Candidate { ledger, .. }) = &best {
+            let seating = ledger.seats().latest().map(|seating| &**seating);
+            has_news |= origins.ask(ledger.tables.members.rows(), seating)?;
+        }
+        if terms.rewind || !has_news {
+            let none =
+                || format!("{}, and no origin has shown a copy of the log", no_state(data_dir));
+            return best.ok_or_else(|| io::Error::other(none()));
+        }
+        has_compared = true;
+        if let Some(further) =
+            choice::further_than(best.as_ref(), origins, data_dir, identity.anchor())?
+        {
+            best = Some(further);
+        }
+    }
 }
 
 fn begin_era(
     identity: &Identity,
-    log: &Log,
-    state: &State,
-    mut ledger: Ledger,
+    (log, data_dir): (Log, &Path),
+    own: Option<Candidate>,
+    terms: &Terms,
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Summary> {
+    let me = own_record(identity)?;
+    let had_state = own.as_ref().is_some_and(|own| own.state.ledger().applied.is_some());
+    let mut origins = Origins::new(identity, &terms.without);
+    let Candidate { state, ledger: last, origin, .. } =
+        choose(identity, data_dir, own, terms, &mut origins)?;
+    let findings = choice::findings(&last, &origins, &terms.without);
+    let verdict =
+        Findings { wants_rewind: terms.rewind || last.holds_back_delivery(), ..findings }.verdict();
+    let verdict =
+        verdict.map_err(|why| io::Error::other(format!("nothing was changed, since {why}")))?;
+    let mut served_again = None;
+    if verdict == Verdict::Rewound {
+        let told = origins.later_than(last.catalogue)?.into_iter().flatten().collect();
+        served_again = Some(ServedAgain::of(&state, &last, told)?);
+    }
+
+    let mut ledger = enter_era(identity, data_dir, last.clone(), permit)?;
+    // Witnesses acknowledge a revocation without the log.
+    for row in origins.answers().flat_map(|(_, told)| &told.revocations) {
+        ledger.take_revocation(row, identity.anchor());
+    }
+    if verdict == Verdict::Rewound {
+        ledger.hold_back_delivery();
+    }
+    if verdict != Verdict::Whole {
+        ledger.pause_expiries();
+    }
+    let silent = origins.all().filter(|it| it.answer.is_err());
+    let silent =
+        silent.filter(|it| ledger.tables.members.get(&it.id).is_none_or(|it| !it.is_expelled()));
+    let summary = Summary {
+        replayed_from: origin,
+        silent_origins: silent.map(|it| it.id.clone()).collect(),
+        verdict: Some(verdict),
+        served_again,
+        ..Summary::of(&ledger, &me)
+    };
+
+    if_present(std::fs::remove_file(data_dir.join(DRAW_FILE)))?;
+    state.replace(ledger)?;
+    drop(state);
+    let mut log = log;
+    if summary.replayed_from.is_some() {
+        drop(log);
+        let aside = set_aside(data_dir)?;
+        if !had_state {
+            std::fs::remove_dir_all(aside)?;
+        }
+        log = open_log(data_dir)?;
+        move_in(&data_dir.join(REPLAYED), data_dir)?;
+    }
+    carry_ages(data_dir, &last, summary.era);
+    log.vouch(&me.id, summary.era).map(|()| summary)
+}
+
+/// Has the operator sign an era that begins from `ledger`, and gives its first state.
+fn enter_era(
+    identity: &Identity,
+    data_dir: &Path,
+    mut ledger: Ledger,
+    permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
+) -> io::Result<Ledger> {
     let me = own_record(identity)?;
     // A backup may be older than this replica's record. If it is newer, its own record stays.
     if ledger.set_member(me.clone()).is_err() && !ledger.tables.admits(&me) {
@@ -200,7 +340,7 @@ fn begin_era(
     }
     let branch =
         Branch { era: ledger.era, sequence: ledger.sequence(), catalogue: ledger.catalogue };
-    let request = EraRequest { draw: draw(state.folder())?, replica: Seat::of(&me), branch };
+    let request = EraRequest { draw: draw(data_dir)?, replica: Seat::of(&me), branch };
     let EraPermit { seating, replicas: members } = permit(&request)?;
     if seating.check(identity.anchor()).is_err() {
         return Err(io::Error::other("the era was not signed by this overlay's operator"));
@@ -219,15 +359,10 @@ fn begin_era(
         let _ = ledger.set_member(member);
     }
     ledger.era = seating.era_number();
-    ledger.await_origins();
     ledger.raised.level = LEVEL;
-    ledger.pause_expiries();
     ledger.put_in_force(seating);
     seat(&mut ledger, &me.id, [me.clone()].into_iter());
-    let summary = Summary::of(&ledger, &me);
-    if_present(std::fs::remove_file(state.folder().join(DRAW_FILE)))?;
-    state.replace(ledger)?;
-    log.vouch(&me.id, summary.era).map(|()| summary)
+    Ok(ledger)
 }
 
 /// The same until an era has begun, so that an answer from another machine still fits.

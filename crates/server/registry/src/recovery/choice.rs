@@ -1,0 +1,141 @@
+//! Chooses the state that an era begins from: the replica's own or a backup, or an origin's copy if that
+//! reaches further.
+
+use std::io;
+use std::path::Path;
+
+use ridgeline_proof::{Hash, Label, Member, PublicKey, Role, era};
+use ridgeline_witness::have_every_change;
+
+use super::origins::Origins;
+use super::replay::replay;
+use super::verdict::Findings;
+use crate::copies::{Digest, Milestone, Position, keepers};
+use crate::state::{Ledger, State};
+
+/// The folder in which a copy is replayed, inside the replica's.
+pub(super) const REPLAYED: &str = "replayed";
+
+/// A state, and the files that have its names.
+pub(super) struct Candidate {
+    pub(super) state: State,
+    pub(super) ledger: Ledger,
+    /// The hashes of the log from this entry on, which may never have been committed.
+    pub(super) unsure: (u64, Vec<Hash>),
+    /// The origin that it is from.
+    pub(super) origin: Option<Label>,
+}
+
+impl Candidate {
+    pub(super) fn committed(state: State, ledger: Ledger) -> Self {
+        Self { unsure: (ledger.sequence() + 1, Vec::new()), state, ledger, origin: None }
+    }
+
+    fn position(&self) -> Position {
+        let rank = self.ledger.seats().in_force.as_ref().map(|it| it.rank()).unwrap_or_default();
+        Position { rank, era: self.ledger.era, sequence: self.ledger.sequence() }
+    }
+
+    /// Whether it has all of the log up to `end`, or belongs to a later era.
+    fn includes(&self, end: &Milestone) -> bool {
+        let (first, hashes) = &self.unsure;
+        let is_unsure = end.position().era == self.ledger.era && end.sequence() >= *first;
+        if !is_unsure {
+            return self.position() >= end.position();
+        }
+        let own = hashes.get((end.sequence() - first) as usize);
+        own.is_some_and(|own| match end.digest() {
+            Digest::Log(hash) => hash == *own,
+            Digest::State(hash) => self.state.fingerprint_at(end.sequence()) == Some(hash),
+        })
+    }
+}
+
+/// The end of the furthest copy that an origin has shown.
+fn furthest<'a>(origins: &'a Origins) -> Option<&'a Milestone> {
+    origins.answers().filter_map(|(_, it)| it.end.as_ref()).max_by_key(|end| end.position())
+}
+
+/// Replays the furthest copy in `data_dir`, unless `own` has all of it.
+pub(super) fn further_than(
+    own: Option<&Candidate>,
+    origins: &Origins,
+    data_dir: &Path,
+    anchor: &PublicKey,
+) -> io::Result<Option<Candidate>> {
+    let Some(end) = furthest(origins) else { return Ok(None) };
+    if own.is_some_and(|own| era::are_rivals(own.ledger.era, end.position().era)) {
+        return Err(io::Error::other(
+            "the origins hold the log of a registry that was founded at another time. To put this \
+             state in its place, add --rewind",
+        ));
+    }
+    if own.is_some_and(|own| own.includes(end)) {
+        return Ok(None);
+    }
+    let reaches_it = |it: &Milestone| it.position() == end.position();
+    let mut failures = Vec::new();
+    for (origin, _) in origins.answers().filter(|(_, it)| it.end.as_ref().is_some_and(reaches_it)) {
+        tracing::info!("replaying the copy of {}, up to entry {}", origin.id, end.sequence());
+        let folder = data_dir.join(REPLAYED);
+        let fetched = origins.fetch(origin, data_dir);
+        match fetched.and_then(|copy| replay(copy, end.position(), &folder, anchor)) {
+            Ok(state) => {
+                let ledger = Ledger::clone(&state.ledger());
+                let origin = Some(origin.id.clone());
+                return Ok(Some(Candidate { origin, ..Candidate::committed(state, ledger) }));
+            }
+            Err(error) => failures.push(format!("{} ({error})", origin.id)),
+        }
+    }
+    Err(io::Error::other(format!(
+        "the furthest copy of the log cannot be replayed: {}. To do without one, add `--without ID`",
+        failures.join(", ")
+    )))
+}
+
+/// What the origins' answers say of `ledger`, which has all of their furthest copy unless it is a rewind.
+pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]) -> Findings {
+    let seatings = origins.answers().filter_map(|(_, it)| it.seating.as_ref());
+    let latest = seatings.chain(&ledger.seats().in_force).max_by_key(|it| it.rank());
+    let with_copy = origins.answers().filter(|(_, it)| it.end.is_some());
+    let with_copy = Vec::from_iter(with_copy.map(|(origin, _)| origin.key));
+    let has_every_change = furthest(origins).is_some_and(|end| {
+        let mut seatings = latest.into_iter().chain([end.seating()]);
+        seatings.all(|seating| have_every_change(&with_copy, seating, end.position().rank))
+    });
+
+    let mut needed: Vec<&Member> = keepers(ledger).collect();
+    if needed.is_empty() {
+        needed.extend(ledger.tables.serving_as(Role::Origin));
+    }
+    let witnesses = latest.iter().flat_map(|it| &it.origins).map(|origin| &origin.seat.id);
+    let mut needed = Vec::from_iter(needed.iter().map(|origin| &origin.id).chain(witnesses));
+    needed.sort();
+    needed.dedup();
+    // One that has only followed the registry cannot stand in for a copy that others have.
+    let needs_a_copy = !with_copy.is_empty() && latest.is_some_and(|it| !it.origins.is_empty());
+    let why_missing = |id: &Label| match origins.all().find(|it| it.id == *id).map(|it| &it.answer)
+    {
+        None => Some("it has no publish port".to_owned()),
+        Some(Err(why)) => Some(why.clone()),
+        Some(Ok(told)) if told.end.is_some() || told.heard.is_some() && !needs_a_copy => None,
+        Some(Ok(_)) => Some("it has no copy of the log".to_owned()),
+    };
+    let missing = needed.iter().filter(|id| !passed_over.contains(id));
+    let missing = missing.filter_map(|id| Some(((*id).clone(), why_missing(id)?))).collect();
+
+    let heard = || origins.answers().filter_map(|(_, it)| it.heard);
+    let is_behind_an_origin = heard().any(|heard| match heard.era == ledger.era {
+        true => heard.sequence > ledger.sequence() || heard.catalogue_size > ledger.catalogue.size,
+        false => !era::replaces(ledger.era, heard.era),
+    });
+    Findings {
+        wants_rewind: false,
+        has_every_change,
+        has_a_copy: !with_copy.is_empty(),
+        missing,
+        has_no_word: !needed.is_empty() && with_copy.is_empty() && heard().next().is_none(),
+        is_behind_an_origin,
+    }
+}

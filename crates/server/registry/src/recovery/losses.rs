@@ -1,0 +1,53 @@
+//! What a rewind would serve again, as the origins tell it. The operator reads this, and no rule does.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use ridgeline_proof::{Label, Name, Tables};
+use serde::Serialize;
+
+use crate::copies::message::Later;
+use crate::state::{Ledger, State};
+
+/// What players would get that they had stopped getting.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ServedAgain {
+    /// Live names that had been retired or deleted.
+    pub names: BTreeSet<Name>,
+    /// Channels that had moved on or been deleted.
+    pub channels: BTreeSet<Name>,
+    /// Publishers whose paid folders or ticket keys had changed.
+    pub paywalls: BTreeSet<Label>,
+    /// Whether some origin could tell all of that.
+    pub is_whole: bool,
+}
+
+impl ServedAgain {
+    /// `state` has the names of `ledger`.
+    pub(super) fn of(state: &State, ledger: &Ledger, told: Vec<Later>) -> io::Result<Self> {
+        let mut again = Self::default();
+        for Later { withdrawn, is_whole, tables } in told {
+            for name in withdrawn {
+                if state.read(|_, names| names.live(&name))?.is_some() {
+                    again.names.insert(name);
+                }
+            }
+            let Some(later) = tables.and_then(|rows| Tables::default().merge(rows).ok()) else {
+                continue;
+            };
+            again.is_whole |= is_whole;
+            for row in ledger.tables.channels.rows() {
+                if later.channels.get(&row.channel.id()) != Some(row) {
+                    again.channels.insert(row.channel.clone());
+                }
+            }
+            for account in ledger.tables.publishers.rows() {
+                let later = later.publishers.get(&account.name);
+                if later.is_some_and(|later| later.paywall != account.paywall) {
+                    again.paywalls.insert(account.name.clone());
+                }
+            }
+        }
+        Ok(again)
+    }
+}

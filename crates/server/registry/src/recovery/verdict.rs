@@ -1,0 +1,105 @@
+//! Whether a state may become the registry's, by what the origins have said. No I/O.
+
+use ridgeline_proof::Label;
+use serde::Serialize;
+
+/// How sure it is that the new era has every change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    /// It has every change that witnesses acknowledged.
+    Whole,
+    /// No origin that was asked knows of a later change. But the last ones may have reached none of them,
+    /// since too few are witnesses or some were passed over.
+    NothingKnownLost,
+    /// Changes are lost, or may be, so delivery waits for the operator.
+    Rewound,
+}
+
+/// What the decision rests on.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Findings {
+    /// The operator has asked for one, now or for the state's own era.
+    pub(super) wants_rewind: bool,
+    /// The copies that were shown have every acknowledged change.
+    pub(super) has_every_change: bool,
+    pub(super) has_a_copy: bool,
+    /// The origins that should know, and have not told, each with the reason. None that was passed over.
+    pub(super) missing: Vec<(Label, String)>,
+    /// There are origins, and none has told anything.
+    pub(super) has_no_word: bool,
+    /// An origin has followed the registry beyond the state.
+    pub(super) is_behind_an_origin: bool,
+}
+
+impl Findings {
+    /// The error tells the operator what to do.
+    pub(super) fn verdict(&self) -> Result<Verdict, String> {
+        const REWIND: &str = "add --rewind. Delivery then waits until you have seen what it loses";
+        if self.wants_rewind {
+            return Ok(Verdict::Rewound);
+        }
+        if self.has_every_change {
+            return Ok(Verdict::Whole);
+        }
+        if self.is_behind_an_origin && !self.has_a_copy {
+            return Err(format!(
+                "the registry went on after this state, and no origin has a copy of its log. To go \
+                 back to this state, {REWIND}"
+            ));
+        }
+        if !self.missing.is_empty() {
+            let missing = self.missing.iter().map(|(id, why)| format!("{id} ({why})"));
+            return Err(format!(
+                "these origins may hold later changes: {}. Start them. For each that is gone for good \
+                 or has lost its disk, add `--without ID`. To replay nothing, {REWIND}",
+                Vec::from_iter(missing).join(", ")
+            ));
+        }
+        match self.is_behind_an_origin || self.has_no_word {
+            true => Ok(Verdict::Rewound),
+            false => Ok(Verdict::NothingKnownLost),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_proof::testing::label;
+
+    use super::*;
+
+    #[test]
+    fn delivery_resumes_unasked_only_if_no_change_is_known_or_feared_to_be_lost() {
+        // w: wants a rewind; e: has every change; c: has a copy; m: one is missing; n: no word; b: is behind.
+        for (letters, expected) in [
+            ("", Ok(Verdict::NothingKnownLost)),
+            ("c", Ok(Verdict::NothingKnownLost)),
+            ("ec", Ok(Verdict::Whole)),
+            // Three of four have answered, and one has fetched a page that was never acknowledged.
+            ("ecmb", Ok(Verdict::Whole)),
+            ("cm", Err("--without")),
+            ("mn", Err("--without")),
+            ("b", Err("no origin has a copy")),
+            ("cb", Ok(Verdict::Rewound)),
+            ("n", Ok(Verdict::Rewound)),
+            ("wec", Ok(Verdict::Rewound)),
+            ("wmb", Ok(Verdict::Rewound)),
+        ] {
+            let missing = letters.contains('m').then(|| (label("origin-1"), "down".to_owned()));
+            let findings = Findings {
+                wants_rewind: letters.contains('w'),
+                has_every_change: letters.contains('e'),
+                has_a_copy: letters.contains('c'),
+                missing: Vec::from_iter(missing),
+                has_no_word: letters.contains('n'),
+                is_behind_an_origin: letters.contains('b'),
+            };
+            match (findings.verdict(), expected) {
+                (Ok(verdict), Ok(expected)) => assert_eq!(verdict, expected, "{letters}"),
+                (Err(why), Err(expected)) => assert!(why.contains(expected), "{letters}: {why}"),
+                (other, _) => panic!("{letters}: {other:?}"),
+            }
+        }
+    }
+}
