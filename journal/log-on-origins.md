@@ -10,29 +10,46 @@ So origins now keep the log itself. A recovery can then apply the same entries b
 
 ## The rule
 
-1. An origin holds a change only once its copy has it.
-2. A new copy begins only while the origin's witness counts, and from no earlier state than that holds. Otherwise an origin that has lost its disk
-   could come back with a short copy, and pass for one that has forgotten nothing.
-3. Some copies are enough if the other witnesses could not have acknowledged a change without their origins. That must hold under the furthest
+1. An origin holds a change only once its copy has it, unless it has first deleted the file that marks that copy as *whole*.
+2. A copy gets the mark on reaching a state that its witness held while it counted, and while it waited for the copy. Otherwise an origin that has lost its
+   disk could come back with a short copy, and pass for one that has forgotten nothing.
+3. Some whole copies are enough if the other witnesses could not have acknowledged a change without their origins. That must hold under the furthest
    copy's seating, and under the latest that any of those origins knows. It comes to all of three origins, or three of four.
 
-`witness/src/rule/copies_model.rs` explores every order of two changes, copies, lost disks and one change of witnesses. In each state it loses
+`witness/src/rule/copies_model.rs` explores every order of two changes, copies, lost and full disks, and one change of witnesses. In each state it loses
 every replica, and tries every set of origins.
 
-| Origins beside three seats | States |
-|---|--:|
-| Three | 4,152 |
-| Four | 23,121 |
-| Three, and one joins | 86,274 |
-| Four, and one leaves | 85,995 |
-| Three, and one is replaced | 244,738 |
-| Three, and two are replaced | 2,838,346; run once, and too slow for every test run |
+| Origins beside three seats | Disks that fill | States |
+|---|--:|--:|
+| Three | 3 | 1,229,798 |
+| Four | 1 | 7,410,548 |
+| Three, and one joins | 0 | 6,005,696 |
+| Four, and one leaves | 0 | 6,357,200 |
+| Three, and one is replaced | 0 | 17,802,928 |
 
-Seven weaker rules each lose an acknowledged change: no wait, any checkpoint, a copy that begins before its witness counts, an empty origin as an
-answer, a majority of origins, and ignoring the later seating or its former panels.
+That takes ten minutes, with `RIDGELINE_WHOLE_MODEL=1`. Each test run has one full disk among three origins, and elsewhere marks a new copy in the step that begins it.
+
+Nine weaker rules each lose an acknowledged change: no wait, a mark for any checkpoint, a debt that is noted before the witness counts or before it waits again,
+a mark that stays on a full disk, an empty origin as an answer, a majority of origins, and ignoring the later seating or its former panels.
 
 The model takes one fact from the older one: a witness that counts again holds every acknowledged change. It does not cover an origin whose disk
 is put back from an image. If that was a change's only holder, and every replica is lost before it has caught up, the change is gone and nothing shows it.
+
+## Full disks
+
+The first version had no exception to rule 1. Origins that were upgraded with full disks could not store a first checkpoint, and so stopped every change, even the purge that would
+have made room. Disks of one group fill together, so this is no minority's fault.
+
+Now an origin that meets a full disk while its copy is behind deletes the mark, and stops waiting. Deleting needs no room, which is why the file marks a whole copy and not a broken one. Any
+other error of the disk still stops that witness. A recovery that finds too few whole copies goes by what the witnesses have heard: if one is ahead of every copy, delivery waits for the operator.
+
+| Option | Why not |
+|---|---|
+| No wait until an origin has its first copy | An emptied origin could then be a change's only holder for minutes, with room to spare |
+| Excuse only purges | A rollback of a channel matters as much, and 0.5 promises it on a full disk |
+| Delete the copy to make room | It may be the furthest that there is |
+| Reserve room for a checkpoint | The disk may be full before the upgrade |
+| No mark: compare each copy with its witness's state at the recovery | A witness is often one unacknowledged entry ahead, and after a reboot it cannot vouch for its state |
 
 ## How the entries travel
 

@@ -1,5 +1,7 @@
 //! A restore or a recovery replays the origins' copies of the log.
 
+#[cfg(feature = "program-tests")]
+mod full_disks;
 mod under_load;
 
 use std::fs;
@@ -35,7 +37,9 @@ fn wait_for_copies(overlay: &Overlay, origins: &[&str]) {
     eventually("the copies have the whole log", || {
         // Its gauge may lag behind the copies.
         let last = metric(overlay.leader(&REPLICAS), "registry_sequence");
-        origins.iter().all(|id| metric(id, "log_copy_last_entry") == last)
+        origins.iter().all(|id| {
+            metric(id, "log_copy_last_entry") == last && metric(id, "log_copy_is_whole") == 1.0
+        })
     });
 }
 

@@ -156,7 +156,7 @@ fn the_recovered_log_is_a_prefix_that_has_every_acknowledged_change() {
                 overlay.wipe(origin);
                 overlay.revive(origin);
                 crate::common::eventually("it has a copy again", || {
-                    overlay.metrics(origin).unwrap().sum("log_copy_last_entry") >= 0.0
+                    overlay.metrics(origin).unwrap().sum("log_copy_is_whole") == 1.0
                 });
             }
             _ => overlay.pause(origin).unwrap(),

@@ -35,7 +35,7 @@ pub use crate::panics::{catch_panic, panic_is_caught};
 pub use crate::reads::{longest_read, timed_read};
 #[cfg(target_os = "linux")]
 pub use crate::space::{Space, space};
-pub use crate::spare_room::SpareRoom;
+pub use crate::spare_room::{SpareRoom, is_out_of_room};
 
 /// Makes `file` the one at `path`, which is in the same folder. After a crash, `path` has the old
 /// bytes or the new.

@@ -12,6 +12,11 @@ use crate::{folder_of, sync_folder};
 /// The most that a file system rounds a small file up to, with room for its name.
 const SLACK_BYTES: u64 = 16 << 10;
 
+/// Whether a write has failed only because the disk, or the user's part of it, is full.
+pub fn is_out_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
+}
+
 /// A file with no name, which only takes up room.
 pub struct SpareRoom {
     folder: PathBuf,
@@ -51,9 +56,7 @@ impl SpareRoom {
             file.write_all(bytes).map(|()| file)
         };
         let file = match write() {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
+            Err(error) if is_out_of_room(&error) => {
                 self.release(bytes.len() as u64 + SLACK_BYTES)?;
                 write()
             }

@@ -45,6 +45,7 @@ impl Switchboard {
             let uploads = runtime("origin", threads)?;
             let publishers = bind(&uploads, address, board.follower.admission().and_strangers())?;
             uploads.spawn(origin.clone().run());
+            control.spawn(board.clone().keep_copy());
             uploads.spawn(board.clone().take_publishers(publishers, origin));
             bulk = uploads.handle().clone();
             runtimes.push(uploads);
@@ -86,6 +87,12 @@ impl Switchboard {
                 }
                 _ => {}
             }
+        }
+    }
+
+    async fn keep_copy(self: Arc<Self>) {
+        if let Some((keeper, witness)) = self.keeper.as_ref().zip(self.follower.witness()) {
+            keeper.run(witness).await;
         }
     }
 

@@ -175,7 +175,9 @@ impl Job for Server {
             health => health,
         };
         let store = self.origin.as_ref().and_then(|origin| origin.disk_fault(now));
-        let fault = store.or_else(|| self.relay.disk_fault(now));
+        let copy = self.keeper.as_ref().filter(|keeper| keeper.lacks_room());
+        let copy = copy.map(|_| "no room for its copy of the registry's log".to_owned());
+        let fault = store.or(copy).or_else(|| self.relay.disk_fault(now));
         let health = with_fault(health, fault.or_else(|| self.follower.disk_fault(now)));
         let host = *self.host.lock().expect("nothing panics while it is held");
         with_fault(health, self.fitted.fault(&host))

@@ -55,6 +55,8 @@ pub(crate) struct Memory {
     entries: Option<(u64, u64)>,
     /// The era and the last entry of the host's copy of the log.
     pub log: Option<(u64, u64)>,
+    /// The host has no room for that copy, and no recovery counts on it.
+    pub is_excused_from_log: bool,
     /// The revocations that `tables` lack.
     unlogged: Vec<KeyRow>,
     revocations_digest: Hash,
@@ -83,6 +85,7 @@ impl Memory {
             waiting: BTreeMap::new(),
             entries: None,
             log: None,
+            is_excused_from_log: false,
             unlogged: Vec::new(),
             revocations_digest: Hash::ZERO,
             first_seating: None,
@@ -130,7 +133,7 @@ impl Memory {
         self.kept.counts()
     }
 
-    /// The last entry that a new copy of this era's log must have. `None` until it has heard of the era,
+    /// The last entry that a copy of this era's log must have to be whole. `None` until it has heard of the era,
     /// and while it may have forgotten a change that was acknowledged on its word.
     pub fn owed_entry(&self, era: u64) -> Option<u64> {
         let head = self.kept.head.as_ref().filter(|head| head.bulletin.era == era)?;
@@ -364,7 +367,8 @@ impl Memory {
                 }
                 Want::Logged(position, size) => {
                     let has_log = |(era, last)| era == position.era && last >= position.sequence;
-                    self.holds(Want::State(position, size)) && self.log.is_some_and(has_log)
+                    self.holds(Want::State(position, size))
+                        && (self.is_excused_from_log || self.log.is_some_and(has_log))
                 }
                 Want::Revocation(key) => {
                     self.stored.revocations.contains_key(&key)

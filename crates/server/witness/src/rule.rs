@@ -17,10 +17,11 @@
 //!
 //! Two more rules let the registry be recovered from origins alone:
 //!
-//! 5. An origin holds a change only once its copy of the log has it. A new copy begins only while its
-//!    witness counts, and from no earlier state than that holds.
+//! 5. An origin holds a change only once its copy of the log has it, unless it has first taken away the mark that
+//!    calls the copy *whole*. A copy gets that mark on reaching a state that its witness held while it counted,
+//!    and while it waited for the copy.
 //! 6. So the furthest of some copies has every acknowledged change, if the other witnesses could not have
-//!    acknowledged one without their origins, under the copy's seating or any later one.
+//!    acknowledged one without the origins of the whole ones, under that copy's seating or any later one.
 
 #[cfg(test)]
 mod copies_model;

@@ -9,7 +9,9 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use ridgeline_control::Identity;
-use ridgeline_proof::{KeyId, KeyRow, Member, PublicKey, Rank, SignedSeating, random_bytes};
+use ridgeline_proof::{
+    Bulletin, KeyId, KeyRow, Member, PublicKey, Rank, SignedSeating, random_bytes,
+};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -88,10 +90,32 @@ impl Witness {
         self.update(|memory| memory.log = end);
     }
 
-    /// Waits until it knows the last entry that a new copy of this era's log must have, so that the
-    /// copy lacks nothing that was ever acknowledged on this witness's word.
-    pub async fn owed_entry(&self, era: u64) -> u64 {
-        self.until(|memory| memory.owed_entry(era)).await
+    /// Lets it hold states that its origin's copy of the log lacks, or ends that.
+    pub fn excuse_from_log(&self, is_excused: bool) {
+        self.update(|memory| memory.is_excused_from_log = is_excused);
+    }
+
+    /// The last entry that a copy of this era's log must have, so that it lacks nothing that has been
+    /// acknowledged on this witness's word. `None` while it cannot tell.
+    pub fn owed_entry(&self, era: u64) -> Option<u64> {
+        self.memory.lock().owed_entry(era)
+    }
+
+    /// Waits until it holds a state of this era.
+    pub async fn until_in_era(&self, era: u64) {
+        let is_of_era =
+            |memory: &Memory| memory.kept().head.as_ref().map(|it| it.bulletin.era) == Some(era);
+        self.until(|memory| is_of_era(memory).then_some(())).await;
+    }
+
+    /// Whether it has forgotten no change that was acknowledged on its word.
+    pub fn counts(&self) -> bool {
+        self.memory.lock().counts()
+    }
+
+    /// That of the state which it holds, without nonces.
+    pub fn held_bulletin(&self) -> Option<Bulletin> {
+        self.memory.lock().kept().head.as_ref().map(|head| head.bulletin)
     }
 
     /// The latest seating that it knows to have been in force.

@@ -16,7 +16,7 @@ use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member};
 use ridgeline_witness::LOG_COPIES_LEVEL;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::keeper::weight_of;
 use super::keepers;
@@ -96,7 +96,7 @@ impl Feed<'_> {
                 Ok(stop) => last_stop = Some(stop),
                 Err(error) => {
                     tracing::debug!(%error, origin = %self.origin.id, "cannot feed its copy");
-                    sleep(self.pause()).await;
+                    sleep(FEED_RETRY_PAUSE).await;
                 }
             }
         }
@@ -106,6 +106,16 @@ impl Feed<'_> {
     fn pause(&self) -> Duration {
         let failures = self.failed_images.load(Ordering::Relaxed);
         FEED_RETRY_PAUSE.saturating_mul(2_u32.saturating_pow(failures)).min(FEED_PAUSE_MAX)
+    }
+
+    /// An origin that starts again has forgotten that it lacks room, and changes wait until it has tried once more.
+    async fn pause_before_checkpoint(&self, link: &mut Link) -> Result<(), LinkError> {
+        let has_failed = self.failed_images.load(Ordering::Relaxed) > 0;
+        if has_failed && timeout(self.pause(), link.next_length()).await.is_ok() {
+            self.failed_images.store(0, Ordering::Relaxed);
+            return Err(LinkError::Closed);
+        }
+        Ok(())
     }
 
     async fn open(&self) -> Result<Link, LinkError> {
@@ -133,6 +143,7 @@ impl Feed<'_> {
         let mut holdings: Holdings = within(patience, link.call(&Request::Holdings)).await?;
         let is_of_era = holdings.end.is_some_and(|end| end.era == self.joined.era);
         if !is_of_era || matches!(last_stop, Some(Stop::FarBehind)) {
+            self.pause_before_checkpoint(&mut link).await?;
             holdings = self.send_checkpoint(&mut link).await?;
         }
         let reached = holdings.end.ok_or(LinkError::Malformed)?.sequence;
@@ -218,7 +229,6 @@ impl Feed<'_> {
     async fn send_checkpoint(&self, link: &mut Link) -> Result<Holdings, LinkError> {
         let patience = self.node.patience(TRANSFER_TIMEOUT);
         let base: Base = within(patience, link.call(&Request::Checkpoint(self.joined.era))).await?;
-        // Only now, so that it is no earlier than what the origin owes.
         let ledger = self.node.trusted_ledger().or(Err(LinkError::Closed))?;
         let milestone = self.node.certify_checkpoint(&ledger).await.ok_or(LinkError::TimedOut)?;
         let state = self.node.state.clone();

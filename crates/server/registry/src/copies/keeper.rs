@@ -1,5 +1,6 @@
 //! An origin's side: it checks what replicas send, stores it, and gives it back for a recovery.
 
+use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,16 +9,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
-use ridgeline_durable::blocking;
+use ridgeline_durable::{blocking, is_out_of_room};
 use ridgeline_metrics::{Counter, Gauge, metrics};
 use ridgeline_proof::{PublicKey, Role};
 use ridgeline_witness::Witness;
 
-use super::message::{Description, Holdings, Offer, Request};
+use super::message::{Description, Heard, Holdings, Offer, Request};
+use super::pledge::{Pledge, Standing};
 use super::store::{Reading, Store};
 use super::tail::Batch;
 use super::{Followed, Milestone, Position};
-use crate::limits::{TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX};
+use crate::limits::{HEARTBEAT, TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX};
 use crate::raft::{LogEntry, length_of};
 use crate::state::ImageWriter;
 use crate::transfer::{receive_file, send_end, send_piece, send_pieces};
@@ -27,6 +29,8 @@ metrics! {
     pub struct Metrics {
         /// The last entry of the registry's log that the copy has, or -1 if there is none.
         last_entry: Gauge,
+        /// 1 while a recovery can count on the copy to have every change that this origin has witnessed.
+        is_whole: Gauge,
         /// Checkpoints that it has stored.
         checkpoints: Counter,
         /// Writes of entries.
@@ -39,9 +43,11 @@ pub struct Keeper {
     store: Arc<Store>,
     /// Held while the checkpoint's logs are written or read, even by work whose link has ended.
     logs: Arc<tokio::sync::Mutex<()>>,
-    /// The era and the last entry that are synced.
-    synced: Arc<Mutex<Option<(u64, u64)>>>,
+    /// Where the copy ends.
+    synced: Arc<Mutex<Option<Position>>>,
+    pledge: tokio::sync::Mutex<Pledge>,
     is_filling: AtomicBool,
+    is_excused: AtomicBool,
     metrics: Arc<Metrics>,
 }
 
@@ -74,6 +80,10 @@ pub(super) fn weight_of(entries: &[LogEntry]) -> usize {
     entries.iter().map(|entry| size_of::<LogEntry>() + length_of(entry)).sum()
 }
 
+fn warn(error: &io::Error) {
+    OUTGOING.warn(format_args!("cannot add to the copy of the registry's log: {error}"));
+}
+
 /// Shows a first checkpoint as under way, until it is dropped.
 struct Filling<'a>(&'a AtomicBool);
 
@@ -89,13 +99,19 @@ impl Keeper {
 
     /// Reads what it has stored. Blocks.
     pub fn open(anchor: PublicKey, data_dir: &Path, metrics: Metrics) -> io::Result<Self> {
-        let store = Arc::new(Store::open(data_dir.join(Self::FOLDER), anchor)?);
-        metrics.last_entry.set(store.end().map_or(-1, |end| end.sequence() as i64));
+        let folder = data_dir.join(Self::FOLDER);
+        let store = Arc::new(Store::open(folder.clone(), anchor)?);
+        let end = store.end().map(|end| end.position());
+        let pledge = Pledge::open(folder.with_extension("whole"), end.is_some())?;
+        metrics.last_entry.set(end.map_or(-1, |end| end.sequence as i64));
+        metrics.is_whole.set((pledge.standing() == Standing::Whole).into());
         Ok(Self {
             store,
             logs: Arc::default(),
-            synced: Arc::default(),
+            synced: Arc::new(Mutex::new(end)),
+            pledge: pledge.into(),
             is_filling: AtomicBool::new(false),
+            is_excused: AtomicBool::new(false),
             metrics: Arc::new(metrics),
         })
     }
@@ -103,6 +119,19 @@ impl Keeper {
     /// Whether it has no copy, and is being sent one. Its witness helps with no change until then.
     pub fn is_filling(&self) -> bool {
         self.is_filling.load(Ordering::Relaxed)
+    }
+
+    /// Whether its disk has no room for the copy, so that its witness goes on without.
+    pub fn lacks_room(&self) -> bool {
+        self.is_excused.load(Ordering::Relaxed)
+    }
+
+    /// Marks a copy as whole that was complete before its witness counted.
+    pub async fn run(&self, witness: &Witness) -> Infallible {
+        loop {
+            self.review(witness, &mut *self.pledge.lock().await).await;
+            tokio::time::sleep(HEARTBEAT).await;
+        }
     }
 
     /// Serves a replica's link until it ends.
@@ -145,13 +174,7 @@ impl Keeper {
                 Request::Milestone(milestone) => pending.milestone = Some(*milestone),
                 Request::Checkpoint(era) => self.take_checkpoint(witness, &mut link, era).await?,
                 Request::Describe => {
-                    let store = self.store.clone();
-                    let description = Description {
-                        end: blocking(move || store.end()).await,
-                        heard: followed().heard,
-                        seating: witness.seating_in_force(),
-                        revocations: witness.revocations(),
-                    };
+                    let description = self.describe(witness, followed().heard).await;
                     link.meter().while_moving(TRANSFER_TIMEOUT, link.send(&description)).await?;
                 }
                 Request::Later(earlier) => {
@@ -164,6 +187,24 @@ impl Keeper {
         }
     }
 
+    async fn describe(&self, witness: &Witness, followed: Option<Heard>) -> Description {
+        let pledge = self.pledge.lock().await;
+        let store = self.store.clone();
+        let witnessed = witness.held_bulletin().map(|held| Heard {
+            era: held.era,
+            sequence: held.sequence,
+            catalogue_size: held.catalogue.size,
+        });
+        Description {
+            end: blocking(move || store.end()).await,
+            is_whole: pledge.standing() == Standing::Whole,
+            counts: witness.counts(),
+            heard: followed.into_iter().chain(witnessed).max_by_key(|it| (it.era, it.sequence)),
+            seating: witness.seating_in_force(),
+            revocations: witness.revocations(),
+        }
+    }
+
     async fn sync(
         &self,
         witness: &Witness,
@@ -171,9 +212,41 @@ impl Keeper {
         pending: &mut Pending,
     ) -> Result<(), LinkError> {
         let Some(batch) = pending.take_signed() else { return Ok(()) };
-        let holdings = self.change(witness, move |store| store.append(batch)).await?;
+        let goal = batch.milestone.position();
+        let outcome = self.change(witness, move |store| store.append(batch)).await;
+        let holdings = self.conclude(witness, goal, outcome.map_err(LinkError::Io)).await?;
         self.metrics.syncs.inc();
         within(TRANSFER_TIMEOUT, link.send(&holdings)).await
+    }
+
+    /// Decides by an attempt to take the copy to `goal` whether the witness is to wait for it.
+    async fn conclude(
+        &self,
+        witness: &Witness,
+        goal: Position,
+        outcome: Result<Holdings, LinkError>,
+    ) -> Result<Holdings, LinkError> {
+        let mut pledge = self.pledge.lock().await;
+        // A checkpoint that was only to shorten the tail can wait.
+        let is_behind = *self.synced.lock() < Some(goal);
+        match &outcome {
+            Ok(_) => pledge.wait_again(witness),
+            Err(LinkError::Io(error)) if is_behind && is_out_of_room(error) => {
+                let _ = pledge.excuse(witness).await.inspect_err(warn);
+            }
+            Err(_) => {}
+        }
+        self.review(witness, &mut pledge).await;
+        outcome
+    }
+
+    async fn review(&self, witness: &Witness, pledge: &mut Pledge) {
+        let end = *self.synced.lock();
+        if let Some(end) = end {
+            let _ = pledge.review(witness, end).await.inspect_err(warn);
+        }
+        self.metrics.is_whole.set((pledge.standing() == Standing::Whole).into());
+        self.is_excused.store(pledge.standing() == Standing::Excused, Ordering::Relaxed);
     }
 
     /// Works on the store, and tells the witness how far that then reaches.
@@ -187,15 +260,12 @@ impl Keeper {
         let metrics = self.metrics.clone();
         let note = move |end: Option<Position>| {
             metrics.last_entry.set(end.map_or(-1, |end| end.sequence as i64));
-            *synced.lock() = end.map(|end| (end.era, end.sequence));
+            *synced.lock() = end;
         };
         let (outcome, holdings) = blocking(move || (work(&store), store.holdings(note))).await;
         let synced = self.synced.lock();
-        witness.note_log(*synced);
-        if let Err(error) = &outcome {
-            OUTGOING.warn(format_args!("cannot add to the copy of the registry's log: {error}"));
-        }
-        outcome.map(|()| holdings)
+        witness.note_log(synced.map(|end| (end.era, end.sequence)));
+        outcome.inspect_err(warn).map(|()| holdings)
     }
 
     async fn take_checkpoint(
@@ -205,26 +275,32 @@ impl Keeper {
         era: u64,
     ) -> Result<(), LinkError> {
         let ready = async {
-            let owed = witness.owed_entry(era).await;
-            Ok((owed, self.logs.clone().lock_owned().await))
+            // A second founding has signed checkpoints too, which must not take the copy's place.
+            witness.until_in_era(era).await;
+            Ok(self.logs.clone().lock_owned().await)
         };
-        let (owed, logs) = within(TRANSFER_TIMEOUT, ready).await?;
+        let logs = within(TRANSFER_TIMEOUT, ready).await?;
         let store = self.store.clone();
         let base = blocking(move || store.base()).await;
         let offer: Arc<Offer> = Arc::new(within(TRANSFER_TIMEOUT, link.call(&base)).await?);
-        if offer.milestone.position().era != era || offer.milestone.sequence() < owed {
+        let goal = offer.milestone.position();
+        if goal.era != era {
             return Err(LinkError::Malformed);
         }
         let vetted = offer.clone();
         let holdings = self.change(witness, move |store| store.vet(&vetted)).await?;
-        self.is_filling.store(holdings.end.is_none(), Ordering::Relaxed);
+        self.is_filling.store(holdings.end.is_none() && !self.lacks_room(), Ordering::Relaxed);
         let _filling = Filling(&self.is_filling);
-        let image = receive_file(link, self.store.scratch_folder()).await?;
-        let take = move |store: &Store| {
-            let _logs = logs;
-            store.take_checkpoint(&offer, image)
+        let storing = async {
+            let image = receive_file(link, self.store.scratch_folder()).await?;
+            let take = move |store: &Store| {
+                let _logs = logs;
+                store.take_checkpoint(&offer, image)
+            };
+            Ok(self.change(witness, take).await?)
         };
-        let holdings = self.change(witness, take).await?;
+        let outcome = storing.await;
+        let holdings = self.conclude(witness, goal, outcome).await?;
         self.metrics.checkpoints.inc();
         within(TRANSFER_TIMEOUT, link.send(&holdings)).await
     }

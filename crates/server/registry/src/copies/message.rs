@@ -50,6 +50,10 @@ pub(crate) struct Offer {
 pub(crate) struct Description {
     /// The end of its copy, if it has one.
     pub(crate) end: Option<Milestone>,
+    /// Whether that copy has every change that was acknowledged on its word.
+    pub(crate) is_whole: bool,
+    /// Whether its witness counts, and so has heard of every such change.
+    pub(crate) counts: bool,
     /// How far it has followed the registry, if at all.
     pub(crate) heard: Option<Heard>,
     /// The latest that its witness knows to have been in force.

@@ -8,6 +8,7 @@
 //! | `milestone`, `tail`, `message` | Both | What the seats sign, how entries are checked against that, and the protocol |
 //! | `feed` | The leader | Sends entries as it applies them, their signatures once it has those, and checkpoints |
 //! | `store` | An origin | The copy's folder |
+//! | `pledge` | An origin | Whether its witness waits for the copy, and a recovery may count on that |
 //! | `followed` | An origin | What it can tell of changes that the registry is about to lose |
 //! | `keeper` | An origin | Serves the replicas' links, and tells the witness how far the copy is synced |
 
@@ -16,6 +17,7 @@ mod followed;
 mod keeper;
 pub(crate) mod message;
 mod milestone;
+mod pledge;
 mod store;
 pub(crate) mod tail;
 #[cfg(test)]

@@ -17,7 +17,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_durable::{SpareRoom, folder_of, if_present, state_file, sync_folder};
+use ridgeline_durable::{
+    SpareRoom, folder_of, if_present, is_out_of_room, state_file, sync_folder,
+};
 use ridgeline_proof::PublicKey;
 
 use super::message::{Base, Holdings, Offer};
@@ -37,7 +39,7 @@ pub(super) struct Store {
     anchor: PublicKey,
     folder: PathBuf,
     held: Mutex<Option<Held>>,
-    /// No change is acknowledged unless origins store it, and a purge is how a full disk gets room.
+    /// Keeps the copy whole through the purges by which a full disk gets room.
     spare: Mutex<SpareRoom>,
 }
 
@@ -118,9 +120,7 @@ impl Store {
         let frame = frame(&batch);
         let mut spare = self.spare.lock();
         match held.write(&frame) {
-            Err(error)
-                if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
-            {
+            Err(error) if is_out_of_room(&error) => {
                 spare.release((frame.len() as u64).next_multiple_of(4096))?;
                 held.write(&frame)?;
             }
@@ -162,8 +162,11 @@ impl Store {
         for remains in [&new, &old] {
             if_present(fs::remove_dir_all(remains))?;
         }
-        Logs::open(&new)?.append_image(BufReader::new(image))?;
-        write_checkpoint(&new, &offer.milestone, ledger)?;
+        let written = Logs::open(&new)
+            .and_then(|logs| logs.append_image(BufReader::new(image)))
+            .and_then(|_| write_checkpoint(&new, &offer.milestone, ledger));
+        // What is left of it would keep the disk full.
+        written.inspect_err(|_| _ = fs::remove_dir_all(&new))?;
         let mut held = self.held.lock();
         write_tail(&new, &tail_after(held.as_ref(), offer, ledger)?)?;
         let successor = Held::open(&new)?;

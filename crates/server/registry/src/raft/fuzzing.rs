@@ -89,6 +89,8 @@ pub fn samples() -> Vec<Vec<u8>> {
         codec::encode(&message::Description {
             seating: Some(milestone.seating().clone()),
             end: Some(milestone),
+            is_whole: true,
+            counts: true,
             heard: Some(message::Heard { era: 1, sequence: 9, catalogue_size: 7 }),
             revocations: vec![TestKey::new("studio", 0).row],
         }),

@@ -98,7 +98,7 @@ pub(super) fn further_than(
 pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]) -> Findings {
     let seatings = origins.answers().filter_map(|(_, it)| it.seating.as_ref());
     let latest = seatings.chain(&ledger.seats().in_force).max_by_key(|it| it.rank());
-    let with_copy = origins.answers().filter(|(_, it)| it.end.is_some());
+    let with_copy = origins.answers().filter(|(_, it)| it.is_whole && it.end.is_some());
     let with_copy = Vec::from_iter(with_copy.map(|(origin, _)| origin.key));
     let has_every_change = furthest(origins).is_some_and(|end| {
         let mut seatings = latest.into_iter().chain([end.seating()]);
@@ -113,13 +113,15 @@ pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]
     let mut needed = Vec::from_iter(needed.iter().map(|origin| &origin.id).chain(witnesses));
     needed.sort();
     needed.dedup();
-    // One that has only followed the registry cannot stand in for a copy that others have.
+    // One that may have forgotten what it has witnessed cannot stand in for a whole copy, if others have those.
     let needs_a_copy = !with_copy.is_empty() && latest.is_some_and(|it| !it.origins.is_empty());
     let why_missing = |id: &Label| match origins.all().find(|it| it.id == *id).map(|it| &it.answer)
     {
         None => Some("it has no publish port".to_owned()),
         Some(Err(why)) => Some(why.clone()),
-        Some(Ok(told)) if told.end.is_some() || told.heard.is_some() && !needs_a_copy => None,
+        Some(Ok(told)) if told.is_whole && told.end.is_some() => None,
+        Some(Ok(told)) if told.heard.is_some() && (told.counts || !needs_a_copy) => None,
+        Some(Ok(told)) if told.end.is_some() => Some("its copy of the log is not whole".to_owned()),
         Some(Ok(_)) => Some("it has no copy of the log".to_owned()),
     };
     let missing = needed.iter().filter(|id| !passed_over.contains(id));
@@ -133,7 +135,7 @@ pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]
     Findings {
         wants_rewind: false,
         has_every_change,
-        has_a_copy: !with_copy.is_empty(),
+        has_a_copy: furthest(origins).is_some(),
         missing,
         has_no_word: !needed.is_empty() && with_copy.is_empty() && heard().next().is_none(),
         is_behind_an_origin,

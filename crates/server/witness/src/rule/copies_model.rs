@@ -1,4 +1,4 @@
-//! Explores every order of a short log's changes, its copies on origins, their lost disks and one change of
+//! Explores every order of a short log's changes, its copies on origins, their lost or full disks and one change of
 //! witnesses, under the real [`Rule`]. In each state every replica's disk may be lost, and any origins may answer.
 //!
 //! The three seats hold every change at once, so that as few origins as possible are needed. One fact is taken
@@ -18,11 +18,15 @@ enum Variant {
     Real,
     /// An origin holds a change that its copy lacks.
     NoWait,
-    /// A new copy may begin from any state.
+    /// A copy is whole from its first state.
     AnyCheckpoint,
-    /// A new copy may begin before its witness counts.
-    CopyEarly,
-    /// An origin without a copy is an answer too.
+    /// A witness that does not count can tell what its copy owes.
+    OwesEarly,
+    /// A witness stops waiting, and its copy is still called whole.
+    KeepsMark,
+    /// What a copy owes is noted before its witness waits again.
+    OwesWhileExcused,
+    /// An origin without a whole copy is an answer too.
     EmptyAnswers,
     /// Most origins are enough.
     Majority,
@@ -30,6 +34,14 @@ enum Variant {
     OwnSeating,
     /// Only the latest seating's own panel is heeded.
     NoFormerPanels,
+}
+
+/// As in the registry's `copies/pledge.rs`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Mark {
+    Whole,
+    /// The entry that the copy must reach, once that is known.
+    Owing(Option<u8>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -41,6 +53,9 @@ struct Origin {
     counts: bool,
     /// The last entry of its copy.
     copy: Option<u8>,
+    mark: Mark,
+    /// Its witness does not wait for the copy.
+    is_excused: bool,
     /// The poll has counted it.
     has_answered: bool,
 }
@@ -52,6 +67,8 @@ struct World {
     /// The entry that a poll is under way for.
     poll: u8,
     acknowledged: u8,
+    /// How many more times a disk may be found full.
+    full_disks: u8,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,7 +77,10 @@ enum Step {
     Answer(usize),
     /// An origin, and the entry.
     Extend(usize, u8),
-    BeginCopy(usize, u8),
+    FindDiskFull(usize),
+    /// As after a write, or a start.
+    WaitAgain(usize),
+    Review(usize),
     LoseDisk(usize),
     CountAgain(usize),
 }
@@ -69,6 +89,8 @@ struct Copies {
     variant: Variant,
     /// `o` for each origin. One after `-` leaves, and one after `+` joins.
     layout: &'static str,
+    /// With `None` there are none, and a new copy is marked in the step that begins it.
+    full_disks: Option<u8>,
 }
 
 impl Copies {
@@ -103,7 +125,8 @@ impl Copies {
         let seating = self.seating_at(world.poll);
         let origin = &mut world.origins[at];
         origin.head = origin.head.max(world.poll);
-        let has_synced = origin.copy >= Some(world.poll) || self.variant == Variant::NoWait;
+        let has_synced =
+            origin.copy >= Some(world.poll) || origin.is_excused || self.variant == Variant::NoWait;
         // One that has left need only know that.
         origin.has_answered = origin.counts && (has_synced || !origin.is_named[seating]);
 
@@ -112,6 +135,20 @@ impl Copies {
         if Self::rule(world, seating, true).acknowledges(informed) {
             world.acknowledged = world.acknowledged.max(world.poll);
         }
+    }
+
+    fn review(&self, origin: &mut Origin) -> Option<()> {
+        let Mark::Owing(known) = origin.mark else { return None };
+        if origin.is_excused && self.variant != Variant::OwesWhileExcused {
+            return None;
+        }
+        let end = origin.copy?;
+        let can_tell = origin.counts || self.variant == Variant::OwesEarly;
+        let owed = known.or(can_tell.then_some(origin.head))?;
+        let has_reached = end >= owed || self.variant == Variant::AnyCheckpoint;
+        let is_whole = has_reached && !origin.is_excused;
+        origin.mark = if is_whole { Mark::Whole } else { Mark::Owing(Some(owed)) };
+        Some(())
     }
 
     /// The last entry of the recovered log, if the origins whose bits are set are enough to ask.
@@ -128,7 +165,7 @@ impl Copies {
             self.seating_at(furthest) == 0 && self.variant != Variant::NoFormerPanels;
         let rule = Self::rule(world, seating, heeds_the_first);
         let copies = Self::places(world, seating, |at, origin| {
-            is_asked(at) && (origin.copy.is_some() || self.variant == Variant::EmptyAnswers)
+            is_asked(at) && (origin.mark == Mark::Whole || self.variant == Variant::EmptyAnswers)
         });
         let are_enough = match self.variant {
             Variant::Majority => 2 * copies.count() > rule.panel.origins,
@@ -152,24 +189,21 @@ impl Model for Copies {
             head: 0,
             counts: true,
             copy: Some(0).filter(|_| !word.starts_with('+')),
+            mark: if word.starts_with('+') { Mark::Owing(None) } else { Mark::Whole },
+            is_excused: false,
             has_answered: false,
         };
         let origins = self.layout.split(' ').map(origin).collect();
-        vec![World { origins, poll: 0, acknowledged: 0 }]
+        vec![World { origins, poll: 0, acknowledged: 0, full_disks: self.full_disks.unwrap_or(0) }]
     }
 
     fn actions(&self, world: &World, steps: &mut Vec<Step>) {
         steps.extend((world.acknowledged + 1..=LAST).map(Step::BeginPoll));
         for (at, origin) in world.origins.iter().enumerate() {
             steps.extend([Step::Answer(at), Step::LoseDisk(at), Step::CountAgain(at)]);
-            let earliest = if self.variant == Variant::AnyCheckpoint { 0 } else { origin.head };
-            match origin.copy {
-                Some(end) => steps.extend((end + 1..=LAST).map(|entry| Step::Extend(at, entry))),
-                None if origin.counts || self.variant == Variant::CopyEarly => {
-                    steps.extend((earliest..=LAST).map(|entry| Step::BeginCopy(at, entry)));
-                }
-                None => {}
-            }
+            steps.extend([Step::FindDiskFull(at), Step::WaitAgain(at), Step::Review(at)]);
+            let first = origin.copy.map_or(0, |end| end + 1);
+            steps.extend((first..=LAST).map(|entry| Step::Extend(at, entry)));
         }
     }
 
@@ -181,12 +215,33 @@ impl Model for Copies {
                 world.origins.iter_mut().for_each(|origin| origin.has_answered = false);
             }
             Step::Answer(at) => self.answer(&mut world, at),
-            Step::Extend(at, entry) | Step::BeginCopy(at, entry) => {
-                world.origins[at].copy = Some(entry);
+            Step::Extend(at, entry) => {
+                let origin = &mut world.origins[at];
+                origin.copy = Some(entry);
+                if self.full_disks.is_none() && origin.mark != Mark::Whole {
+                    self.review(origin).filter(|()| origin.mark == Mark::Whole)?;
+                }
             }
+            Step::FindDiskFull(at) => {
+                world.full_disks = world.full_disks.checked_sub(1)?;
+                let origin = &mut world.origins[at];
+                origin.is_excused = true;
+                if self.variant != Variant::KeepsMark {
+                    origin.mark = Mark::Owing(None);
+                }
+            }
+            Step::WaitAgain(at) => world.origins[at].is_excused = false,
+            Step::Review(at) => self.review(&mut world.origins[at])?,
             Step::LoseDisk(at) => {
                 let origin = &mut world.origins[at];
-                *origin = Origin { head: 0, counts: false, copy: None, ..*origin };
+                *origin = Origin {
+                    head: 0,
+                    counts: false,
+                    copy: None,
+                    mark: Mark::Owing(None),
+                    is_excused: false,
+                    ..*origin
+                };
             }
             Step::CountAgain(at) => {
                 let origin = Some(&mut world.origins[at]).filter(|origin| !origin.counts)?;
@@ -205,12 +260,12 @@ impl Model for Copies {
         };
         let can_recover = |model: &Self, world: &World| {
             let all = (1 << world.origins.len()) - 1;
-            world.origins.iter().any(|origin| origin.copy.is_none())
+            world.origins.iter().any(|origin| origin.mark != Mark::Whole)
                 || model.recover(world, all).is_some()
         };
         vec![
             Property::always(SAFE, loses_nothing),
-            Property::always("all the copies are enough", can_recover),
+            Property::always("whole copies on all origins are enough", can_recover),
             Property::sometimes("all is acknowledged", |_, world: &World| {
                 world.acknowledged == LAST
             }),
@@ -222,8 +277,18 @@ const SAFE: &str = "no recovery lacks an acknowledged change";
 
 #[test]
 fn no_recovery_lacks_an_acknowledged_change() {
-    for layout in ["o o o", "o o o o", "o o o +o", "o o o -o", "o o -o +o"] {
-        let checked = Copies { variant: Variant::Real, layout }.checker().spawn_bfs().join();
+    // In every detail they take ten minutes.
+    let is_whole = std::env::var_os("RIDGELINE_WHOLE_MODEL").is_some();
+    let detailed = |full_disks| is_whole.then_some(full_disks);
+    for (layout, full_disks) in [
+        ("o o o", detailed(3).or(Some(1))),
+        ("o o o o", detailed(1)),
+        ("o o o +o", detailed(0)),
+        ("o o o -o", detailed(0)),
+        ("o o -o +o", detailed(0)),
+    ] {
+        let model = Copies { variant: Variant::Real, layout, full_disks };
+        let checked = model.checker().threads(4).spawn_bfs().join();
         println!("{layout}: {} states", checked.unique_state_count());
         checked.assert_properties();
     }
@@ -234,13 +299,18 @@ fn each_weaker_rule_loses_one() {
     for (variant, layout) in [
         (Variant::NoWait, "o o o"),
         (Variant::AnyCheckpoint, "o o o"),
-        (Variant::CopyEarly, "o o o"),
+        (Variant::OwesEarly, "o o o"),
+        (Variant::KeepsMark, "o o o"),
+        (Variant::OwesWhileExcused, "o o o"),
         (Variant::EmptyAnswers, "o o o"),
         (Variant::Majority, "o o o"),
         (Variant::OwnSeating, "o o -o +o"),
         (Variant::NoFormerPanels, "o o -o +o"),
     ] {
-        let checker = Copies { variant, layout }.checker().finish_when(HasDiscoveries::AnyFailures);
+        let full_disks = (layout == "o o o").then_some(1);
+        let checker = Copies { variant, layout, full_disks }
+            .checker()
+            .finish_when(HasDiscoveries::AnyFailures);
         assert!(checker.spawn_bfs().join().discovery(SAFE).is_some(), "{variant:?}");
     }
 }
