@@ -188,8 +188,13 @@ fn preload_record(bytes: &[u8]) -> bool {
 fn preload_notes() -> Vec<Vec<u8>> {
     let blob = Blob { digest: Hash::of(b"bytes"), length: 5 };
     let subject = Subject { name: name(), channel: name(), number: 1, secret: Some(blob.digest) };
-    let notes =
-        [Note::Release(subject), Note::Part(name(), blob), Note::Manifest(blob), Note::Complete];
+    let notes = [
+        Note::Release(subject),
+        Note::Part(name(), blob),
+        Note::Manifest(blob),
+        Note::Complete,
+        Note::Spared(blob),
+    ];
     notes.iter().map(codec::encode).collect()
 }
 
