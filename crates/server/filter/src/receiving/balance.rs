@@ -66,9 +66,9 @@ impl Balance {
         if group >= self.helped || all.is_empty() {
             return None;
         }
-        let early = &all[..(all.len() / 2).max(1)];
-        let late = &all[all.len() / 2..];
-        Some([early, late, all].map(|cores| cores[group % cores.len()]))
+        // Each has two places in the two shifts. Of an odd number, the middle one has a place in each.
+        let place = group % all.len();
+        Some([place / 2, (all.len() + place) / 2, place].map(|number| all[number]))
     }
 
     /// The cores that this many workers should keep to, unless they may use all of the node's.
@@ -160,6 +160,24 @@ mod tests {
             let expected =
                 if is_helped { [0, 1, 1].map(|parents| Some([0, 1, parents])) } else { [None; 3] };
             assert_eq!((balance.is_short(), helpers), (is_short, expected), "{receivers_spare}");
+        }
+    }
+
+    #[test]
+    fn any_number_of_helpers_share_the_acknowledgements_evenly() {
+        for count in 1..=5 {
+            let balance = Balance {
+                helped: HELPED_GROUPS,
+                helpers: (0..count).collect(),
+                ..Balance::default()
+            };
+            let mut shares = vec![0; count];
+            for [early, late, _] in (0..HELPED_GROUPS).flat_map(|group| balance.helpers(group)) {
+                shares[early] += 1;
+                shares[late] += 1;
+            }
+            let even = 2 * HELPED_GROUPS / count;
+            assert!(shares.iter().all(|share: &usize| share.abs_diff(even) <= 2), "{shares:?}");
         }
     }
 
