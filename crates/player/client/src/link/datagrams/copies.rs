@@ -7,7 +7,9 @@ use super::limits::{COPIES_FADE_AFTER, COPIES_MAX, FIRST_LOSSES_MAX, WARY_COPIES
 
 #[derive(Debug)]
 pub(super) struct Copies {
+    /// What its own losses call for, and what the edge's word did. Both fade.
     count: u32,
+    advised: u32,
     answered: u32,
     has_lost: bool,
     /// How many more times requests are sent with at least [`WARY_COPIES`].
@@ -16,14 +18,21 @@ pub(super) struct Copies {
 
 impl Copies {
     pub fn new(count: u32) -> Self {
-        Self { count, answered: COPIES_FADE_AFTER * 3 / 4, has_lost: false, wary_sends: 0 }
+        Self {
+            count,
+            advised: 1,
+            answered: COPIES_FADE_AFTER * 3 / 4,
+            has_lost: false,
+            wary_sends: 0,
+        }
     }
 
     /// Those of a session whose welcome has come after so many `lost` hellos.
     pub fn after(welcome: &Header, lost: usize) -> Self {
         let loss = f64::from(welcome.lost_percent()) / 100.0;
         let is_enough = |&count: &u32| loss.powi(count as i32) <= FIRST_LOSSES_MAX;
-        Self::new((Self::of_hello(lost)..COPIES_MAX).find(is_enough).unwrap_or(COPIES_MAX))
+        let advised = (1..COPIES_MAX).find(is_enough).unwrap_or(COPIES_MAX);
+        Self { advised, ..Self::new(Self::of_hello(lost)) }
     }
 
     /// The copies of the hello in this round, counted from 0.
@@ -32,17 +41,22 @@ impl Copies {
     }
 
     pub fn count(&self) -> u32 {
-        self.count
+        self.count.max(self.advised)
     }
 
     /// Whether more are sent than a bad line would explain.
     pub fn are_needed(&self) -> bool {
+        self.count() > COPIES_MAX / 2
+    }
+
+    /// Whether its own losses have shown that.
+    pub fn have_proved_needed(&self) -> bool {
         self.count > COPIES_MAX / 2
     }
 
     /// The copies of requests that a caller is waiting for.
     pub fn count_if_urgent(&self) -> u32 {
-        self.count.max(1 + u32::from(self.has_lost))
+        self.count().max(1 + u32::from(self.has_lost))
     }
 
     pub fn note_answer(&mut self) {
@@ -50,6 +64,7 @@ impl Copies {
         if self.answered >= COPIES_FADE_AFTER {
             self.answered = 0;
             self.count = 1.max(self.count - 1);
+            self.advised = 1.max(self.advised - 1);
         }
     }
 
@@ -69,6 +84,7 @@ impl Copies {
 
     /// Takes note that a request was lost. One that closely follows another doubles the copies.
     pub fn note_loss(&mut self) {
+        self.count = self.count();
         let step = if self.answered < COPIES_FADE_AFTER / 8 { self.count.max(2) } else { 1 };
         self.count = COPIES_MAX.min(self.count + step);
         self.answered = 0;

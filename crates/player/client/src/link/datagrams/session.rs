@@ -111,7 +111,9 @@ impl Session {
             && at.exchange.has_to_bring(OUTGROWN_BYTES);
         let is_on_trial =
             at.exchange.trial.is_some_and(|trial| trial.is_urgent || !at.pace.is_crowded(at.now));
-        self.is_leaving |= (is_outgrown || is_on_trial) && !self.outbox.copies.are_needed();
+        let copies = &self.outbox.copies;
+        self.is_leaving |=
+            (is_outgrown && !copies.have_proved_needed()) || (is_on_trial && !copies.are_needed());
     }
 
     /// Whether the path passes so little that a connection should be tried. Call it at least each tick.
