@@ -17,8 +17,8 @@ use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{
-    BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, FULL_UPLINK_PERCENT, LAP_TIME, TURN_BYTES_MAX,
-    TURN_BYTES_MIN, UPLINK_PAYLOAD_PERCENT,
+    BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, FULL_UPLINK_PERCENT, HELD_UP_KEPT, LAP_TIME,
+    TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_LEAD_BYTES_MAX, UPLINK_LEAD_MAX, UPLINK_PAYLOAD_PERCENT,
 };
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
 
@@ -31,11 +31,18 @@ pub(crate) struct Uplink {
     clear_at: AtomicU64,
     /// How long sending has taken so far, in nanoseconds.
     busy: AtomicU64,
+    /// The longest that a worker has lately been held up, and until when that counts, in nanoseconds.
+    held_up: [AtomicU64; 2],
 }
 
 impl Uplink {
     pub fn new(megabits: Option<NonZeroU32>) -> Self {
-        Self { megabits: megabits.map_or(0, u32::from).into(), clear_at: 0.into(), busy: 0.into() }
+        Self {
+            megabits: megabits.map_or(0, u32::from).into(),
+            clear_at: 0.into(),
+            busy: 0.into(),
+            held_up: Default::default(),
+        }
     }
 
     pub fn set(&self, megabits: Option<NonZeroU32>) {
@@ -49,12 +56,34 @@ impl Uplink {
 
     pub fn note_sent(&self, now: Time, bytes: usize) {
         if let Some(rate) = self.bytes_per_second() {
-            let idle_since = now.as_nanos().saturating_sub(BURST.as_nanos() as u64);
+            let slack = BURST.max(self.lead(now, rate));
+            let idle_since = now.as_nanos().saturating_sub(slack.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
             let nanos = (bytes as f64 * 1e9 / rate) as u64;
             self.clear_at.fetch_add(nanos, Relaxed);
             self.busy.fetch_add(nanos, Relaxed);
         }
+    }
+
+    /// Notes that a worker could give no turn for so long.
+    fn note_held_up(&self, now: Time, time: Duration) {
+        if time > BURST && time > self.held_up(now) / 2 {
+            let [longest, until] = &self.held_up;
+            longest.store(time.max(self.held_up(now)).as_nanos() as u64, Relaxed);
+            until.store((now + HELD_UP_KEPT).as_nanos(), Relaxed);
+        }
+    }
+
+    fn held_up(&self, now: Time) -> Duration {
+        let [longest, until] = self.held_up.each_ref().map(|it| it.load(Relaxed));
+        Duration::from_nanos(if now.as_nanos() < until { longest } else { 0 })
+    }
+
+    /// How far sending may get ahead of the uplink by making up for lost time. That much then stands in the
+    /// kernel's queue, and keeps the uplink busy while the workers are next held up.
+    fn lead(&self, now: Time, rate: f64) -> Duration {
+        let most = Duration::from_secs_f64(UPLINK_LEAD_BYTES_MAX as f64 / rate);
+        (2 * self.held_up(now)).min(UPLINK_LEAD_MAX).min(most)
     }
 
     fn backlog(&self, now: Time) -> Duration {
@@ -255,12 +284,14 @@ impl Turns {
                 self.room.update(|room| room.min(0));
                 self.uplink_full_until.set(now + DEBT_FORGIVEN_IN);
                 sleep(backlog).await;
+                self.note_lateness(now + backlog);
                 continue;
             }
             self.room.update(|room| room.min(0) + self.uplink.cycle_bytes() as isize);
             self.give_turns(now);
             // Those who were given a turn take it, and sockets are polled, before the next cycle.
             yield_now().await;
+            self.note_lateness(now);
             let has_had_work = Time::now() - now > 2 * CONNECTION_COST;
             self.load.set(if has_had_work { Load::Busy } else { Load::Idle });
             let wake_at = self.scheduler_mut().wake_at();
@@ -270,6 +301,11 @@ impl Turns {
                 None => self.stirred.notified().await,
             }
         }
+    }
+
+    fn note_lateness(&self, due: Time) {
+        let now = Time::now();
+        self.uplink.note_held_up(now, now - due);
     }
 
     fn give_turns(&self, now: Time) {
@@ -286,6 +322,37 @@ impl Turns {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The percentage of 10 s for which a link of 40 Mbit/s is busy, and its longest queue in milliseconds,
+    /// if the worker stands still for so many milliseconds in each 200.
+    fn uplink_use(still: u64) -> (u64, u64) {
+        let uplink = Uplink::new(NonZeroU32::new(40));
+        let bytes_per_ms = uplink.bytes_per_second().unwrap() as usize / 1000;
+        let (mut queue, mut longest, mut busy) = (0, 0, 0);
+        for ms in 0..10_000 {
+            let now = Time::ZERO + Duration::from_millis(1000 + ms);
+            if ms % 200 == still {
+                uplink.note_held_up(now, Duration::from_millis(still));
+            }
+            while ms % 200 >= still && uplink.backlog(now).is_zero() {
+                uplink.note_sent(now, bytes_per_ms);
+                queue += 1;
+            }
+            longest = longest.max(queue);
+            busy += queue.min(1);
+            queue -= queue.min(1);
+        }
+        (busy / 100, longest)
+    }
+
+    #[test]
+    fn a_worker_that_is_often_held_up_keeps_its_uplink_busy_with_a_queue_that_others_do_not_get() {
+        for (still, busy_min, queue_max) in [(0, 99, 30), (20, 99, 45), (60, 99, 80), (100, 85, 80)]
+        {
+            let (busy, queue) = uplink_use(still);
+            assert!(busy >= busy_min && queue <= queue_max, "{still} ms: {busy}%, {queue} ms");
+        }
+    }
 
     #[test]
     fn a_turn_that_one_short_burst_has_spent_lasts_for_the_rest_of_a_segment() {

@@ -21,6 +21,16 @@ pub const TURN_BYTES_MAX: usize = 4 << 20;
 /// outlast a timer's 1 ms.
 pub const BURST: Duration = Duration::from_millis(3);
 
+/// The most that an edge whose workers are held up keeps queued for its uplink. It is under the 100 ms that
+/// usual queues hold, and 1 MiB is what they hold on a fast link.
+pub const UPLINK_LEAD_MAX: Duration = Duration::from_millis(75);
+
+/// See [`UPLINK_LEAD_MAX`].
+pub const UPLINK_LEAD_BYTES_MAX: usize = 1 << 20;
+
+/// It does so until they have run without such a hold-up for this long.
+pub const HELD_UP_KEPT: Duration = Duration::from_secs(3);
+
 /// The part of the uplink's rate that is filled with payload. It is what TCP, IPv4 and Ethernet leave
 /// of a 1,500-byte packet's time on the wire.
 pub const UPLINK_PAYLOAD_PERCENT: u8 = 94;
