@@ -17,7 +17,7 @@ use crate::activity::{Activity, Handed};
 use crate::eviction::Loss;
 use crate::limits::{
     DEBTORS_PAUSE_MAX, ESTABLISHED_AFTER_BYTES, FIRST_ANSWER_WITHIN, LAP_TIME, PATIENCE, QUIET_MAX,
-    REQUEST_BYTES,
+    REQUEST_BYTES, WASTE_ALLOWED,
 };
 use crate::local::Local;
 use crate::metrics::{Cut, PortMetrics};
@@ -29,6 +29,7 @@ use crate::served::Meter;
 use crate::session::{Recourse, Session};
 use crate::suspicion::Suspicion;
 use crate::trickle::Trickle;
+use crate::usual_time::UsualTime;
 
 pub(crate) struct Connection {
     session: Session,
@@ -49,6 +50,7 @@ pub(crate) struct Connection {
     /// Whether its task may run without a turn.
     may_start: Cell<bool>,
     /// It comes after `sender`, so that a cut is counted only once the socket is closed.
+    usual_time: UsualTime,
     tally: Tally,
 }
 
@@ -97,6 +99,7 @@ impl Connection {
             has_asked: false.into(),
             silent_since: Some(now).into(),
             may_start: matches!(protocol, Protocol::Asks).into(),
+            usual_time: UsualTime::default(),
             tally: Tally { port: metrics, cut: Cell::new(None) },
         }
     }
@@ -123,12 +126,23 @@ impl Connection {
             ready!(self.poll_credit(cx, started));
             self.may_start.set(true);
         }
+        let requests = self.asker.requests();
         let polled = task(cx);
         if self.asker.is_debtor() {
             self.asker.spend(REQUEST_BYTES);
         }
         let now = Time::now();
-        self.charge(now, now - started, self.written() - written);
+        let only_downloads =
+            self.is_established() && !self.asker.is_debtor() && self.asker.requests() == requests;
+        let time =
+            if only_downloads { self.usual_time.temper(now - started) } else { now - started };
+        if time < now - started {
+            self.local
+                .turns
+                .scheduler_mut()
+                .note_overhead((now - started - time).min(WASTE_ALLOWED / 2));
+        }
+        self.charge(now, time, self.written() - written);
         polled
     }
 

@@ -59,6 +59,7 @@ mod tls;
 mod trickle;
 mod turns;
 mod undelivered;
+mod usual_time;
 mod waiters;
 mod worker;
 
