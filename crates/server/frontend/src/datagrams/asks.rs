@@ -29,8 +29,8 @@ use super::socket::Route;
 use super::usage::Usage;
 use crate::asks::dishonest;
 use crate::limits::{
-    BURST_BYTES_MAX, LOOKUPS_OPEN_MAX, PACING_SLACK, TIMETABLE_FRAMES_MAX, TIMETABLE_REACH,
-    turn_bytes,
+    BURST_BYTES_MAX, LOOKUPS_OPEN_MAX, PACING_SLACK, REPAIRS_OUT_OF_TURN, TIMETABLE_FRAMES_MAX,
+    TIMETABLE_REACH, turn_bytes,
 };
 use crate::session::{Recourse, Session};
 
@@ -85,6 +85,8 @@ pub(super) struct OpenAsks {
     next_burst_at: Duration,
     /// It has been given content, and so is not turned away under overload.
     has_begun: bool,
+    /// The frames and the requests that it has had repaired since its last turn.
+    repaired: (usize, usize),
     usage: Usage,
     /// What the player has yet to be told.
     pub notices: Vec<Notice>,
@@ -139,10 +141,31 @@ impl OpenAsks {
         Some(Notice::InLine { first: numbers.clone().min()?, last: numbers.max()? })
     }
 
-    /// Lets repairs pass the other asks, whose frames are of no use to the player without them. It takes
-    /// asks that are passed for lost, unless it is told that they are [in line](Self::in_line).
-    pub fn put_repairs_first(&mut self) {
+    /// Lets repairs pass the other asks, whose frames are of no use to the player without them, and sends a
+    /// few at once. It takes asks that are passed for lost, unless it was told that they are [in line](Self::in_line).
+    pub fn put_repairs_first(&mut self, cx: &mut Context, to: &mut Answering) {
+        let (frames_max, requests_max) = REPAIRS_OUT_OF_TURN;
+        let may_repair = !to.session.asker.is_debtor() && self.has_begun;
+        let is_repair = |it: &Numbered| matches!(it, Numbered::Frames(ask) if ask.is_repair);
+        while may_repair
+            && self.repaired.1 < requests_max
+            && let Some(place) = self.unread.iter().position(is_repair)
+        {
+            self.repaired.1 += 1;
+            let request = self.unread.remove(place).expect("it was just found");
+            self.read_counted(cx, to, request);
+        }
         self.queue.make_contiguous().sort_by_key(|job| !job.is_repair);
+        while may_repair
+            && self.repaired.0 < frames_max
+            && let Some(job) = self.queue.front().filter(|job| job.is_repair)
+        {
+            let most = job.frames.len().min(frames_max - self.repaired.0);
+            if self.send_next(to, || Poll::Ready(most * FRAME_PAYLOAD_BYTES)).is_err() {
+                return;
+            }
+            self.repaired.0 += most.max(frames_max / requests_max);
+        }
     }
 
     /// Reports what has been sent, and forgets the file, whose name may be signed again.
@@ -182,14 +205,18 @@ impl OpenAsks {
                 return Pause::InLine;
             }
             let request = self.unread.pop_front().expect("there is one");
-            let number = request.number();
-            to.session.asker.note_request();
-            to.session.shared().metrics.serve.asks.inc();
-            if self.read(cx, to, request).is_pending() {
-                self.notices.push(Notice::Fetching(number));
-            }
+            self.read_counted(cx, to, request);
         }
         if self.unread.is_empty() { Pause::Done } else { Pause::InLine }
+    }
+
+    fn read_counted(&mut self, cx: &mut Context, to: &mut Answering, request: Numbered) {
+        let number = request.number();
+        to.session.asker.note_request();
+        to.session.shared().metrics.serve.asks.inc();
+        if self.read(cx, to, request).is_pending() {
+            self.notices.push(Notice::Fetching(number));
+        }
     }
 
     fn read(&mut self, cx: &mut Context, to: &mut Answering, request: Numbered) -> Poll<()> {
@@ -339,32 +366,47 @@ impl OpenAsks {
     }
 
     fn send_queue(&mut self, cx: &Context, to: &mut Answering) -> Pause {
-        while let Some(job) = self.queue.front() {
-            self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
-            let new = || to.session.reader.look_at(&job.listed.file, job.run);
-            let ready = job.ready_frames(self.cursor.get_or_insert_with(new));
-            if let Some(wait) = self.pacing_wait(to, job, ready.is_some()) {
-                return Pause::Until(to.now + wait);
+        let Answering { now, session, .. } = *to;
+        while !self.queue.is_empty() {
+            let rest = session.asker.credit().rest_of_segment();
+            let credit = || rest.map_or_else(|| session.poll_credit(cx, now), Poll::Ready);
+            match self.send_next(to, credit) {
+                // A turn of short or copied bursts must take the worker no longer than any other.
+                Ok(further_cost) => session.asker.spend(further_cost),
+                Err(pause) => return pause,
             }
-            if !to.challenges.has_room() {
-                return Pause::Unconfirmed;
-            }
-            let rest = to.session.asker.credit().rest_of_segment();
-            let Poll::Ready(credit) =
-                rest.map_or_else(|| to.session.poll_credit(cx, to.now), Poll::Ready)
-            else {
-                return Pause::InLine;
-            };
-            let mut job = self.queue.pop_front().expect("there is one");
-            match job.check(to.now, to.session) {
-                Ok(()) => self.send_burst(to, job, ready, credit.div_ceil(FRAME_PAYLOAD_BYTES)),
-                Err(why) => {
-                    self.last_file = None;
-                    self.refuse(to.session, job.number, why);
-                }
-            }
+            self.repaired = (0, 0);
         }
         Pause::Done
+    }
+
+    /// Sends a burst of the queue's first ask, of up to `credit` bytes, or says why it cannot. Gives the part of
+    /// a turn that it has cost beyond its content.
+    fn send_next(
+        &mut self,
+        to: &mut Answering,
+        credit: impl FnOnce() -> Poll<usize>,
+    ) -> Result<usize, Pause> {
+        let job = self.queue.front().expect("the caller has looked");
+        self.cursor.take_if(|cursor| !cursor.is_at(&job.listed.file, job.run));
+        let new = || to.session.reader.look_at(&job.listed.file, job.run);
+        let ready = job.ready_frames(self.cursor.get_or_insert_with(new));
+        if let Some(wait) = self.pacing_wait(to, job, ready.is_some()) {
+            return Err(Pause::Until(to.now + wait));
+        }
+        if !to.challenges.has_room() {
+            return Err(Pause::Unconfirmed);
+        }
+        let Poll::Ready(credit) = credit() else { return Err(Pause::InLine) };
+        let mut job = self.queue.pop_front().expect("there is one");
+        match job.check(to.now, to.session) {
+            Ok(()) => Ok(self.send_burst(to, job, ready, credit.div_ceil(FRAME_PAYLOAD_BYTES))),
+            Err(why) => {
+                self.last_file = None;
+                self.refuse(to.session, job.number, why);
+                Ok(0)
+            }
+        }
     }
 
     /// How long its next burst must wait for its pace, unless it can wait in the timetable.
@@ -388,14 +430,15 @@ impl OpenAsks {
         mut job: Job,
         ready: Option<Arc<FramedRun>>,
         most: usize,
-    ) {
+    ) -> usize {
         let Answering { now, session, .. } = *to;
         let cursor = self.cursor.as_mut().expect("it has been moved to the job's run");
         let earliest = to.outbox.timetable().clock().saturating_sub(PACING_SLACK);
         let leaves_at = self.next_burst_at.max(earliest);
         let Some(burst) = job.next_burst(ready, cursor, most) else {
             self.notices.push(Notice::Fetching(job.number));
-            return self.misses.wait_for(job);
+            self.misses.wait_for(job);
+            return 0;
         };
         let frames = burst.frames.clone();
         let cost = to.outbox.add_at(leaves_at, to.route, burst);
@@ -405,8 +448,6 @@ impl OpenAsks {
         let framing = frames.len() * FRAME_HEADER_BYTES + proof_frames * FRAME_PAYLOAD_BYTES;
         to.challenges.note_sent(content + framing);
         session.note_content(content);
-        // A turn of short or copied bursts must take the worker no longer than any other.
-        session.asker.spend(turn_bytes(cost).min(BURST_BYTES_MAX).saturating_sub(content));
         session.reader.note_taken(now, content);
         self.misses.note_sent(content);
         self.next_burst_at = leaves_at + job.pacing.pause_after(frames.len());
@@ -414,6 +455,7 @@ impl OpenAsks {
         if !job.frames.is_empty() {
             self.queue.push_front(job);
         }
+        turn_bytes(cost).min(BURST_BYTES_MAX).saturating_sub(content)
     }
 
     fn refuse(&mut self, session: &Session, number: u32, why: Refusal) {

@@ -184,16 +184,17 @@ impl Player {
         let content = self.session.asker.content();
         let pause = self.answer(cx, now, output);
         let has_stopped = std::mem::replace(&mut self.pause, pause) != pause;
-        if self.session.asker.content() > content {
-            self.sent_content_at = now;
-            self.unconfirmed_from.get_or_insert(sent);
-            self.content_end = self.challenges.sent();
-        }
         let due = self.in_line_notice_at.take().unwrap_or(now + IN_LINE_AFTER);
         match pause {
             Pause::InLine if due <= now => {
                 self.asks.notices.extend(self.asks.in_line());
-                self.asks.put_repairs_first();
+                self.send_notices(now, output);
+                let Self { session, route, challenges, asks, .. } = self;
+                let outbox = &mut output.outbox;
+                asks.put_repairs_first(
+                    cx,
+                    &mut Answering { now, session, route: *route, outbox, challenges },
+                );
                 let repeats = if self.session.asker.is_debtor() { 1 } else { 2 };
                 self.in_line_notice_at = Some(now + LAP_TIME / repeats);
             }
@@ -202,6 +203,11 @@ impl Player {
                 self.asks.notices.push(Notice::Unconfirmed);
             }
             _ => {}
+        }
+        if self.session.asker.content() > content {
+            self.sent_content_at = now;
+            self.unconfirmed_from.get_or_insert(sent);
+            self.content_end = self.challenges.sent();
         }
         let is_active = self.is_owed_notices || self.challenges.sent() > sent;
         let has_advice = self.session.advice() != self.advice.unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ridgeline_wire::datagram::FRAME_BYTES;
+use ridgeline_wire::datagram::{FRAME_BYTES, SEGMENT_FRAMES};
 
 /// The datagrams that are received, or the bursts that are sent, in one system call.
 pub const BATCH: usize = 64;
@@ -92,6 +92,10 @@ pub const UNCHARGED_TIME_MAX: Duration = super::CONNECTION_COST.saturating_mul(2
 /// A session that waits this long for its payer's turn is told so. Our client takes an answer that is
 /// twice as late for lost.
 pub const IN_LINE_AFTER: Duration = Duration::from_millis(5);
+
+/// What a session may have repaired between two turns, in frames and in requests. A lost frame would
+/// otherwise hold up all that has come behind it for a lap or two.
+pub const REPAIRS_OUT_OF_TURN: (usize, usize) = (SEGMENT_FRAMES as usize, 4);
 
 /// A paced session that is served late makes up for this much: a few steps of the worker's clock.
 pub const PACING_SLACK: Duration = Duration::from_millis(3);

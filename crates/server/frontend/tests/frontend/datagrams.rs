@@ -563,6 +563,28 @@ fn a_repair_passes_the_asks_that_are_in_line() {
 }
 
 #[test]
+fn a_segments_worth_of_repairs_and_no_more_is_sent_between_two_turns() {
+    let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
+    let edge = Edge::start_with("127.0.0.1:0", &serve);
+    edge.publish(PATCH, RUN_BYTES);
+    let mut player = Player::of(&edge);
+    let fills_the_uplink = player.ask(PATCH, 0, 0..STEP as u16);
+    player.get(fills_the_uplink).unwrap();
+    let long = player.ask(PATCH, 0, 100..RUN_FRAMES_MAX);
+    player.send(&[Request::Frames(long)]);
+    // A turn of 48 frames comes each half second, and may fall into a try.
+    let is_repaired_alone = |_| {
+        player.until(|answer| answer.frames.iter().any(|(index, _)| *index >= 100));
+        player.rest();
+        let repair = FramesAsk { is_repair: true, ..player.ask(PATCH, 0, 2..30) };
+        player.send(&[Request::Frames(repair)]);
+        player.until(|answer| answer.frames.iter().any(|(index, _)| *index == 2));
+        player.rest().frames.iter().map(|(index, _)| *index).eq(3..14)
+    };
+    assert!((0..5).any(is_repaired_alone));
+}
+
+#[test]
 fn a_session_in_good_standing_cannot_have_any_number_of_datagrams_read_out_of_turn() {
     let serve = ServeSettings { uplink_mbit: 1.try_into().ok(), ..ServeSettings::default() };
     let edge = Edge::start_with("127.0.0.1:0", &serve);

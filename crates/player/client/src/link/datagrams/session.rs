@@ -474,6 +474,12 @@ impl Session {
     /// Keeps a segment's worth of repairs requested, whatever the window. Requests that are in line
     /// can fill that for several turns.
     fn request_repairs(&mut self, now: Time) {
+        // The edge would have named these too, and a repeat would wait for the window.
+        self.flight.requests.retain(|sent| {
+            let wanted = self.wanted.get_mut(&sent.ask);
+            let lost = wanted.filter(|_| sent.state == State::Unanswered);
+            lost.map(|wanted| wanted.note_lost(sent.gaps().into_iter())).is_none()
+        });
         let repairs = self.flight.requests.iter().filter(|sent| sent.stretch.is_repair);
         let mut room = u32::from(SEGMENT_FRAMES).saturating_sub(repairs.map(Sent::missing).sum());
         while room > 0
