@@ -3,20 +3,20 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use futures_util::future::try_join_all;
 use parking_lot::Mutex;
-use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Member, Name, RowProof, Table, Time, codec};
+use ridgeline_proof::{KeyId, Kind, Label, Member, Name, Table, Time};
 use ridgeline_wire::{Ask, Span};
 
 use crate::caches::Caches;
 use crate::choice::{Claim, Want};
-use crate::edges::Edges;
-use crate::effort::Effort;
+use crate::edges::{Edges, IDLE_QUESTION};
+use crate::effort::{Effort, Timing};
+use crate::error::Fault;
 use crate::heat::{Gauge, Heat};
-use crate::inquiry::{Bulletins, Question, lease_clock};
+use crate::inquiry::{Bulletins, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
-use crate::link::Asked;
+use crate::link::{Asked, EdgeLink};
 use crate::pauses::Pauses;
 use crate::reader::Background;
 use crate::ticket::{self, CurrentTicket};
@@ -27,7 +27,7 @@ use crate::{Config, Error, File, Reader, Report};
 /// One player. Clones share links, bulletins and verified keys, so make one and use it for all
 /// downloads, as many at once as you like.
 #[derive(Clone, Debug)]
-pub struct Client(pub(crate) Arc<Shared>);
+pub struct Client(pub(crate) Arc<Shared>, Option<Time>);
 
 #[derive(Debug)]
 pub(crate) struct Shared {
@@ -103,7 +103,7 @@ impl Client {
             config.ticket_file.as_deref().map_or_else(|| ticket::parse(&text), ticket::read)?;
         config.current_ticket = Arc::new(CurrentTicket::new(held));
         let config = Arc::new(config);
-        Ok(Self(Arc::new(Shared {
+        let shared = Shared {
             edges: Arc::new(Edges::new(config.clone())?),
             caches: Arc::new(Caches::new(config.clone())),
             bulletins: Bulletins::new(config.seating.clone()),
@@ -120,7 +120,15 @@ impl Client {
             progressed: AtomicU64::new(0),
             bytes_received: AtomicU64::new(0),
             payload_verified: AtomicU64::new(0),
-        })))
+        };
+        Ok(Self(Arc::new(shared), None))
+    }
+
+    /// A clone for one job of several calls, such as reading a channel and opening its release. It
+    /// opens names as of some moment after this call, and so needs no new bulletin for each.
+    #[must_use]
+    pub fn begun_now(&self) -> Self {
+        Self(self.0.clone(), Some(lease_clock()))
     }
 
     /// Proves what a name stands for and that its key is valid, and fetches none of its content.
@@ -147,6 +155,7 @@ impl Client {
     }
 
     async fn open_with(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
+        effort.called = self.1.unwrap_or(effort.called);
         let gauge = Gauge::begin(effort, name).await?;
         effort.want = Want::Record(Some(self.0.heat.first_stripe(name)));
         let file = loop {
@@ -164,8 +173,10 @@ impl Client {
 
     /// Waits for the lease, and for a second edge to have its say on the binding.
     pub(crate) async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
-        file.permit(effort).await?;
-        file.witness(None).await
+        let shown = file.clone();
+        let (permitted, witnessed) = tokio::join!(file.permit(effort), shown.witness(None));
+        permitted?;
+        if shown.key.is_revoked() { file.witness(None).await } else { witnessed }
     }
 
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
@@ -221,63 +232,13 @@ impl Client {
     /// A release is opened only under a full bulletin that was drawn after the call, since any other
     /// may be from before its retire.
     async fn find(&self, effort: &mut Effort<'_>, name: &Name) -> Result<File, Error> {
-        let file = File::find(effort, name, Time::ZERO).await?;
-        if file.binding().kind == Kind::File {
-            return Ok(file);
+        if self.0.bulletins.latest(effort.called).is_none() {
+            let file = File::find(effort, name, Time::ZERO).await?;
+            if file.binding().kind == Kind::File {
+                return Ok(file);
+            }
         }
         File::find(effort, name, effort.called).await
-    }
-
-    /// The release that a channel points to, as of some moment after the call began.
-    pub async fn channel(&self, channel: &Name) -> Result<Name, Error> {
-        self.channel_with(&mut Effort::new(&self.0), channel).await
-    }
-
-    /// What those of these channels that exist point to, all as of one moment after the call began.
-    pub async fn channels<const N: usize>(
-        &self,
-        channels: [&Name; N],
-    ) -> Result<[Option<Name>; N], Error> {
-        let read = |channel, called| async move {
-            let effort = &mut Effort::new(&self.0);
-            // So that they share a bulletin, unless an edge needs a later one.
-            effort.called = called;
-            match Box::pin(self.channel_with(effort, channel)).await {
-                Ok(release) => Ok((Some(release), effort.channels_asked_of)),
-                Err(Error::NotFound(_)) => Ok((None, effort.channels_asked_of)),
-                Err(error) => Err(error),
-            }
-        };
-        let mut earlier = None;
-        loop {
-            let called = lease_clock();
-            let answers = try_join_all(channels.map(|channel| read(channel, called))).await?;
-            let releases = std::array::from_fn(|index| answers[index].0.clone());
-            let is_one_table = answers.iter().all(|(_, table)| *table == answers[0].1);
-            // Live streams can keep the table changing. What two readings agree on held between them.
-            if is_one_table || earlier.as_ref() == Some(&releases) {
-                return Ok(releases);
-            }
-            earlier = Some(releases);
-        }
-    }
-
-    /// Reads a channel as [`Client::open_optional`] opens a name.
-    pub async fn channel_optional(&self, channel: &Name) -> Result<Name, Error> {
-        let effort = &mut Effort::new(&self.0);
-        effort.denial = Claim::HarmlessDenial;
-        self.channel_with(effort, channel).await
-    }
-
-    async fn channel_with(&self, effort: &mut Effort<'_>, channel: &Name) -> Result<Name, Error> {
-        let found = effort.inquire(Question::Channel(channel), effort.called, |bytes, bulletin| {
-            let proof: RowProof<ChannelRow> = codec::decode(bytes)?;
-            Ok(proof.check(&channel.id(), &bulletin.bulletin().tables.channels)?.release)
-        });
-        let found = found.await.inspect(|target| self.0.heat.note_channel_target(target));
-        self.0.timesheet.lock().note_answer(Time::now());
-        self.0.learn_edges().finish().await;
-        found
     }
 
     /// Tells an edge that `release` has been downloaded, for its publisher's `usage`. Installs call it
@@ -290,6 +251,25 @@ impl Client {
         if !matches!(tokio::time::timeout(NOTICE_WAIT_MAX, notify).await, Ok(Some(_))) {
             tracing::debug!("no edge has confirmed that it counted the download of {release}");
         }
+    }
+
+    /// Returns once some edge has answered a question that costs it nothing, or after the time-out.
+    pub async fn reaches_an_edge(&self) -> bool {
+        let ask = |link: Arc<EdgeLink>| async move {
+            match link.ask(IDLE_QUESTION).part().await {
+                // An edge of 0.5 refuses it.
+                Ok(_) | Err(Fault::Refused(_)) => Ok(()),
+                Err(fault) => Err(fault),
+            }
+        };
+        let effort = &mut Effort::new(&self.0);
+        while let Ok((link, answer)) = effort.race(Timing::FromStart, ask).await {
+            let Err(fault) = answer else { return true };
+            if effort.setback(&link, fault).await.is_err() {
+                break;
+            }
+        }
+        false
     }
 
     /// Changes [`Config::region`] for what is asked from now on.

@@ -39,8 +39,8 @@ pub(crate) struct Effort<'a> {
     pub busy_wait_max: Option<Duration>,
     /// The edge whose answer was accepted last.
     pub answered_by: Option<usize>,
-    /// The root of the table of channels in the bulletin of the last proof or denial.
-    pub channels_asked_of: Option<Hash>,
+    /// Each edge that has proved or denied a channel, and the root of the table that it spoke of.
+    pub channel_words: Vec<(usize, Hash)>,
     /// It may be queued behind all the segments that its reader has asked for.
     pub awaits_content: bool,
     stale_answers: u32,
@@ -87,7 +87,7 @@ impl<'a> Effort<'a> {
             takes_first_denial: false,
             busy_wait_max: None,
             answered_by: None,
-            channels_asked_of: None,
+            channel_words: Vec::new(),
             awaits_content: false,
             stale_answers: 0,
             pause: Pause::default(),

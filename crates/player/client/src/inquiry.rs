@@ -7,12 +7,13 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, NameId, Nonce,
+    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, NameId, Nonce, PublicKey,
     SignedSeating, Table, Time, codec, random_bytes,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
 use crate::Error;
+use crate::client::Shared;
 use crate::edges::fetch_members;
 use crate::effort::{Effort, Timing};
 use crate::error::Fault;
@@ -25,6 +26,10 @@ use crate::withdrawals::{self, Rebuttal};
 /// pauses, so its readings must not be compared with those of [`Time::now`].
 pub(crate) fn lease_clock() -> Time {
     Time::now().counting_pauses()
+}
+
+fn draw_nonce() -> Nonce {
+    Nonce { drawn: lease_clock(), value: Hash(random_bytes()) }
 }
 
 #[derive(Debug)]
@@ -42,7 +47,7 @@ impl Bulletins {
     }
 
     /// Takes a bulletin, unless it lacks the signatures of the latest seats that are known.
-    fn take(&self, confirmed: Confirmed) -> Result<(), Fault> {
+    fn take(&self, confirmed: Confirmed) -> Result<Arc<Confirmed>, Fault> {
         let mut known = self.seating.lock();
         if !confirmed.meets(known.as_ref()) {
             // A round that began before a change of seats can end after a later one.
@@ -55,8 +60,33 @@ impl Bulletins {
         if let Some(seating) = confirmed.seating() {
             seating.replace_earlier(&mut known);
         }
-        *self.latest.lock() = Some(Arc::new(confirmed));
-        Ok(())
+        let confirmed = Arc::new(confirmed);
+        let latest = &mut *self.latest.lock();
+        if latest.as_ref().is_none_or(|it| it.is_local() || it.drawn() <= confirmed.drawn()) {
+            *latest = Some(confirmed.clone());
+        }
+        Ok(confirmed)
+    }
+
+    /// Asks one edge for a bulletin over this nonce, and takes it.
+    async fn fetch(
+        &self,
+        link: Arc<EdgeLink>,
+        anchor: &PublicKey,
+        nonce: Nonce,
+        may_be_local: bool,
+    ) -> Result<Arc<Confirmed>, Fault> {
+        let has_seats = self.seating.lock().is_some();
+        let ask = match may_be_local {
+            _ if has_seats || link.level() >= 2 => {
+                Ask::Certified { nonce: nonce.value, may_be_local }
+            }
+            true => Ask::LocalBulletin { nonce: nonce.value },
+            false => Ask::Bulletin { nonce: nonce.value },
+        };
+        let bytes = link.ask(ask).part().await?;
+        let check = if may_be_local { Attestation::check_local } else { Attestation::check };
+        self.take(check(&Attestation::decode(&bytes)?, anchor, &nonce)?)
     }
 
     /// The latest bulletin, if its nonce was drawn at or after `since` and its lease holds.
@@ -81,7 +111,36 @@ pub(crate) enum Question<'a> {
     Members(&'a Table<Member>),
 }
 
+/// What an edge has said of a question, and the bulletin that this holds under.
+type Word = (Arc<Confirmed>, Result<Bytes, Fault>);
+
 impl Question<'_> {
+    /// An edge has only the tables that its own rounds have brought, and any other is stale to it. So it
+    /// then answers under a bulletin of its own. One that is cut off has none, and the call's race goes on.
+    async fn hear(
+        self,
+        shared: &Shared,
+        link: Arc<EdgeLink>,
+        mut bulletin: Arc<Confirmed>,
+        early: Option<(Ask, Asked)>,
+    ) -> Result<Word, Fault> {
+        let mut answer = self.put(link.clone(), bulletin.bulletin(), early).await;
+        if self.is_of_table() && answer == Err(Fault::Refused(Refusal::Stale)) {
+            let anchor = &shared.config.anchor;
+            bulletin = shared.bulletins.fetch(link.clone(), anchor, draw_nonce(), false).await?;
+            answer = self.put(link, bulletin.bulletin(), None).await;
+        }
+        match answer {
+            Err(fault) if !fault.is_answer() => Err(fault),
+            answer => Ok((bulletin, answer)),
+        }
+    }
+
+    /// The catalogue only grows, so an edge can answer the other questions under any earlier bulletin.
+    fn is_of_table(self) -> bool {
+        !matches!(self, Self::Binding(_) | Self::Hashed(_))
+    }
+
     /// Fetches the whole answer as of `bulletin`.
     async fn put(
         self,
@@ -105,7 +164,7 @@ impl Question<'_> {
         }
         let sent = early.filter(|(sent, on)| *sent == ask(0) && Arc::ptr_eq(&on.link, link));
         let first = sent.map_or_else(|| link.ask(ask(0)), |(_, asked)| asked).part().await?;
-        if !matches!(self, Self::Binding(_) | Self::Hashed(_)) || first.len() < BINDING_PAGE_BYTES {
+        if self.is_of_table() || first.len() < BINDING_PAGE_BYTES {
             return Ok(first);
         }
         // A large file's binding has a signed root for each 16 MiB.
@@ -144,24 +203,9 @@ impl Effort<'_> {
             if let Some(latest) = bulletins.latest(since) {
                 return Ok(latest);
             }
-            let nonce = Nonce { drawn: lease_clock(), value: Hash(random_bytes()) };
-            let may_be_local = since == Time::ZERO;
-            let has_seats = bulletins.seating.lock().is_some();
-            let ask = |link: Arc<EdgeLink>| async move {
-                let nonce = nonce.value;
-                let ask = match may_be_local {
-                    _ if has_seats || link.level() >= 2 => Ask::Certified { nonce, may_be_local },
-                    true => Ask::LocalBulletin { nonce },
-                    false => Ask::Bulletin { nonce },
-                };
-                link.ask(ask).part().await
-            };
-            let (link, answer) = self.race(Timing::ByLink, ask).await?;
-            let check = if may_be_local { Attestation::check_local } else { Attestation::check };
-            let take = |bytes: Bytes| {
-                bulletins.take(check(&Attestation::decode(&bytes)?, anchor, &nonce)?)
-            };
-            if let Err(fault) = answer.and_then(take) {
+            let nonce = draw_nonce();
+            let fetch = |link| bulletins.fetch(link, anchor, nonce, since == Time::ZERO);
+            if let (link, Err(fault)) = self.race(Timing::ByLink, fetch).await? {
                 drop(alone);
                 self.setback(&link, fault).await?;
             }
@@ -194,8 +238,9 @@ impl Effort<'_> {
             let began = Time::now();
             let bulletin = self.bulletin(since).await?;
             let mut early = self.early.take_if(|_| matches!(question, Question::Key(_)));
-            let put = |link| question.put(link, bulletin.bulletin(), early.take());
-            let (link, answer) = match hearing.take() {
+            let shared = self.shared;
+            let put = |link| question.hear(shared, link, bulletin.clone(), early.take());
+            let (link, word) = match hearing.take() {
                 None => self.race(Timing::FromStart, put).await?,
                 Some(mut open) => {
                     open.excuse(Time::now() - began);
@@ -206,6 +251,7 @@ impl Effort<'_> {
                     heard
                 }
             };
+            let (bulletin, answer) = word.unwrap_or_else(|fault| (bulletin, Err(fault)));
             match (question, &answer, &unproven) {
                 (Question::Binding(_), Err(Fault::Refused(Refusal::NotFound)), _) => {
                     unproven = Some(link.clone());
@@ -219,8 +265,10 @@ impl Effort<'_> {
                 }
                 _ => {}
             }
-            if matches!(answer, Ok(_) | Err(Fault::Refused(Refusal::NotFound))) {
-                self.channels_asked_of = Some(bulletin.bulletin().tables.channels.root);
+            if let (Question::Channel(_), Ok(_) | Err(Fault::Refused(Refusal::NotFound))) =
+                (question, &answer)
+            {
+                self.channel_words.push((link.edge, bulletin.bulletin().tables.channels.root));
             }
             let fault = match answer.and_then(|bytes| check(&bytes, &bulletin)) {
                 Ok(proven) => {
@@ -249,6 +297,9 @@ impl Effort<'_> {
                     hearing.iter_mut().for_each(|hearing| hearing.note(&link, fault));
                     if fault.refusal() == Some(Refusal::Stale) {
                         since = lease_clock();
+                        if question.is_of_table() {
+                            shared.edges.blame(&link, fault);
+                        }
                     }
                     self.setback(&link, fault).await?;
                 }

@@ -17,11 +17,12 @@
 //!
 //! Calls need a Tokio runtime. To cancel one, drop its future or its [`Reader`].
 //!
-//! `reader`, `save` and `part` turn segments into bytes and files, `inquiry` and `keys` hold what is proven,
+//! `reader`, `save` and `part` turn segments into bytes and files, `inquiry`, `channels` and `keys` hold what is proven,
 //! `heat` and `choice` decide whom to ask, `effort` and `window` race records and segments among edges,
 //! `hearing` tests one edge's word against others, `edges` holds the links, and `link` carries asks.
 
 mod caches;
+mod channels;
 pub mod choice;
 mod client;
 mod config;

@@ -169,7 +169,7 @@ pub const PAUSE_MAX: Duration = Duration::from_millis(250);
 /// breaks every link fails again sooner, and so still times out.
 pub const RECOVERED_AFTER: Duration = PAUSE_MAX.saturating_mul(4);
 
-/// "Stale" answers in a row before a call tries another edge.
+/// How often an edge may say that a name is newer than the bulletin, before a call tries another.
 pub const STALE_ANSWERS_MAX: u32 = 10;
 
 /// How often the same segments change edges to save time. After that they do so only when they must.

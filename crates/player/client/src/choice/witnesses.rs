@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use super::{Choice, FIRST_REGION, Traffic, Want};
+use super::links::Watched;
+use super::{Choice, FIRST_REGION, Stripe, Traffic, Want};
 use crate::limits::{
     ALARMS_FADE_EVERY, DENIAL_WAIT, OTHER_EDGE_WITHIN, ROUND_TRIP_MAX, SILENCE,
     SILENCE_ROUND_TRIPS, TARDY_FOR,
@@ -64,6 +65,15 @@ impl Choice {
         };
         let wait = wait + SILENCE_ROUND_TRIPS * self.round_trip_or_guess(edge);
         Some((self.engage(now, Want::RecordFrom(edge), edge), wait))
+    }
+
+    /// An edge to open a link to, if only one of the hand has one.
+    pub(crate) fn ready_a_witness(&mut self, now: Time) -> Option<usize> {
+        let hand = self.nearest_hand(now, Stripe::Hot, &[]).into_iter();
+        let (linked, unlinked): (Vec<_>, Vec<_>) = hand.partition(|&it| self.link(it).is_some());
+        let edge = *unlinked.first().filter(|_| linked.len() == 1)?;
+        self.links.push(Watched::new(edge));
+        Some(edge)
     }
 
     /// Another edge to ask as well, if `edge` has had a question for too long, whatever it has sent.

@@ -24,6 +24,9 @@ use crate::limits::{OBSERVE_EVERY, REMEMBER_EVERY, REVIEW_EVERY};
 use crate::link::{Asked, Datagrams, Dialler, EdgeLink, Plan, SpareCount, Throttle, Transport};
 use crate::{Config, Error, Report};
 
+/// It costs an edge nothing, and the answer comes with the edge's advice.
+pub(crate) const IDLE_QUESTION: Ask = Ask::Demand { name: NameId([0; 32]) };
+
 #[derive(Debug)]
 pub(crate) struct Edges {
     state: Mutex<State>,
@@ -214,6 +217,14 @@ impl Edges {
         Some((state.link(now, edge), wait))
     }
 
+    /// Opens a link to a second edge, so that a claim can be tested a round trip sooner.
+    pub fn ready_a_witness(&self, now: Time) {
+        let state = &mut *self.current(now);
+        if let Some(edge) = state.choice.ready_a_witness(now) {
+            state.link(now, edge);
+        }
+    }
+
     pub fn note_tardy(&self, now: Time, edge: usize) {
         self.state.lock().choice.note_tardy(now, edge);
     }
@@ -326,7 +337,7 @@ impl State {
             self.link(now, edge);
         }
         if let Some(edge) = self.choice.scout(now) {
-            let question = self.link(now, edge).ask(Ask::Demand { name: NameId([0; 32]) });
+            let question = self.link(now, edge).ask(IDLE_QUESTION);
             let held = self.links.iter_mut().find(|held| held.link.edge == edge);
             held.expect("it was just opened").question = Some(question);
         }

@@ -36,7 +36,7 @@ pub enum End {
 #[derive(Clone, Default)]
 pub struct Overlay(Arc<Mutex<State>>);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct State {
     tables: Tables,
     log: Vec<Bytes>,
@@ -47,6 +47,11 @@ struct State {
 }
 
 impl Overlay {
+    /// A copy that later changes leave alone.
+    pub fn snapshot(&self) -> Self {
+        Self(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
     /// Publishes `length` bytes under the studio's first key.
     pub fn publish(&self, text: &str, length: usize) -> (Name, Vec<u8>) {
         let bytes = content(length as u64, length);

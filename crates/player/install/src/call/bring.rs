@@ -150,7 +150,7 @@ impl Call {
         let committed = join(blocking(&work, commit), answer).await.0?;
         let folder = work.site.root.clone();
         drop(work);
-        notice::send(&client, &folder, &outcome.release, signer).await;
+        notice::send(&client, &folder, &outcome.release).await;
         Ok(outcome.after(committed))
     }
 

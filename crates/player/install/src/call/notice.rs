@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use ridgeline_client::Client;
 use ridgeline_durable::{blocking, folder_of, state_file};
-use ridgeline_proof::{KeyId, Name};
+use ridgeline_proof::Name;
 use ridgeline_release::STATE_FOLDER;
 
 use crate::base::error::Error;
@@ -37,24 +37,22 @@ pub(crate) async fn send_earlier(client: &Client, root: &Path) {
     let folder = root.to_owned();
     let installed = blocking(move || {
         read(&folder)?;
-        let record = Record::read(&folder).ok().filter(|record| !record.is_unfinished)?;
-        record.release.zip(record.signers.last().copied())
+        Record::read(&folder).ok().filter(|record| !record.is_unfinished)?.release
     });
-    if let Some((installed, key)) = installed.await {
-        send(client, root, &installed, key).await;
+    if let Some(installed) = installed.await {
+        send(client, root, &installed).await;
     }
 }
 
-/// Reports the release that is `installed`, if the note names it. `key` has signed it.
-pub(crate) async fn send(client: &Client, root: &Path, installed: &Name, key: KeyId) {
+/// Reports the release that is `installed`, if the note names it.
+pub(crate) async fn send(client: &Client, root: &Path, installed: &Name) {
     let folder = root.to_owned();
     if blocking(move || read(&folder)).await.as_ref() != Some(installed) {
         return;
     }
-    // The line may have gone during the commit. The note then waits for the next call. A known key
-    // is the question that takes the fewest round trips.
-    let probe = tokio::time::timeout(NOTICE_PROBE_WAIT_MAX, client.is_revoked(key));
-    if !matches!(probe.await, Ok(Ok(_))) {
+    // The line may have gone during the commit. The note then waits for the next call.
+    let probe = tokio::time::timeout(NOTICE_PROBE_WAIT_MAX, client.reaches_an_edge());
+    if !matches!(probe.await, Ok(true)) {
         return;
     }
     // Not on another thread, where it would go on after a cancel that stops the report.

@@ -89,12 +89,14 @@ impl Request {
             None
         };
         let carry_out = async {
+            // The channel's bulletin then serves to open the release too.
+            let options =
+                Options { client: self.options.client.begun_now(), ..self.options.clone() };
             let (Assigned { release: found, draw }, channel) = self.find_release().await?;
             *release = Some(found.clone());
             if self.mode.commits() {
                 notice::send_earlier(&self.options.client, folder).await;
             }
-            let options = self.options.clone();
             let call = Call {
                 options,
                 site: site.clone(),
