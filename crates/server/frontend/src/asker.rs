@@ -14,6 +14,7 @@ use ridgeline_wire::Priority;
 use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::local::Local;
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
+use crate::shares::LastServed;
 use crate::suspicion::Suspicion;
 use crate::turns::Credit;
 
@@ -28,6 +29,7 @@ pub(crate) struct Asker {
     is_shown_as_bot: Cell<bool>,
     /// The content that it has been handed.
     content: Cell<u64>,
+    last_served: Cell<LastServed>,
     /// Whether it has done anything since it was last settled.
     has_run: Cell<bool>,
     /// What it was last settled with, and until when there is no need to do that again.
@@ -54,6 +56,7 @@ impl Asker {
             suspicion: RefCell::default(),
             is_shown_as_bot: Cell::default(),
             content,
+            last_served: Cell::default(),
             has_run,
             settled: (Progress::UnderWay, now).into(),
             opened_at: now,
@@ -192,6 +195,8 @@ impl Asker {
 
     pub fn note_content(&self, bytes: usize) {
         self.credit.spend_on_content(bytes);
+        let shares = &self.local.turns.shares;
+        self.last_served.update(|last| shares.borrow_mut().note_content(last, bytes));
         self.content.update(|content| content + bytes as u64);
         self.conduct.borrow_mut().note_content(bytes as u64);
     }
@@ -209,6 +214,11 @@ impl Asker {
         self.has_run.set(true);
         self.conduct.borrow_mut().note_cost(cost.time, cost.fetched_bytes);
         self.local.turns.scheduler_mut().charge(now, self.flow, cost);
+    }
+
+    /// The bytes a second that a full worker has for each player, with this one among them.
+    pub fn share(&self) -> f64 {
+        self.local.turns.shares.borrow().of(self.last_served.get())
     }
 
     /// How long it would wait between turns, at the least.
@@ -310,6 +320,7 @@ impl Asker {
 impl Drop for Asker {
     fn drop(&mut self) {
         self.local.turns.scheduler_mut().close(self.flow);
+        self.local.turns.shares.borrow_mut().leave(self.last_served.get());
         self.local.shared.metrics.serve.debtors.dec_by(self.is_debtor().into());
         self.local.shared.metrics.serve.bots.dec_by(self.is_shown_as_bot.get().into());
     }

@@ -10,23 +10,31 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 
+use crate::card::{Card, Queue};
 use crate::limits::{
     BURST, CONNECTION_COST, DEBT_FORGIVEN_IN, FULL_UPLINK_PERCENT, HELD_UP_KEPT, LAP_TIME,
-    TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_LEAD_BYTES_MAX, UPLINK_LEAD_MAX, UPLINK_PAYLOAD_PERCENT,
+    TIMETABLE_CATCH_UP, TURN_BYTES_MAX, TURN_BYTES_MIN, UPLINK_LEAD_BYTES_MAX, UPLINK_LEAD_MAX,
+    UPLINK_PAYLOAD_PERCENT,
 };
 use crate::scheduler::{FlowId, Load, Scheduler, Terms};
+use crate::shares::Shares;
 
 /// Keeps what all workers send just under the uplink's rate, so that the queue forms here, where
 /// payers count, and not in the network.
 pub(crate) struct Uplink {
     /// Its rate, or zero if that is not known.
     megabits: AtomicU32,
+    /// The bytes a second that then stand in for it, or zero, and what they are learned from.
+    learned: AtomicU64,
+    card: Mutex<Card>,
+    sent: AtomicU64,
     /// When all that has been sent will have left, in nanoseconds.
     clear_at: AtomicU64,
     /// How long sending has taken so far, in nanoseconds.
@@ -39,6 +47,9 @@ impl Uplink {
     pub fn new(megabits: Option<NonZeroU32>) -> Self {
         Self {
             megabits: megabits.map_or(0, u32::from).into(),
+            learned: 0.into(),
+            card: Mutex::default(),
+            sent: 0.into(),
             clear_at: 0.into(),
             busy: 0.into(),
             held_up: Default::default(),
@@ -50,13 +61,33 @@ impl Uplink {
     }
 
     pub fn bytes_per_second(&self) -> Option<f64> {
-        let megabits = NonZeroU32::new(self.megabits.load(Relaxed))?;
-        Some(f64::from(megabits.get()) * 1250.0 * f64::from(UPLINK_PAYLOAD_PERCENT))
+        let rate = match self.megabits.load(Relaxed) {
+            0 => self.learned.load(Relaxed),
+            megabits => u64::from(megabits) * 1250 * u64::from(UPLINK_PAYLOAD_PERCENT),
+        };
+        (rate > 0).then_some(rate as f64)
+    }
+
+    /// Whether its rate follows from [`Self::note_queue`].
+    pub fn is_learned(&self) -> bool {
+        self.megabits.load(Relaxed) == 0
+    }
+
+    /// Takes what has waited for the card in one worker's socket since its last sweep.
+    pub fn note_queue(&self, now: Time, worker: usize, queue: Queue) {
+        let mut card = self.card.lock();
+        let rate = card.note(now, worker, queue, self.sent.load(Relaxed));
+        self.learned.store(rate.unwrap_or(0.0) as u64, Relaxed);
     }
 
     pub fn note_sent(&self, now: Time, bytes: usize) {
+        if self.is_learned() {
+            self.sent.fetch_add(bytes as u64, Relaxed);
+        }
         if let Some(rate) = self.bytes_per_second() {
-            let slack = BURST.max(self.lead(now, rate));
+            // On a small uplink one turn outlasts a burst, and a worker that is late must make up for it.
+            let turns = Duration::from_secs_f64(2.0 * TURN_BYTES_MIN as f64 / rate);
+            let slack = turns.clamp(BURST, TIMETABLE_CATCH_UP).max(self.lead(now, rate));
             let idle_since = now.as_nanos().saturating_sub(slack.as_nanos() as u64);
             self.clear_at.fetch_max(idle_since, Relaxed);
             let nanos = (bytes as f64 * 1e9 / rate) as u64;
@@ -194,6 +225,7 @@ pub(crate) struct Turns {
     full_until: Cell<Time>,
     /// Tells the dealer that someone waits.
     stirred: Notify,
+    pub shares: RefCell<Shares>,
     pub uplink: Arc<Uplink>,
 }
 
@@ -208,6 +240,7 @@ impl Turns {
             ticked: Cell::new((Time::now(), Duration::ZERO)),
             full_until: Cell::default(),
             stirred: Notify::new(),
+            shares: Shares::new(Time::now()).into(),
             uplink,
         }
     }
@@ -255,9 +288,12 @@ impl Turns {
         scheduler.tick(now, has_backlog);
         let busy = Duration::from_nanos(self.uplink.busy.load(Relaxed));
         let (since, before) = self.ticked.replace((now, busy));
-        if scheduler.has_stood() || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100 {
+        let is_full =
+            scheduler.has_stood() || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100;
+        if is_full {
             self.full_until.set(now + LAP_TIME);
         }
+        self.shares.borrow_mut().tick(now, busy - before, is_full);
     }
 
     /// Whether the worker or the uplink has been the limit within about a lap.

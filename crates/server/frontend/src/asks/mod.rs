@@ -356,7 +356,7 @@ impl<'a> Exchange<'a> {
     fn announce_wait(&mut self) {
         self.quiet_max = ALIVE_EVERY;
         if let advice = self.connection.advice()
-            && advice.is_full != self.output.has_said_full()
+            && advice.is_news(self.output.advice())
         {
             self.output.advise(advice);
         }

@@ -23,7 +23,7 @@ pub(super) struct Output {
     payload_sent: usize,
     bytes: usize,
     has_copy: bool,
-    has_said_full: bool,
+    advice: Advice,
 }
 
 impl Output {
@@ -44,13 +44,13 @@ impl Output {
     }
 
     pub fn advise(&mut self, advice: Advice) {
-        self.has_said_full = advice.is_full;
+        self.advice = advice;
         self.signal(Header::advice(advice));
     }
 
-    /// Whether its latest advice was that the edge is full.
-    pub fn has_said_full(&self) -> bool {
-        self.has_said_full
+    /// The latest that it has given.
+    pub fn advice(&self) -> Advice {
+        self.advice
     }
 
     pub fn frame(&mut self, id: u32, kind: Kind, body: &[u8], last: bool) {

@@ -46,8 +46,9 @@ use self::replies::Replies;
 pub(crate) use self::socket::bind;
 use self::socket::{Inbox, Route};
 use self::table::Table;
+use crate::card::Queue;
 use crate::limits::{
-    BATCH, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, REPLY_PARTS,
+    BATCH, BURST, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, REPLY_PARTS,
     ROUND_DATAGRAMS_MAX, SPARE_BYTES, SWEEP_EVERY, WELCOMES,
 };
 use crate::local::Local;
@@ -130,6 +131,8 @@ pub(crate) struct Port {
     swept_at: Time,
     received: Received,
     drops: (DropCount, u64),
+    /// What has waited for the card since the last sweep, and when it last looked.
+    unsent: (Queue, Time),
     /// Whether it reads its socket each millisecond, and is not woken by datagrams.
     is_crowded: bool,
 }
@@ -154,6 +157,7 @@ impl Port {
             swept_at: now,
             received: Received::default(),
             drops: Default::default(),
+            unsent: Default::default(),
             is_crowded: false,
             local,
             socket,
@@ -212,6 +216,10 @@ impl Port {
     fn round(&mut self, reading_time: Duration) -> Received {
         self.output.tokens = self.token_key.now();
         self.output.spare_bytes = SPARE_BYTES;
+        if self.local.turns.uplink.is_learned() && self.output.clock - self.unsent.1 >= BURST {
+            self.unsent.0.note(socket::unsent_bytes(&self.socket));
+            self.unsent.1 = self.output.clock;
+        }
         let mut received = Received::default();
         let read_until = Time::now() + reading_time;
         while self.receive(&mut received) == BATCH {
@@ -292,6 +300,8 @@ impl Port {
         if dropped > 0 || received.all as f64 > DATAGRAMS_PER_SECOND_MAX * elapsed.as_secs_f64() {
             shared.filter.note_overrun();
         }
+        let unsent = std::mem::take(&mut self.unsent.0);
+        self.local.turns.uplink.note_queue(self.output.clock, self.local.number, unsent);
         let active = self.table.sweep(&mut self.output);
         self.is_crowded = active >= CROWD_SESSIONS || received.unproved >= ROUND_DATAGRAMS_MAX;
         self.output.outbox.flush();

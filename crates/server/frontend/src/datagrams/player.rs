@@ -210,7 +210,7 @@ impl Player {
             self.content_end = self.challenges.sent();
         }
         let is_active = self.is_owed_notices || self.challenges.sent() > sent;
-        let has_advice = self.session.advice() != self.advice.unwrap_or_default();
+        let has_advice = self.session.advice().is_news(self.advice.unwrap_or_default());
         let needs_header =
             self.lacks_token || (is_active && (has_advice || self.challenges.is_due(now)));
         if needs_header || !self.asks.notices.is_empty() {

@@ -75,6 +75,15 @@ pub(super) fn set_option(
     }
 }
 
+/// The memory of the datagrams that it has sent, and that have yet to leave the card.
+#[expect(unsafe_code, reason = "no socket library wraps this request")]
+pub(super) fn unsent_bytes(socket: &UdpSocket) -> usize {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: for this request the kernel writes one `int`, or nothing if it fails.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes.try_into().unwrap_or(0)
+}
+
 /// Headers for a batch. Where the socket listens on every address, each has room to name one.
 pub(super) fn batch_headers(socket: &UdpSocket) -> MultiHeaders<SockaddrStorage> {
     let room = match socket.local_addr().map(|address| address.ip()) {

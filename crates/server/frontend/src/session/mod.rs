@@ -136,7 +136,10 @@ impl Session {
 
     /// What a player is told of the edge's load.
     pub fn advice(&self) -> Advice {
-        Advice::new(Duration::ZERO, self.local.turns.is_full() && !self.asker.is_member())
+        if !self.local.turns.is_full() || self.asker.is_member() {
+            return Advice::default();
+        }
+        Advice::new(Duration::ZERO, true).with_share(self.asker.share())
     }
 
     /// Whether a download that starts with `span` can begin. One that would wait for longer than its

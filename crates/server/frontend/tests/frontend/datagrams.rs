@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, UdpSocket};
 use std::ops::Range;
-use std::time::Duration;
 
 use ridgeline_filter::Tokens;
 use ridgeline_frontend::ServeSettings;
@@ -535,7 +534,10 @@ fn a_player_is_told_when_the_uplink_fills_and_when_it_has_room_again() {
     edge.publish(PATCH, RUN_BYTES);
     let mut player = Player::of(&edge);
     let says = |answer: Answer, is_full| {
-        answer.notices.contains(&Notice::Advice(Advice::new(Duration::ZERO, is_full)))
+        // It is alone on an uplink of 117 kB/s.
+        let has_share = |it: Advice| it.share().is_some_and(|share| (6e4..2e5).contains(&share));
+        let fits = |it: Advice| it.is_full == is_full && has_share(it) == is_full;
+        answer.notices.iter().any(|notice| matches!(*notice, Notice::Advice(it) if fits(it)))
     };
     eventually(|| {
         let ask = player.ask(PATCH, 0, 0..STEP as u16);
