@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use bytes::Bytes;
-use indicatif::{DecimalBytes, ProgressBar};
+use indicatif::DecimalBytes;
 use ridgeline_client::limits::{TIMEOUT, WRITE_AFTER, WRITE_BYTES};
 use ridgeline_client::{Client, Config, Error, Reader, Via};
 use ridgeline_durable::Destination;
@@ -16,10 +16,11 @@ use ridgeline_install::{Address, Finder, Found, Install, Secret, SecretFile};
 use ridgeline_proof::{Kind, Label, Name};
 use serde_json::{Value, json};
 
+use super::progress::ProgressArgs;
 use super::update::{self, carry_out};
 use crate::context::Context;
 use crate::exit::{self, Exit};
-use crate::output::{Report, progress_bar};
+use crate::output::Report;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +35,8 @@ pub struct Args {
     /// Only these bytes, counted from 0; without LAST, to the end
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_range)]
     range: Option<(u64, u64)>,
+    #[command(flatten)]
+    progress: ProgressArgs,
     #[command(flatten)]
     player: PlayerArgs,
 }
@@ -140,13 +143,12 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         if may_be_secret {
             SecretFile::refuse(&client, reader.file()).await.map_err(update::failed)?;
         }
-        let bar = progress_bar(&args.name);
-        bar.set_length(bytes);
+        let show = args.progress.of_file(&args.name, bytes);
         if to_stdout {
-            pour(pieces(reader), io::stdout(), &bar, exit::stdout_failed).await?;
+            pour(pieces(reader), io::stdout(), &show, exit::stdout_failed).await?;
             return Ok(Step::Done(Report::silent()));
         }
-        store(reader, &args.output, &bar).await?;
+        store(reader, &args.output, &show).await?;
         let about =
             json!({"length": binding.length, "digest": binding.digest, "key_id": binding.key});
         Ok(Step::Done(report(&args, &client, (bytes, began), about)))
@@ -156,7 +158,7 @@ pub fn run(mut args: Args, context: &Context) -> Result<Report> {
         Step::Release(name, manifest) => (name, manifest),
     };
     let download = async |install: Install| {
-        let install = install.with_secrets(secrets).with_manifest(manifest);
+        let install = args.progress.apply(install).with_secrets(secrets).with_manifest(manifest);
         install.download(&name).await.map_err(update::failed)
     };
     Ok(context.block_on(carry_out(&client, &args.output, download))?.report("written"))
@@ -271,24 +273,24 @@ fn range_within(args: &Args, length: u64) -> Result<Range<u64>> {
 /// Returns the number of bytes written.
 async fn get_secret(file: &SecretFile, args: &Args) -> Result<u64> {
     let (range, path) = (range_within(args, file.content().length())?, &args.output);
-    let (bar, bytes) = (progress_bar(&args.name), range.end - range.start);
-    bar.set_length(bytes);
+    let bytes = range.end - range.start;
+    let show = args.progress.of_file(&args.name, bytes);
     let mut reader = file.read(range.clone()).map_err(update::failed)?;
     let next = async || reader.next().await.map_err(update::failed);
     if path == Path::new("-") {
-        pour(next, io::stdout(), &bar, exit::stdout_failed).await?;
+        pour(next, io::stdout(), &show, exit::stdout_failed).await?;
     } else if let Some(device) = device(path)? {
-        pour(next, device, &bar, cannot_write(path)).await?;
+        pour(next, device, &show, cannot_write(path)).await?;
     } else {
-        file.save(range, path, |done, _| bar.set_position(done)).await.map_err(update::failed)?;
+        file.save(range, path, |done, _| show(done)).await.map_err(update::failed)?;
     }
     Ok(bytes)
 }
 
-async fn store(reader: Reader, path: &Path, bar: &ProgressBar) -> Result<()> {
+async fn store(reader: Reader, path: &Path, show: &dyn Fn(u64)) -> Result<()> {
     match device(path)? {
-        Some(device) => pour(pieces(reader), device, bar, cannot_write(path)).await,
-        None => reader.save(path, |done, _| bar.set_position(done)).await.map_err(failed),
+        Some(device) => pour(pieces(reader), device, show, cannot_write(path)).await,
+        None => reader.save(path, |done, _| show(done)).await.map_err(failed),
     }
 }
 
@@ -310,14 +312,16 @@ fn pieces(mut reader: Reader) -> impl AsyncFnMut() -> Result<Option<Bytes>> {
 async fn pour<B: AsRef<[u8]>>(
     mut next: impl AsyncFnMut() -> Result<Option<B>>,
     to: impl Write + Send + 'static,
-    bar: &ProgressBar,
+    show: &dyn Fn(u64),
     cannot: impl Fn(io::Error) -> anyhow::Error,
 ) -> Result<()> {
     let mut writing = tokio::spawn(async { Ok((to, Vec::new())) });
     let mut batch = Vec::new();
+    let mut done = 0;
     loop {
         let outcome = gather(&mut next, &mut batch).await;
-        bar.inc(batch.len() as u64);
+        done += batch.len() as u64;
+        show(done);
         let (mut to, spare) = writing.await?.map_err(&cannot)?;
         let mut full = std::mem::replace(&mut batch, spare);
         writing = tokio::task::spawn_blocking(move || {

@@ -5,7 +5,10 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use ridgeline_install::{Install, Progress, Step};
+use ridgeline_proof::Name;
 use serde_json::json;
+
+use crate::output::progress_bar;
 
 /// Lines within a step are at least this far apart, but for its last.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -26,12 +29,32 @@ enum Form {
 impl ProgressArgs {
     /// Has `install` report in the form that was asked for, if any was.
     pub fn apply(&self, install: Install) -> Install {
-        let Some(Form::Json) = self.progress else { return install };
+        match self.writer() {
+            Some(write) => install.with_progress(write),
+            None => install,
+        }
+    }
+
+    /// Shows the download of one file of `total` bytes in that form, or else as a bar. Call it with the
+    /// bytes that are done.
+    pub fn of_file(&self, name: &Name, total: u64) -> Box<dyn Fn(u64)> {
+        let Some(write) = self.writer() else {
+            let bar = progress_bar(name);
+            bar.set_length(total);
+            return Box::new(move |done| bar.set_position(done));
+        };
+        let show = move |done| write(Progress { step: Step::Downloading, done, total });
+        show(0);
+        Box::new(show)
+    }
+
+    fn writer(&self) -> Option<impl Fn(Progress) + Send + Sync + use<>> {
+        let Form::Json = self.progress?;
         let lines = Mutex::new(Lines::default());
-        install.with_progress(move |now| {
+        Some(move |now| {
             let mut lines = lines.lock().expect("nothing panics under the lock");
             if let Some(line) = lines.next(now, Instant::now()) {
-                // A reader that has gone must not stop the update.
+                // A reader that has gone must not stop the download.
                 let _ = std::io::stderr().write_all(line.as_bytes());
             }
         })

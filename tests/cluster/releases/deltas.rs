@@ -227,6 +227,14 @@ fn progress_comes_as_lines_of_json_on_a_pipe() {
         let last = lines.rev().find(|line| line["step"] == step).unwrap();
         assert_eq!([&last["done"], &last["total"]], [MIB + 100; 2], "{stderr}");
     }
+    for (name, to) in
+        [("/studio/1", "copy"), ("/studio/1/game", "file"), ("/studio/1/game", "/dev/null")]
+    {
+        let stderr = overlay.line(&format!("get {name} -o {to} --progress json")).stderr;
+        let lines = stderr.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        let last = lines.rev().find(|line| line["step"] == "downloading").unwrap();
+        assert_eq!([&last["done"], &last["total"]], [MIB + 100; 2], "{stderr}");
+    }
 }
 
 #[test]
