@@ -28,8 +28,8 @@ use crate::effort::Effort;
 use crate::error::Fault;
 use crate::inquiry::lease_clock;
 use crate::limits::{
-    FLOWING_REVIEW_AFTER, HEAD_START_SEGMENTS, READ_AHEAD_MIN, READER_ASKS_MAX, REVIEW_EVERY,
-    STRIPE_ROUND_TRIPS_MIN,
+    FLOWING_REVIEW_AFTER, HEAD_START_SEGMENTS, READ_AHEAD_MAX, READ_AHEAD_MIN, READER_ASKS_MAX,
+    REVIEW_EVERY, STRIPE_ROUND_TRIPS_MIN,
 };
 use crate::link::{Asked, EdgeLink};
 use crate::window::{Pending, Window};
@@ -67,6 +67,8 @@ pub struct Reader {
     /// How many segments the window holds, and how many it should.
     ahead: usize,
     ahead_wanted: usize,
+    /// Those of them that one edge has brought before another's. As many more are asked for.
+    overtaking: usize,
     /// In the background, the segments that it has counted against the shared budget.
     in_budget: Option<usize>,
     last_want: Option<Want>,
@@ -101,6 +103,7 @@ impl Reader {
             reviewed: Time::now(),
             ahead: 0,
             ahead_wanted: 1,
+            overtaking: 0,
             in_budget: None,
             last_want: None,
             is_fast: false,
@@ -335,7 +338,9 @@ impl Reader {
         self.file.shared.count_payload(length);
         first.arrived.advance(length);
         first.segments.start += 1;
-        self.window.pending.pop_front_if(|first| first.segments.is_empty());
+        if self.window.pending.pop_front_if(|first| first.segments.is_empty()).is_some() {
+            self.overtaking = 0;
+        }
         (self.current, self.ahead) = (Some(segment), self.ahead - 1);
         self.update_budget();
         Ok(now)
@@ -393,7 +398,7 @@ impl Reader {
     }
 
     fn is_running_low(&self) -> bool {
-        self.ahead < self.ahead_wanted
+        self.ahead < self.ahead_wanted + self.overtaking
             && self.window.pending.len() < READER_ASKS_MAX
             && !self.unasked.is_empty()
             && self.budget_allows_more()
@@ -414,7 +419,7 @@ impl Reader {
             && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
         {
             let link = shared.edges.link(now, want, &[]);
-            self.window.pending.push_back(Pending::ask(&link, self.window.file, want, segments));
+            self.window.push(&link, want, segments);
         }
     }
 
@@ -435,9 +440,12 @@ impl Reader {
         if self.cache.is_some() {
             return self.review_cache(now);
         }
-        let ReadAhead { bytes, is_strict, .. } = self.read_ahead(now);
+        let ReadAhead { bytes, asks, is_strict, .. } = self.read_ahead(now);
         let wanted = bytes / SEGMENT_BYTES;
-        if is_strict && self.ahead > 2 * wanted {
+        let most = self.share_of(READ_AHEAD_MAX).saturating_sub(bytes).min(bytes + RUN_BYTES);
+        self.overtaking =
+            if asks > 1 { self.window.waiting().min(most / SEGMENT_BYTES) } else { 0 };
+        if is_strict && self.ahead > 2 * wanted + self.overtaking {
             while let Some(segments) = self.window.take_back(READ_AHEAD_MIN / SEGMENT_BYTES) {
                 self.ahead -= segments.len();
                 match self.unasked.front_mut().filter(|next| next.start == segments.end) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, NameId, Time};
 use ridgeline_wire::{Ask, Span};
 
@@ -55,6 +55,24 @@ impl Pending {
         Self::new(asked, want, segments)
     }
 
+    /// The same for segments that follow others of their run, whose proof the reader will have.
+    fn follow(link: &Arc<EdgeLink>, file: Subject, want: Want, segments: Range<u32>) -> Self {
+        let ask = Ask::Run { name: file.name, span: Span::starting(segments.clone()) };
+        Self { proved: true, ..Self::new(link.ask_for_segments(ask, file.length), want, segments) }
+    }
+
+    /// The segments that are not known to be on their way.
+    fn unbegun(&self) -> Range<u32> {
+        (self.began + self.asked.begun()).clamp(self.segments.start, self.segments.end)
+            ..self.segments.end
+    }
+
+    /// Gives up its segments from `end` on.
+    fn cut(&mut self, end: u32) {
+        self.asked.cut(end - self.began);
+        self.segments.end = end;
+    }
+
     /// The segments that have yet to come.
     fn missing(&self) -> Range<u32> {
         (self.began + self.asked.segments()).clamp(self.segments.start, self.segments.end)
@@ -84,6 +102,19 @@ impl Window {
     pub fn new(file: &BoundFile) -> Self {
         let file = Subject { name: file.name_id(), length: file.length };
         Self { pending: VecDeque::new(), file }
+    }
+
+    /// Asks for segments of one run, to follow all others.
+    pub fn push(&mut self, link: &Arc<EdgeLink>, want: Want, segments: Range<u32>) {
+        let run = |segments: &Range<u32>| segments.start / RUN_SEGMENTS;
+        let follows = self.pending.back().is_some_and(|last| run(&last.segments) == run(&segments));
+        let ask = if follows { Pending::follow } else { Pending::ask };
+        self.pending.push_back(ask(link, self.file, want, segments));
+    }
+
+    /// How many segments have come, and wait for earlier ones.
+    pub fn waiting(&self) -> usize {
+        self.pending.iter().skip(1).map(|it| it.segments.len() - it.missing().len()).sum()
     }
 
     /// Settles the races that are decided, and starts one for what is late or slow. Only the first
@@ -118,10 +149,20 @@ impl Window {
             // Ordinary requests travel side by side, so one that seems queued may be nearly here.
             let may_move = has_room && link.transport() != Some(Transport::Plain);
             if may_move && other.is_none() && pending.rival.is_none() && pending.may_retry() {
-                let piece = Piece { edge: link.edge, left, behind: behind.unwrap_or(0) };
+                // What has not begun can move at no cost. The rest can only be raced.
+                let free = pending.unbegun();
+                let free_bytes = ((free.len() * SEGMENT_BYTES) as u64).min(left);
+                let piece = match behind {
+                    Some(_) if free.is_empty() => continue,
+                    None if free.is_empty() => Piece { edge: link.edge, left, behind: 0 },
+                    _ => {
+                        let behind = behind.unwrap_or(0) + left - free_bytes;
+                        Piece { edge: link.edge, left: free_bytes, behind }
+                    }
+                };
                 other = edges.outrun(now, pending.want, piece);
                 if let Some(other) = other.take_if(|_| piece.behind > 0) {
-                    let mut rest = Pending::ask(&other, self.file, pending.want, missing);
+                    let mut rest = Pending::ask(&other, self.file, pending.want, free);
                     rest.retries = pending.retries + 1;
                     place += self.hand_over(place - 1, rest);
                     continue;
@@ -180,14 +221,14 @@ impl Window {
         }
     }
 
-    /// Cancels the last ask, if more than `most` of its segments have yet to come, and returns those.
+    /// Cuts the last ask short, if more than `most` of its segments have yet to begin, and returns those.
     pub fn take_back(&mut self, most: usize) -> Option<Range<u32>> {
         let last = self.pending.back_mut()?;
-        let missing = Some(last.missing()).filter(|missing| missing.len() > most)?;
-        last.asked.cancel();
-        (last.segments.end, last.rival) = (missing.start, None);
+        let free = Some(last.unbegun()).filter(|free| free.len() > most)?;
+        last.cut(free.start);
+        last.rival = None;
         self.pending.pop_back_if(|last| last.segments.is_empty());
-        Some(missing)
+        Some(free)
     }
 
     /// Drops all that came on `link`, since some of it is false.
@@ -246,8 +287,7 @@ impl Window {
         }
         let pending = &mut self.pending[place];
         if rest.began > pending.segments.start {
-            pending.asked.cancel();
-            pending.segments.end = rest.began;
+            pending.cut(rest.began);
             self.pending.insert(place + 1, rest);
             return 1;
         }

@@ -23,6 +23,8 @@ pub(super) struct Flow {
     pub is_held_down: bool,
     /// The longest that a frame has lately waited on its way.
     pub queue: Duration,
+    /// Whether an edge keeps the player in line, which explains any rate.
+    pub is_crowded: bool,
 }
 
 /// A trial that is due.
@@ -65,7 +67,9 @@ impl Doubt {
         let is_wasteful = lost * 3 > bytes.max(1 << 18) && now.queue < POLICER_QUEUE_MAX;
         let is_policed = is_wasteful || (now.is_held_down && is_lossy);
         let was_policed = std::mem::replace(&mut self.was_policed, is_policed);
-        self.routine_in = self.routine_in.saturating_sub(time);
+        if !now.is_crowded {
+            self.routine_in = self.routine_in.saturating_sub(time);
+        }
         let bar = if is_policed && was_policed && now.at >= self.policed_trial_at {
             POLICED_TRIAL_BAR
         } else if self.routine_in.is_zero() {
@@ -94,7 +98,7 @@ mod tests {
             bytes: second * 1_000_000,
             lost_bytes: second * lost_per_second,
             is_held_down,
-            queue: Duration::ZERO,
+            ..Flow::default()
         };
         let mut doubt = Doubt::default();
         let is_tried = |&second: &u64| {
@@ -110,6 +114,17 @@ mod tests {
         for (lost, is_held_down) in [(0, false), (30_000, false), (1000, true)] {
             assert!(matches!(trials(lost, is_held_down)[..], [60..=120]));
         }
+    }
+
+    #[test]
+    fn time_in_an_edges_line_brings_no_trial_nearer() {
+        let flow = |second| Flow {
+            at: Time::ZERO + Duration::from_secs(second),
+            is_crowded: true,
+            ..Flow::default()
+        };
+        let mut doubt = Doubt::default();
+        assert!((1..400).all(|second| doubt.weigh(flow(second - 1), flow(second)).is_none()));
     }
 
     #[test]

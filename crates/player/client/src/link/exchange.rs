@@ -48,6 +48,8 @@ pub(super) struct Exchange {
     pub requests_open: u32,
     /// Whether [`Self::set_file_length`] has news for a session of datagrams.
     pub has_new_lengths: bool,
+    /// The asks that [`Self::cut`] has shortened since it last looked, and the segment at which each ends.
+    pub cuts: Vec<(u32, u32)>,
     /// Whether frames that anyone could have sent have turned out false.
     pub suspects_forgery: bool,
     /// Set while datagrams are to make way for a connection.
@@ -90,8 +92,11 @@ struct Answer {
     /// The kind of frame that may come next, and how much data.
     expected: Kind,
     allowance: usize,
-    /// How many segments have come.
+    /// How many segments have come, and of how many a session of datagrams has requested any frame.
     segments: u32,
+    requested: u32,
+    /// Whether the edge may not know that it ends sooner than was asked.
+    is_cut: bool,
     end: Option<Result<(), Fault>>,
     /// How long it has been first in line with nothing arriving.
     waited: Duration,
@@ -105,7 +110,7 @@ struct Answer {
     preview: Option<Bytes>,
     /// Whether it took frames that anyone could have sent.
     may_be_forged: bool,
-    /// Whether it was asked again after its proof had come, so that another is due.
+    /// Whether its reader has the proof already. A connection brings it all the same.
     skips_proof: bool,
 }
 
@@ -146,6 +151,7 @@ impl Exchange {
             connected_at: None,
             requests_open: 0,
             has_new_lengths: false,
+            cuts: Vec::new(),
             suspects_forgery: false,
             trial: None,
             has_tried_connection: false,
@@ -189,6 +195,8 @@ impl Exchange {
                 expected,
                 allowance,
                 segments: 0,
+                requested: 0,
+                is_cut: false,
                 end,
                 waited,
                 asked_at: self.received,
@@ -226,7 +234,7 @@ impl Exchange {
         self.cancel(id);
         let Some(answer) = self.answers.get_mut(&id) else { return };
         answer.parts.clear();
-        (answer.end, answer.segments) = (Some(Err(fault)), 0);
+        (answer.end, answer.segments, answer.requested) = (Some(Err(fault)), 0, 0);
     }
 
     fn close(&mut self, id: u32, end: Result<(), Fault>) {
@@ -384,6 +392,8 @@ impl Exchange {
         }
         if frame.last || frame.kind == Kind::Record {
             self.close(frame.id, Ok(()));
+        } else if self.answers.get(&frame.id).is_some_and(|it| it.is_cut && it.allowance == 0) {
+            self.cancel(frame.id);
         }
         Ok(())
     }

@@ -275,6 +275,8 @@ impl Journey<'_> {
         exchange.restart();
         exchange.begin(Transport::Datagrams);
         exchange.traffic.handshake.get_or_insert(greeted.round_trip);
+        // A session with nothing to ask sends nothing, so the welcome is all that it will hear.
+        exchange.traffic.is_greeted |= exchange.traffic.asks == 0;
         self.news.notify_waiters();
         exchange.traffic.received
     }

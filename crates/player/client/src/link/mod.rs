@@ -123,6 +123,15 @@ impl EdgeLink {
         Asked { link: self.clone(), id }
     }
 
+    /// The same for a reader that has the run's proof. The answer is the segments alone.
+    pub fn ask_for_segments(self: &Arc<Self>, ask: Ask, file_length: u64) -> Asked {
+        let exchange = &mut *self.exchange.lock();
+        let id = exchange.ask(ask);
+        exchange.skip_proof(id);
+        exchange.set_file_length(id, file_length);
+        Asked { link: self.clone(), id }
+    }
+
     pub fn ask(self: &Arc<Self>, ask: Ask) -> Asked {
         Asked { link: self.clone(), id: self.exchange.lock().ask(ask) }
     }
@@ -203,9 +212,14 @@ impl Asked {
         self.link.exchange.lock().segments(self.id)
     }
 
-    /// Cancels what has yet to come. What has come can still be taken.
-    pub fn cancel(&self) {
-        self.link.exchange.lock().cancel(self.id);
+    /// The same, with those that datagrams are about to bring. A connection does not tell.
+    pub fn begun(&self) -> u32 {
+        self.link.exchange.lock().begun(self.id)
+    }
+
+    /// Cancels all but so many segments that have [begun](Self::begun). Those can still be taken.
+    pub fn cut(&self, count: u32) {
+        self.link.exchange.lock().cut(self.id, count);
     }
 
     /// The next part if it has come, without taking it.
@@ -227,5 +241,40 @@ impl Asked {
 impl Drop for Asked {
     fn drop(&mut self) {
         self.link.exchange.lock().forget(self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgeline_wire::datagram::{FRAME_BYTES, Kind};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_link_that_asks_nothing_is_greeted_by_its_welcome() {
+        let edge = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let config = Config::new(ridgeline_proof::testing::operator().public(), Vec::new());
+        let plan = Plan {
+            edge: 0,
+            pause: Duration::ZERO,
+            datagram_ports: vec![edge.local_addr().unwrap()],
+            ways: Vec::new(),
+            datagrams_after: None,
+            datagrams: Arc::default(),
+            dialler: Dialler { source: None, round_trip: None, is_narrow: false },
+            spares: None,
+            throttle: None,
+            tally: Arc::default(),
+            news: Arc::default(),
+        };
+        let link = EdgeLink::open(&config, plan);
+        let mut sessions = link.sessions();
+        let mut hello = [0; FRAME_BYTES];
+        let (_, player) = edge.recv_from(&mut hello).await.unwrap();
+        hello[0] = Kind::Welcome as u8;
+        edge.send_to(&hello, player).await.unwrap();
+        sessions.changed().await.unwrap();
+        let traffic = link.traffic(Time::now() + Duration::from_secs(5));
+        assert!(traffic.is_greeted && traffic.silent.is_zero());
     }
 }

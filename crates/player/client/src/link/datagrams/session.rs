@@ -68,6 +68,8 @@ pub(super) struct Session {
     flight: Flight,
     share: Share,
     last_number: u32,
+    /// The asks that this poll has requested frames of, and the segment that each has reached.
+    requested: Vec<(u32, u32)>,
     voucher_key: Option<AgreedKey>,
     /// Whether it only finishes the segments that it has begun.
     is_leaving: bool,
@@ -88,6 +90,7 @@ impl Session {
             share: at.pace.join(flight.least),
             flight,
             last_number: 0,
+            requested: Vec::new(),
             voucher_key: None,
             is_leaving: false,
             silent_from: at.now,
@@ -293,6 +296,9 @@ impl Session {
         }
         let turn = self.request_bursts(at);
         let probe = self.probe_the_line(at.now);
+        for (id, end) in self.requested.drain(..) {
+            at.exchange.note_requested(id, end);
+        }
         let is_routine = turn.is_some() && self.flight.requests.iter().all(|sent| !sent.is_record);
         self.may_doze = if is_routine { at.pace.doze() } else { None };
         let deadlines = self.flight.requests.iter().filter_map(|sent| self.flight.deadline(sent));
@@ -343,6 +349,9 @@ impl Session {
                 _ => {}
             }
         }
+        for (id, end) in at.exchange.cuts.drain(..) {
+            self.wanted.get_mut(&id).into_iter().for_each(|wanted| wanted.cut(end));
+        }
         if !std::mem::take(&mut at.exchange.has_new_lengths) {
             return Ok(());
         }
@@ -363,7 +372,11 @@ impl Session {
         };
         let is_common = at.exchange.allow_common_label(id);
         let label = if is_common { Label::common(name, span.run()) } else { secret_label() };
-        self.wanted.insert(id, Wanted::run(ask, span, label, at.pace.usual_file_frames()));
+        let mut wanted = Wanted::run(ask, span, label, at.pace.usual_file_frames());
+        if !at.exchange.needs_proof(id) {
+            wanted.skip_proof();
+        }
+        self.wanted.insert(id, wanted);
         self.take_length(at, id);
     }
 
@@ -514,6 +527,7 @@ impl Session {
             most as u16
         };
         let (stretch, expected) = wanted.take_request(most)?;
+        self.requested.extend(wanted.end_of(&stretch.frames).map(|end| (id, end)));
         self.last_number += 1;
         let mut sent = Sent::new(now, self.last_number, id, wanted.label, stretch);
         // Frames that may not exist make no burst of their own.

@@ -141,11 +141,34 @@ impl Wanted {
     /// Cuts the ask down to the frames that the run has.
     pub fn set_length(&mut self, layout: RunLayout) {
         self.extent = Extent::Known(layout);
-        self.rest = overlap(&self.rest, &layout.frames());
+        self.keep_to(&layout.frames());
+    }
+
+    fn keep_to(&mut self, frames: &Range<u16>) {
+        self.rest = overlap(&self.rest, frames);
         self.unrequested.retain_mut(|stretch| {
-            stretch.frames = overlap(&stretch.frames, &layout.frames());
+            stretch.frames = overlap(&stretch.frames, frames);
             !stretch.frames.is_empty()
         });
+    }
+
+    /// Does without the proof. Nothing must have been requested yet.
+    pub fn skip_proof(&mut self) {
+        self.head = None;
+        self.keep_to(&(PROOF_FRAMES..u16::MAX));
+    }
+
+    /// Does without the file's segments from `end` on.
+    pub fn cut(&mut self, end: u32) {
+        if let Extent::Known(layout) = self.extent {
+            self.keep_to(&(0..layout.frames_of(end..end).end));
+        }
+    }
+
+    /// The segment after the last of which these frames have a part.
+    pub fn end_of(&self, frames: &Range<u16>) -> Option<u32> {
+        let Extent::Known(layout) = self.extent else { return None };
+        Some(layout.segments_of(frames.clone()).end)
     }
 
     /// Whether it waits for room on the line. Only long lists of records do.

@@ -1,5 +1,6 @@
 //! What an exchange needs in order to outlive a connection, and to travel by datagrams.
 
+use std::ops::Range;
 use std::task::Waker;
 use std::time::Duration;
 
@@ -23,6 +24,7 @@ impl Exchange {
     pub fn restart(&mut self) {
         self.output = opening_words(&self.ticket);
         self.frame = None;
+        self.cuts.clear();
         self.traffic.advice = Advice::default();
         self.voucher_key = None;
         self.held_for = Duration::ZERO;
@@ -31,6 +33,7 @@ impl Exchange {
         for (&id, answer) in self.answers.iter_mut().filter(|(_, answer)| answer.end.is_none()) {
             answer.skips_proof = answer.expected == Kind::Data;
             answer.awaits_length = false;
+            answer.requested = 0;
             let ask = match answer.ask {
                 Ask::Run { name, span } => {
                     let rest = span.indexes().start + answer.segments..span.indexes().end;
@@ -114,6 +117,48 @@ impl Exchange {
         answer.awaits_length = false;
         self.has_new_lengths = true;
         self.writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Has a new ask for a run give no proof.
+    pub fn skip_proof(&mut self, id: u32) {
+        let answer = self.answers.get_mut(&id).expect("it was just made");
+        (answer.expected, answer.skips_proof) = (Kind::Data, true);
+    }
+
+    pub fn needs_proof(&self, id: u32) -> bool {
+        self.answers.get(&id).is_some_and(|answer| answer.expected == Kind::Proof)
+    }
+
+    /// Takes note that frames of an ask's segments before `end` are on their way.
+    pub fn note_requested(&mut self, id: u32, end: u32) {
+        if let Some(answer) = self.answers.get_mut(&id)
+            && let Some((_, span, _)) = answer.ask.as_run()
+        {
+            answer.requested = answer.requested.max(end.saturating_sub(span.indexes().start));
+        }
+    }
+
+    /// How many of an ask's segments have come, or are known to be on their way.
+    pub fn begun(&self, id: u32) -> u32 {
+        let answer = &self.answers[&id];
+        if answer.end.is_some() { answer.segments } else { answer.segments.max(answer.requested) }
+    }
+
+    /// Ends an ask after so many segments, if those are [on their way](Self::begun). Otherwise cancels it.
+    pub fn cut(&mut self, id: u32, count: u32) {
+        let answer = self.answers.get_mut(&id).filter(|it| it.end.is_none());
+        let answer = answer.filter(|it| it.segments < count && count <= it.requested);
+        let Some(answer @ &mut Answer { ask: Ask::Run { name, span }, .. }) = answer else {
+            return self.cancel(id);
+        };
+        let Range { start, end } = span.indexes();
+        let kept = start..end.min(start + count);
+        let spared = (end - kept.end) as usize * SEGMENT_BYTES;
+        answer.ask = Ask::Run { name, span: Span::starting(kept.clone()) };
+        answer.allowance -= spared;
+        answer.is_cut = true;
+        self.traffic.queued -= spared as u64;
+        self.cuts.push((id, kept.end));
     }
 
     pub fn file_length(&self, id: u32) -> Option<u64> {

@@ -245,6 +245,7 @@ impl Pace {
             lost_bytes: self.lost * FRAME_PAYLOAD_BYTES as u64,
             is_held_down: self.control.is_held_down(),
             queue: self.control.path.longest_recent().saturating_sub(self.reference.least),
+            is_crowded: self.is_crowded(now),
         }
     }
 

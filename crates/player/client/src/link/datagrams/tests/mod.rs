@@ -1,5 +1,6 @@
 //! Sessions on simulated lines. Every byte that they deliver is checked.
 
+mod cutting;
 mod edge;
 mod held;
 mod holding;

@@ -25,6 +25,7 @@ use crate::link::exchange::Exchange;
 /// Whether a session whose edge has a line makes way for a connection, if its path drops this share.
 fn leaves_a_line(lost_percent: u64) -> bool {
     let flow = |looks: u32| Flow {
+        is_crowded: false,
         at: Time::ZERO + TRIAL_TIME * looks,
         bytes: u64::from(looks) * 5000 * (100 - lost_percent),
         lost_bytes: u64::from(looks) * 5000 * lost_percent,
