@@ -1,6 +1,7 @@
 # A hand of edges
 
 It overtakes the rules for load in [a region is one cache](a-region-is-one-cache.md), and keeps that entry's regions and stripes.
+Among full edges it is overtaken by [shares and scouts](shares-and-scouts.md).
 
 ## The problem
 

@@ -260,13 +260,13 @@ pub const TRIAL_PAUSE_FIRST: Duration = Duration::from_millis(1500);
 /// The longest such pause, and how long a line that seems full is in use before that is tested.
 pub const TRIAL_PAUSE_MAX: Duration = Duration::from_secs(60);
 
-/// The longest while edges are the limit. An edge whose players have finished is found within a few.
+/// The longest while a further edge adds to the rate.
 pub const CROWDED_PAUSE_MAX: Duration = Duration::from_secs(6);
 
 /// The samples of the line's rate within which an edge on trial must begin to send.
 pub const TRIAL_START_SAMPLES_MAX: u32 = 5;
 
-/// The samples over which it is then compared with the others.
+/// The samples over which it is then compared with the others. A guest in a crowd has one more.
 pub const TRIAL_SAMPLES: u32 = 2;
 
 /// How many times faster it must be than one of them to take its place.
@@ -275,9 +275,53 @@ pub const MOVE_GAIN: f64 = 1.1;
 /// How many times faster an edge far abroad must be than one at home, besides.
 pub const ABROAD_GAIN: f64 = 1.5;
 
-/// How long a player that its region cannot serve waits before it asks an edge abroad whether that is
-/// full too. Each further wait is twice as long, up to [`TRIAL_PAUSE_MAX`].
-pub const SCOUT_PAUSE_FIRST: Duration = Duration::from_secs(2);
+/// How long a player goes by what edges say, after one of its own has said that it is full.
+pub const CROWDED_FOR: Duration = Duration::from_secs(10);
+
+/// The pause between two scouts in a crowd, and twice that abroad. It doubles with each that
+/// finds nothing better.
+pub const SCOUT_PAUSE_FIRST: Duration = Duration::from_millis(500);
+
+/// How many times more an edge must offer than one that the player has. With less, players chase the
+/// dents that each other's trials make.
+pub const OFFER_GAIN: f64 = 1.2;
+
+/// How many times more one far abroad must, besides.
+pub const FAR_OFFER_GAIN: f64 = 1.25;
+
+/// The edges of each region abroad that are asked. They are those of the survey, so no more are met.
+pub const GUEST_EDGES: usize = SURVEYED_EDGES;
+
+/// The longest such pause.
+pub const SCOUT_PAUSE_MAX: Duration = Duration::from_secs(6);
+
+/// How many times a player's share must grow or shrink for those pauses to start afresh.
+pub const SHARE_CHANGE: f64 = 1.35;
+
+/// How long a player is short before it first asks an edge abroad. Edges at home have yet to even out.
+pub const ABROAD_AFTER: Duration = Duration::from_secs(2);
+
+/// How long no edge abroad is asked, after one has failed its trial. Each further failure doubles it.
+pub const GUEST_FAILED_PAUSE: Duration = Duration::from_secs(20);
+
+/// The time over which an edge in a crowd is held to its word.
+pub const TERM: Duration = Duration::from_millis(1500);
+
+/// The part of its offer that it must bring in that time.
+pub const WORD_KEPT: f64 = 0.6;
+
+/// The bytes that it may be behind by chance: two of a full edge's shortest turns.
+pub const TURNS_BYTES: f64 = 131_072.0;
+
+/// How long an edge that fails to is worth only what it brought. Each further time doubles it, thrice.
+pub const WORD_DOUBTED_FOR: Duration = Duration::from_secs(10);
+
+/// A player goes first if its line carries fewer shares than this, which is what each of the others gets
+/// once the first have finished. journal/shares-and-scouts.md has the runs.
+pub const CATCH_UP_SHARES: f64 = 4.0;
+
+/// The part of the other players who do.
+pub const FIRST_BY_LOT: f64 = 0.3;
 
 /// How long an edge that has lost a trial is passed over for the cold content that it comes first for.
 pub const LOSS_KEPT_FOR: Duration = Duration::from_secs(10);

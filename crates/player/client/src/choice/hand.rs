@@ -14,11 +14,11 @@ impl Choice {
     /// The edges to ask for content. The first [`Sharing::width`](super::trial::Sharing) share it.
     pub(super) fn candidates(&self, now: Time, stripe: Stripe, skipped: &[usize]) -> Vec<usize> {
         let mut edges = self.nearest_hand(now, stripe, skipped);
-        let guest = self.sharing.guest.and_then(|region| {
-            self.hand(now, region, Stripe::Hot, skipped).into_iter().find(|it| !edges.contains(it))
-        });
-        if let Some(guest) = guest {
-            edges.insert(self.sharing.place_of_guest().min(edges.len()), guest);
+        for &guest in &self.sharing.guests {
+            if self.is_available(now, guest) && !skipped.contains(&guest) && !edges.contains(&guest)
+            {
+                edges.insert(self.sharing.place_of(guest).min(edges.len()), guest);
+            }
         }
         edges.sort_by_key(|&edge| self.is_late(edge));
         edges

@@ -42,6 +42,8 @@ pub(crate) struct Line {
     pub capacity: Capacity,
     /// The round trip to the nearest region.
     pub round_trip: Duration,
+    /// The same to the farthest edge that is in use abroad.
+    pub reach: Duration,
     /// What has come while some edge was sending throughout, and the rate of the sample before.
     sample: Sample,
     pub rate: f64,
@@ -62,6 +64,7 @@ impl Line {
         Self {
             capacity,
             round_trip: Duration::ZERO,
+            reach: Duration::ZERO,
             sample: Sample::default(),
             rate: 0.0,
             lap: Sample::default(),
@@ -82,7 +85,7 @@ impl Line {
     }
 
     pub fn read_ahead_time(&self) -> Duration {
-        READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * self.round_trip
+        READ_AHEAD_TIME + READ_AHEAD_ROUND_TRIPS * self.round_trip.max(self.reach)
     }
 
     /// An edge has been silent for so long that it may not have got its asks.
@@ -95,6 +98,11 @@ impl Line {
             Capacity::Given(capacity) | Capacity::Seen(capacity) => Some(capacity),
             Capacity::Unknown => None,
         }
+    }
+
+    /// The most bytes a second that any edge can be expected to bring.
+    pub fn ceiling(&self) -> f64 {
+        self.known_capacity().unwrap_or(LINE_GUESS)
     }
 
     /// Whether it is known to have room. An edge that says it `is_full` makes a small gap credible.
@@ -161,11 +169,11 @@ impl Line {
         let sample = std::mem::take(&mut self.sample);
         self.lap.add(sample);
         self.doubt_in = self.doubt_in.saturating_sub(sample.time);
-        self.rate = sample.rate();
+        // Bytes that waited behind a lost packet come in a burst, so it takes two samples to show more.
+        let before = std::mem::replace(&mut self.rate, sample.rate());
         match &mut self.capacity {
             Capacity::Given(_) => {}
-            // Halfway, since bytes that waited behind a lost packet come in a burst.
-            Capacity::Seen(capacity) => *capacity = capacity.max(capacity.midpoint(self.rate)),
+            Capacity::Seen(capacity) => *capacity = capacity.max(before.min(self.rate)),
             Capacity::Unknown => self.capacity = Capacity::Seen(self.rate),
         }
         true

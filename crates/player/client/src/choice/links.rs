@@ -67,13 +67,15 @@ pub(super) struct Watched {
     sample: Sample,
     /// The same without fading, since the last trial began to measure.
     lap: Sample,
+    /// The same since its edge was last held to its word.
+    pub term: Sample,
     /// When it was last picked for content.
     pub served: Option<Time>,
 }
 
 impl Watched {
     pub fn new(edge: usize) -> Self {
-        let (traffic, sample, lap) = Default::default();
+        let (traffic, sample, lap, term) = Default::default();
         Self {
             edge,
             traffic,
@@ -82,6 +84,7 @@ impl Watched {
             promised: 0,
             sample,
             lap,
+            term,
             served: None,
         }
     }
@@ -112,6 +115,12 @@ impl Watched {
 
     pub fn is_full(&self) -> bool {
         self.traffic.advice.is_full
+    }
+
+    /// The bytes a second that its edge says it has for this player.
+    pub fn offer(&self) -> f64 {
+        let share = || self.traffic.advice.share().or(self.rate()).unwrap_or(0.0);
+        if self.is_full() { share() } else { f64::INFINITY }
     }
 
     pub fn is_greeted(&self) -> bool {
@@ -156,6 +165,7 @@ impl Choice {
                 link.sample.bytes *= kept;
                 link.sample.add(arrived);
                 link.lap.add(arrived);
+                link.term.add(arrived);
                 flows = true;
             }
             bytes += arrived.bytes;
@@ -186,6 +196,7 @@ impl Choice {
         self.received += bytes as u64;
         let round_trip = self.regions.home_round_trip().unwrap_or(ROUND_TRIP_GUESS);
         self.line.round_trip = round_trip.min(ROUND_TRIP_MAX);
+        self.line.reach = self.reach();
         let asking = if was_asking { time.min(TICK) } else { Duration::ZERO };
         self.line.count(Sample { time: asking, bytes });
         let capacity = self.line.capacity;
@@ -202,6 +213,9 @@ impl Choice {
             if self.is_starved_on_several() {
                 self.line.shorten_read_ahead();
             }
+        }
+        if flows && self.line.rate > 0.0 {
+            self.direct_scouts(now);
         }
         self.has_news |= self.line.capacity != capacity;
         self.shed_links()

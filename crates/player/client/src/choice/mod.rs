@@ -4,6 +4,7 @@
 //! For cold content all players start with the same edge, and for hot content each with its own.
 //!
 //! - While the line has room, the next edge gets a *trial*, and the slower goes to the back.
+//! - Among full edges, *scouts* ask what each has to give, and only a better one is tried.
 //! - What is late is asked of the next edge too, and whichever gets ahead keeps it.
 //! - An edge that is busy or fails rests, for longer each time.
 //!
@@ -15,12 +16,13 @@
 //!    waits, and opens a link to that edge if there is none;
 //! 4. [`Choice::blame`] when an edge refuses, fails or lies.
 
-mod abroad;
+mod crowd;
 mod hand;
 pub(crate) mod line;
 mod links;
 mod order;
 mod regions;
+mod scouts;
 mod trial;
 mod witnesses;
 
@@ -31,7 +33,7 @@ use std::time::Duration;
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 
-use self::abroad::Scouting;
+use self::crowd::Shortfall;
 pub use self::line::Capacity;
 use self::line::Line;
 use self::links::Watched;
@@ -39,6 +41,7 @@ pub use self::links::{Condition, Traffic};
 pub use self::order::{Candidate, Stripe};
 use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
+use self::scouts::Scouting;
 use self::trial::Sharing;
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
@@ -157,6 +160,7 @@ struct Edge {
     tardy_until: Time,
     /// It has asked not to be dialled before then.
     closed_until: Time,
+    shortfall: Shortfall,
 }
 
 impl Edge {
@@ -171,6 +175,7 @@ impl Edge {
             lost: Time::ZERO,
             tardy_until: Time::ZERO,
             closed_until: Time::ZERO,
+            shortfall: Shortfall::default(),
         }
     }
 
@@ -210,6 +215,8 @@ pub struct Choice {
     line: Line,
     sharing: Sharing,
     scouting: Scouting,
+    /// What content was last wanted of.
+    stripe: Stripe,
     observed: Time,
     /// When content last flowed.
     flowed: Time,
@@ -238,6 +245,7 @@ impl Choice {
             line: Line::new(capacity),
             sharing: Sharing::default(),
             scouting: Scouting::default(),
+            stripe: Stripe::Hot,
             observed: Time::ZERO,
             flowed: Time::ZERO,
             salt,
@@ -483,9 +491,10 @@ impl Choice {
         if !is_large && self.link(first).is_none() {
             self.small_dials_paid = self.small_dials_paid.max(now) + SMALL_DIAL_EVERY;
         }
+        let ask = (self.line.window(self.sharing.width) / self.sharing.width).min(RUN_BYTES);
         let wait = |edge| {
             let link = self.link(edge)?;
-            Some((link.queued() + RUN_BYTES as u64) as f64 / link.rate()?)
+            Some((link.queued() + ask as u64) as f64 / link.rate()?)
         };
         let sharing = candidates.iter().take(self.sharing.width);
         let waits = sharing.filter_map(|&edge| Some((wait(edge)?, edge)));
@@ -538,7 +547,10 @@ impl Choice {
         let link = self.link_mut(edge).expect("it was just added");
         link.engage(now);
         match want {
-            Want::Content(..) => link.served = Some(now),
+            Want::Content(stripe, _) => {
+                link.served = Some(now);
+                self.stripe = stripe;
+            }
             Want::Record(_) => self.recorder = Some(edge),
             Want::RecordFrom(_) => {}
         }

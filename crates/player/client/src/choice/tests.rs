@@ -28,6 +28,16 @@ fn senders(
     (line, seconds): (f64, u32),
     edge: impl Fn(usize) -> (f64, bool),
 ) -> Vec<Vec<usize>> {
+    senders_beside_liars(choice, (line, seconds), edge, |_, rate| rate)
+}
+
+/// The same, where an edge with a rate states the share that `word` gives.
+fn senders_beside_liars(
+    choice: &mut Choice,
+    (line, seconds): (f64, u32),
+    edge: impl Fn(usize) -> (f64, bool),
+    word: impl Fn(usize, f64) -> f64,
+) -> Vec<Vec<usize>> {
     let mut links = BTreeMap::<usize, Traffic>::new();
     let step = |step: u32| {
         let now = Time::ZERO + Duration::from_secs(100) + REVIEW_EVERY * step;
@@ -36,14 +46,14 @@ fn senders(
         for &it in &sending {
             choice.engage(now, HOT, it);
         }
-        for it in sending.iter().copied().chain(choice.scout(now)) {
+        for it in sending.iter().copied().chain(std::iter::from_fn(|| choice.scout(now))) {
             links.entry(it).or_default();
         }
         let offered: f64 = sending.iter().map(|&it| edge(it).0).sum();
         for (it, link) in &mut links {
             let (rate, is_full) = edge(*it);
             link.is_greeted = true;
-            link.advice = Advice::new(Duration::ZERO, is_full);
+            link.advice = Advice::new(Duration::ZERO, is_full).with_share(word(*it, rate));
             link.asks = usize::from(sending.contains(it));
             link.queued = (link.asks * RUN_BYTES) as u64;
             let rate = link.asks as f64 * rate * (line / offered).min(1.0);
@@ -104,9 +114,39 @@ fn among_full_edges_a_player_ends_on_the_fastest_of_its_hand_and_stays_at_home()
         let hand = choice.candidates(Time::ZERO, Stripe::Hot, &[]);
         let rate = |edge| if edge == hand[HAND_EDGES - 1] { 2e6 } else { 1e6 };
         let senders = senders(&mut choice, (1e7, 60), |edge| (rate(edge), true));
-        assert!(senders.iter().all(|edges| edges.len() <= 2));
+        let width = choice.width_in_a_crowd(Time::ZERO);
+        assert!(senders.iter().all(|edges| edges.len() <= width + 1));
         assert_eq!(share(&senders, |edge| !hand.contains(&edge)), 0.0);
         assert_eq!(share(&senders[45 * 25..], |edge| edge == hand[HAND_EDGES - 1]), 1.0);
+    }
+}
+
+#[test]
+fn among_even_shares_no_edge_is_tried_and_slow_lines_and_some_others_go_first() {
+    let going_first = |line| {
+        let widths = (0..1000).map(|salt| {
+            let senders =
+                senders(&mut player(salt, Capacity::Seen(line)), (line, 20), |_| (1e6, true));
+            assert!(BTreeSet::from_iter(senders.iter().flatten()).len() <= 2);
+            widths(&senders)
+        });
+        widths.filter(|widths| widths == &[1, 2]).count()
+    };
+    assert_eq!([going_first(1e6), going_first(3e6)], [0, 1000]);
+    let by_lot = going_first(1e7);
+    assert!((250..350).contains(&by_lot), "{by_lot}");
+}
+
+#[test]
+fn an_edge_that_offers_more_than_it_brings_is_soon_left_whatever_it_says() {
+    for (salt, says_full) in (0..20).zip([true, false].into_iter().cycle()) {
+        let mut choice = player(salt, Capacity::Seen(1e7));
+        let liar = choice.candidates(Time::ZERO, Stripe::Hot, &[])[salt as usize % 3];
+        let edge = |edge| if edge == liar { (5e5, says_full) } else { (1e6, true) };
+        let word = |edge, rate| if edge == liar { 1e9 } else { rate };
+        let senders = senders_beside_liars(&mut choice, (1e7, 120), edge, word);
+        let share = share(&senders, |edge| edge == liar);
+        assert!(share < 0.06, "{share} with salt {salt}");
     }
 }
 

@@ -4,9 +4,8 @@
 //! and then gives the next edge of its hand a *trial* beside those that it has. The slowest of them
 //! then loses its place, unless having them all is clearly a gain.
 //!
-//! In a crowd, a second edge takes from other players all that it gives. So while an edge says that it
-//! is full, a trial can only exchange one edge for another. An edge has to be fast to win one, whether
-//! it says so or keeps quiet.
+//! In a [crowd](super::crowd), a further edge takes from other players all that it gives. There an edge is
+//! tried only if a [scout](super::scouts) has found that it offers more, and it takes another's place.
 
 use std::time::Duration;
 
@@ -23,8 +22,9 @@ use crate::limits::{
 pub(super) struct Sharing {
     /// How many edges share one stripe, with any that is on trial.
     pub width: usize,
-    /// The region abroad that one of those is in.
-    pub guest: Option<usize>,
+    /// Those of them that are abroad.
+    pub guests: Vec<usize>,
+    pub crowded_until: Time,
     trial: Option<Trial>,
     /// No trial begins before then, unless the rate falls to half of `settled_rate`.
     calm_until: Time,
@@ -40,18 +40,25 @@ struct Trial {
     /// The edges that were sending then, and their rate together.
     incumbents: Vec<usize>,
     rate: f64,
-    /// Whether it is the guest's.
-    is_abroad: bool,
+    /// The edge on trial, if it is abroad.
+    guest: Option<usize>,
     /// The line's samples until a new edge had begun to send, and since.
     waited: u32,
     measured: Option<u32>,
+}
+
+impl Trial {
+    fn has_tried(&self, link: &Watched) -> bool {
+        !self.incumbents.contains(&link.edge) && link.served.is_some_and(|at| at >= self.began)
+    }
 }
 
 impl Default for Sharing {
     fn default() -> Self {
         Self {
             width: 1,
-            guest: None,
+            guests: Vec::new(),
+            crowded_until: Time::ZERO,
             trial: None,
             calm_until: Time::ZERO,
             settled_rate: 0.0,
@@ -66,53 +73,60 @@ impl Sharing {
         self.trial.is_some()
     }
 
-    /// Its place among the edges that share a stripe.
-    pub fn place_of_guest(&self) -> usize {
-        if self.trial.as_ref().is_some_and(|trial| trial.is_abroad) { self.width - 1 } else { 0 }
+    /// A guest's place among the edges that share a stripe.
+    pub fn place_of(&self, guest: usize) -> usize {
+        let is_tried = self.trial.as_ref().is_some_and(|trial| trial.guest == Some(guest));
+        if is_tried { self.width - 1 } else { 0 }
     }
 
     /// Goes back to one edge at home, since nothing has flowed for a while.
     pub fn stand_down(&mut self) {
-        (self.width, self.guest, self.trial) = (1, None, None);
+        (self.width, self.trial) = (1, None);
+        self.guests.clear();
     }
 }
 
 impl Choice {
     /// Takes a step after each sample of the line's rate.
     pub(super) fn reconsider(&mut self, now: Time) {
+        self.weigh_words(now);
         if let Some(trial) = self.sharing.trial.take() {
             return self.continue_trial(now, trial);
         }
-        let is_crowded = self.is_crowded();
-        let is_short = self.line.is_short(is_crowded);
-        let Sharing { width, guest, calm_until, settled_rate, narrow_at, .. } = self.sharing;
-        if width > 1 && (is_crowded || (now >= narrow_at && !is_short)) {
+        let mut guests = std::mem::take(&mut self.sharing.guests);
+        guests.retain(|&guest| self.is_available(now, guest));
+        self.sharing.guests = guests;
+        let Sharing { width, calm_until, settled_rate, narrow_at, .. } = self.sharing;
+        let has_guest = !self.sharing.guests.is_empty();
+        let is_short = self.line.is_short(false);
+        let (is_too_wide, is_too_narrow) = if self.is_crowded(now) {
+            let wanted = self.width_in_a_crowd(now);
+            (width > wanted, width < wanted && now >= calm_until)
+        } else {
+            let is_due = now >= calm_until || 2.0 * self.line.rate < settled_rate;
+            (width > 1 && !is_short, is_due && (is_short || has_guest))
+        };
+        if is_too_wide && now >= narrow_at {
             self.sharing.narrow_at = now + NARROW_AFTER;
-            return self.dismiss(now, self.slowest(None));
-        }
-        let wants_help = self.line.is_starved() || (is_crowded && self.line.is_short(false));
-        if let Some(region) = self.find_guest(now, wants_help && guest.is_none()) {
-            return self.begin_trial(now, Some(region));
-        }
-        let is_due = now >= calm_until || 2.0 * self.line.rate < settled_rate;
-        if is_due && (is_short || self.line.is_doubted() || guest.is_some()) {
-            self.begin_trial(now, self.neighbour(now).filter(|_| guest.is_none()));
+            self.dismiss(now, self.slowest(now, None));
+        } else if is_too_narrow || (self.line.is_doubted() && now >= calm_until) {
+            self.begin_trial(now, self.neighbour(now).filter(|_| !has_guest));
         }
     }
 
-    fn begin_trial(&mut self, now: Time, guest: Option<usize>) {
-        let incumbents = self.links.iter().filter(|link| self.is_serving(link));
+    /// Tries the `guest`, or else the next edge of the hand.
+    pub(super) fn begin_trial(&mut self, now: Time, guest: Option<usize>) {
         let trial = Trial {
             began: now,
-            incumbents: incumbents.map(|link| link.edge).collect(),
+            incumbents: self.serving().map(|link| link.edge).collect(),
             rate: self.line.rate,
-            is_abroad: guest.is_some(),
+            guest,
             waited: 0,
             measured: None,
         };
         tracing::debug!(?trial, "another edge is tried");
         self.line.note_trial();
-        self.sharing.guest = self.sharing.guest.or(guest);
+        self.sharing.guests.extend(guest);
         self.sharing.width += 1;
         self.sharing.trial = Some(trial);
     }
@@ -128,32 +142,50 @@ impl Choice {
             }
             None => trial.waited += 1,
         }
-        if trial.measured == Some(TRIAL_SAMPLES) || trial.waited == TRIAL_START_SAMPLES_MAX {
-            self.judge_trial(now, &trial);
-        } else {
+        let samples = TRIAL_SAMPLES + u32::from(trial.guest.is_some() && self.is_crowded(now));
+        if trial.measured < Some(samples) && trial.waited < TRIAL_START_SAMPLES_MAX {
             self.sharing.trial = Some(trial);
+        } else if self.is_crowded(now) {
+            self.judge_in_a_crowd(now, &trial);
+        } else {
+            self.judge_trial(now, &trial);
         }
+    }
+
+    /// So short a time can only show that an edge's word was far off.
+    fn judge_in_a_crowd(&mut self, now: Time, trial: &Trial) {
+        let tried = self.links.iter().find(|link| trial.has_tried(link)).map(|link| link.edge);
+        if let Some(edge) = tried.filter(|_| trial.measured.is_none()) {
+            self.note_shortfall(now, edge, 0.0);
+        }
+        let has_failed = tried.is_some_and(|edge| self.has_fallen_short(now, edge));
+        let slowest = self.slowest(now, Some(trial));
+        let keeps_all = !has_failed && self.sharing.width <= self.width_in_a_crowd(now);
+        tracing::debug!(keeps_all, has_failed, ?slowest, "a trial in a crowd is over");
+        if !keeps_all {
+            self.dismiss(now, slowest);
+        }
+        self.sharing.narrow_at = now + TRIAL_PAUSE_FIRST;
+        self.sharing.calm_until = now + TRIAL_PAUSE_FIRST;
     }
 
     fn judge_trial(&mut self, now: Time, trial: &Trial) {
         let rate = if trial.measured.is_some() { self.line.lap_rate() } else { self.line.rate };
         let has_gained = trial.measured.is_some() && rate >= WIDEN_GAIN * trial.rate;
-        let is_crowded = self.is_crowded();
-        let slowest = self.slowest(Some(trial));
+        let slowest = self.slowest(now, Some(trial));
         let keeps_all = has_gained
-            && !is_crowded
             && self.sharing.width < EDGES_AT_ONCE_MAX
-            && !slowest.is_some_and(|edge| self.is_far(edge));
+            && !slowest.is_some_and(|edge| self.is_far(now, edge));
         let has_moved = slowest.is_some_and(|edge| trial.incumbents.contains(&edge));
         tracing::debug!(rate, before = trial.rate, keeps_all, ?slowest, "a trial is over");
 
         if !keeps_all {
             self.dismiss(now, slowest);
         }
-        if trial.is_abroad {
-            self.scouting.note_verdict(now, self.sharing.guest.is_some());
+        if let Some(guest) = trial.guest {
+            self.scouting.note_guest(now, !self.sharing.guests.contains(&guest));
         }
-        if trial.measured.is_some() && !has_gained && !is_crowded {
+        if trial.measured.is_some() && !has_gained {
             self.line.note_no_gain(rate.max(trial.rate));
         }
         let sharing = &mut self.sharing;
@@ -169,61 +201,53 @@ impl Choice {
         // From half of the pause to one and a half times it, so that a crowd does not act in step.
         let spread = 0.5 + order::fraction(self.salt ^ now.as_nanos());
         sharing.calm_until = now + sharing.pause.mul_f64(spread);
-        let most = if is_crowded || has_gained { CROWDED_PAUSE_MAX } else { TRIAL_PAUSE_MAX };
+        let most = if has_gained { CROWDED_PAUSE_MAX } else { TRIAL_PAUSE_MAX };
         sharing.pause = (2 * sharing.pause).min(most);
     }
 
     /// Takes one edge off the download, and sends it to the back of the hand.
     fn dismiss(&mut self, now: Time, edge: Option<usize>) {
         self.sharing.width -= 1;
-        let serves = |link: &Watched| self.is_guest(link.edge) && self.is_serving(link);
-        if edge.is_some_and(|edge| self.is_guest(edge)) || !self.links.iter().any(serves) {
-            self.sharing.guest = None;
-        }
         if let Some(edge) = edge {
             self.edges[edge].lost = now;
         }
+        let serves = |guest: &usize| self.link(*guest).is_some_and(|link| self.is_serving(link));
+        let guests = self.sharing.guests.iter().copied().filter(serves);
+        self.sharing.guests = guests.take(self.sharing.width).collect();
     }
 
     /// The edge that serves worst, if several do. It takes a clear lead to beat an incumbent,
-    /// and a greater one from far away, unless only home is full.
-    fn slowest(&self, trial: Option<&Trial>) -> Option<usize> {
+    /// and a greater one from far away.
+    fn slowest(&self, now: Time, trial: Option<&Trial>) -> Option<usize> {
         let is_incumbent =
             |link: &Watched| trial.is_some_and(|it| it.incumbents.contains(&link.edge));
         let takes_part = |link: &&Watched| match trial {
-            Some(trial) => is_incumbent(link) || link.served.is_some_and(|at| at >= trial.began),
+            Some(trial) => is_incumbent(link) || trial.has_tried(link),
             None => self.is_serving(link),
         };
         let worth = |link: &Watched| {
-            let mut rate = link.lap_rate();
-            if is_incumbent(link) {
-                rate *= MOVE_GAIN;
-            }
-            if self.is_far(link.edge) && (link.is_full() || !self.is_crowded()) {
-                rate /= ABROAD_GAIN;
-            }
-            (rate, link.edge)
+            let rate = match self.is_far(now, link.edge) {
+                _ if self.is_crowded(now) => self.worth(now, link),
+                true => link.lap_rate() / ABROAD_GAIN,
+                false => link.lap_rate(),
+            };
+            (if is_incumbent(link) { rate * MOVE_GAIN } else { rate }, link.edge)
         };
         let serving = Vec::from_iter(self.links.iter().filter(takes_part).map(worth));
         let slowest = serving.iter().min_by(|one, other| one.0.total_cmp(&other.0));
         slowest.filter(|_| serving.len() > 1).map(|&(_, edge)| edge)
     }
 
+    pub(super) fn serving(&self) -> impl Iterator<Item = &Watched> {
+        self.links.iter().filter(|link| self.is_serving(link))
+    }
+
     /// Whether the link brings content, and not just the rest of what it had when it lost.
-    fn is_serving(&self, link: &Watched) -> bool {
+    pub(super) fn is_serving(&self, link: &Watched) -> bool {
         link.served.is_some_and(|served| {
             let is_recent =
                 link.queued() > 0 || self.observed < served + self.line.read_ahead_time();
             is_recent && served > self.edges[link.edge].lost
         })
-    }
-
-    /// Whether an edge that brings content says that it is full.
-    fn is_crowded(&self) -> bool {
-        self.links.iter().any(|link| link.is_full() && self.is_serving(link))
-    }
-
-    fn is_far(&self, edge: usize) -> bool {
-        self.is_guest(edge) && !self.is_near(self.region(edge))
     }
 }

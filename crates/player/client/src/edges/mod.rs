@@ -305,6 +305,7 @@ impl State {
         }
         let surplus = self.choice.observe(now, &traffic);
         self.links.retain(|held| !surplus.contains(&held.link.edge));
+        self.send_scouts(now);
         if self.choice.take_news() {
             self.has_news |= self.config.memory.update(&self.choice, &self.roster);
         }
@@ -336,7 +337,10 @@ impl State {
         for edge in self.choice.survey(now, want) {
             self.link(now, edge);
         }
-        if let Some(edge) = self.choice.scout(now) {
+    }
+
+    fn send_scouts(&mut self, now: Time) {
+        while let Some(edge) = self.choice.scout(now) {
             let question = self.link(now, edge).ask(IDLE_QUESTION);
             let held = self.links.iter_mut().find(|held| held.link.edge == edge);
             held.expect("it was just opened").question = Some(question);

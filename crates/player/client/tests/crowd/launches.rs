@@ -33,6 +33,9 @@ const SPARSE: Crowd = Crowd { arrivals: Arrivals::Launch { players_per_edge: 1 }
 
 const LOCAL: Crowd = Crowd { is_local: true, ..CALM };
 
+/// Two thirds of the bytes must come from abroad.
+const ALL_LOCAL: Crowd = Crowd { arrivals: Arrivals::Launch { players_per_edge: 18 }, ..LOCAL };
+
 const UNEQUAL: Crowd = Crowd { sizes: &[1, 2, 4], edge_rate: CALM.edge_rate * 3.0 / 7.0, ..CALM };
 
 fn launch(crowd: Crowd, ratio_max: f64) -> Outcome {
@@ -44,14 +47,17 @@ fn launch(crowd: Crowd, ratio_max: f64) -> Outcome {
 #[test]
 fn equal_crowds_stay_at_home_on_few_edges_and_finish_near_the_limit() {
     for crowd in [CALM, Crowd { edges: 10, ..DENSE }, SPARSE, UNEQUAL] {
-        let Outcome { near, twice, contacted_max, edges_at_once, .. } = launch(crowd, 1.25);
-        assert!(near > 0.98 && twice < 0.02 && contacted_max <= 6 && edges_at_once < 1.5);
+        let Outcome { near, twice, contacted_max, edges_at_once, finish, .. } = launch(crowd, 1.15);
+        assert!(near > 0.98 && twice < 0.02 && contacted_max <= 6);
+        // The second edges of those who go first must bring the mean wait well below the limit.
+        assert!(edges_at_once < 1.75 && finish.mean < 0.95 * finish.limit);
     }
 }
 
 #[test]
 fn a_crowd_in_one_region_gets_help_from_abroad() {
     assert!(launch(LOCAL, 1.25).near < 0.8);
+    assert!(launch(ALL_LOCAL, 1.25).near < 0.4);
 }
 
 #[test]
@@ -92,6 +98,11 @@ fn launches_at_full_size() {
         ("edges that never say full", Crowd { edges_say_full: false, ..full(CALM) }),
         ("a tenth freeze", Crowd { trouble: Trouble::Frozen, ..full(CALM) }),
         ("a tenth are flooded", Crowd { trouble: Trouble::Filled, ..full(CALM) }),
+        ("one region with all players", Crowd { edges: 110, ..ALL_LOCAL }),
+        (
+            "lines of 10 to 50 Mbit/s",
+            Crowd { lines: Lines::Between(1_187_500, 5_937_500), ..full(CALM) },
+        ),
         ("5,500 edges", Crowd { edges: 1100, ..full(CALM) }),
     ];
     let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
@@ -107,12 +118,13 @@ fn launches_at_full_size() {
 
 fn print_row(name: &str, outcome: &Outcome) {
     let Outcome { contacted_max, edges_at_once, herd, .. } = outcome;
-    let Finish { limit, half, p90, last } = outcome.finish;
+    let Finish { limit, half, p90, last, mean } = outcome.finish;
     println!(
-        "| {name} | {limit:.0} | {half:.0} | {p90:.0} | {last:.0} | {:.2} | {:.1}% | {:.1}% \
-         | {contacted_max} | {edges_at_once:.1} | {herd:.1} |",
+        "| {name} | {limit:.0} | {mean:.1} | {half:.1} | {p90:.1} | {last:.1} | {:.2} | {:.1}% | {:.1}% \
+         | {contacted_max} | {edges_at_once:.1} | {herd:.1} | {:.0} |",
         last / limit,
         100.0 * (1.0 - outcome.near),
         100.0 * outcome.twice,
+        outcome.links,
     );
 }

@@ -114,6 +114,7 @@ struct Finish {
     half: f64,
     p90: f64,
     last: f64,
+    mean: f64,
 }
 
 const REPLAYS: Crowd = Crowd {

@@ -23,6 +23,8 @@ pub struct ModelLink {
     pub traffic: Traffic,
     /// Bytes that its edge has gathered for the next burst.
     pub credit: f64,
+    /// When its edge last had content for it.
+    pub served: Time,
 }
 
 /// An ask for part of a run.
@@ -155,7 +157,7 @@ impl Player {
             let edge = self.choice.pick(now, Want::Record(Some(stripe)), &[]);
             self.link(now, edge);
         }
-        if let Some(edge) = self.choice.scout(now) {
+        while let Some(edge) = self.choice.scout(now) {
             self.link(now, edge);
         }
         self.ask_ahead(now);
@@ -169,9 +171,10 @@ impl Player {
     fn ask_ahead(&mut self, now: Time) {
         let ahead = self.choice.read_ahead();
         let wanted = ahead.bytes as u64;
+        let overtaking_max = if ahead.asks > 1 { wanted + RUN } else { 0 };
         let asked = |window: &VecDeque<Ask>| {
-            let released = window.front().map_or(0, |first| first.length - first.left);
-            window.iter().map(|ask| ask.length).sum::<u64>() - released
+            let waiting: u64 = window.iter().skip(1).map(|ask| ask.length - ask.left).sum();
+            window.iter().map(|ask| ask.left).sum::<u64>() + waiting.saturating_sub(overtaking_max)
         };
         if ahead.is_strict && asked(&self.window) > 2 * wanted {
             while let Some(last) = self.window.back_mut()
@@ -254,6 +257,7 @@ impl Player {
                 flowed: now,
                 traffic: Traffic::default(),
                 credit: 0.0,
+                served: Time::ZERO,
             });
             self.dials += 1;
             self.contacted.insert(edge);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use ridgeline_client::choice::{Candidate, FIRST_REGION, Setback};
 use ridgeline_client::limits::HOT_DEMAND;
 use ridgeline_proof::Time;
-use ridgeline_wire::DEMAND_COUNTED_FOR;
+use ridgeline_wire::{Advice, DEMAND_COUNTED_FOR};
 
 use super::player::{Player, RUN};
 use super::{Arrivals, Crowd, Finish, Lines, Outcome, Trouble};
@@ -26,6 +26,13 @@ const BURST_BYTES: f64 = 64e3;
 /// An edge that has less than this for each player says "busy" to new ones.
 const BUSY_BELOW: f64 = 500e3;
 
+/// How often an edge looks whether it is full, and for how long it then says so.
+const SWEEP_STEPS: u32 = STEPS_PER_SECOND / 5;
+const FULL_FOR: Duration = Duration::from_secs(1);
+
+/// How long it counts a player that it has served.
+const COUNTED_FOR: Duration = Duration::from_millis(700);
+
 /// How long an edge takes to fetch a run.
 const MISS: Duration = Duration::from_millis(150);
 
@@ -41,6 +48,10 @@ struct Edge {
     demand: f64,
     /// Whether its link was all in use in the last step.
     is_full: bool,
+    /// Until when it says so.
+    full_until: Time,
+    /// The players that it has lately served: as of the last step, and of this one so far.
+    players: (u32, u32),
     /// When it has each run that it was asked for.
     cache: HashMap<(u32, u32), Time>,
     /// When it was asked how hot each file is.
@@ -94,6 +105,8 @@ impl World {
                 share: rate,
                 demand: 0.0,
                 is_full: false,
+                full_until: Time::ZERO,
+                players: (0, 0),
                 cache: HashMap::new(),
                 demand_asks: HashMap::new(),
                 sent: Vec::new(),
@@ -168,7 +181,8 @@ impl World {
         let seconds = |time: Time| (time - began).as_secs_f64();
         let at = |percent: usize| seconds(self.finishes[(players - 1) * percent / 100]);
         let limit = self.time_of_edges(players).max(seconds(self.lines_done));
-        let finish = Finish { limit, half: at(50), p90: at(90), last: at(100) };
+        let mean = self.finishes.iter().copied().map(seconds).sum::<f64>() / players as f64;
+        let finish = Finish { limit, half: at(50), p90: at(90), last: at(100), mean };
         Outcome { finish, ..self.conclude() }
     }
 
@@ -252,6 +266,10 @@ impl World {
         for edge in &mut self.edges {
             let room = edge.usable() / std::mem::take(&mut edge.demand).max(1.0);
             edge.is_full = room < 1.02;
+            if edge.is_full && step.is_multiple_of(SWEEP_STEPS) {
+                edge.full_until = self.now + FULL_FOR;
+            }
+            edge.players = (edge.players.1, 0);
             edge.share = (edge.share * room.min(2.0)).min(edge.usable());
         }
         players.retain(|player| !self.finish(player));
@@ -262,7 +280,9 @@ impl World {
     fn answer(&mut self, player: &mut Player) {
         let mut setbacks = Vec::new();
         for link in &mut player.links {
-            let edge = &self.edges[link.edge];
+            let edge = &mut self.edges[link.edge];
+            let is_counted = self.now - link.served < COUNTED_FOR;
+            edge.players.1 += u32::from(is_counted);
             let (round_trip, age) =
                 (round_trip(player.region, edge.region), self.now - link.dialled);
             if age >= round_trip && edge.trouble != Trouble::DarkRegion {
@@ -273,7 +293,15 @@ impl World {
                 continue;
             }
             (link.traffic.is_greeted, link.heard) = (true, self.now);
-            link.traffic.advice.is_full = edge.is_full && self.crowd.edges_say_full;
+            let says_full = self.now < edge.full_until
+                && self.crowd.edges_say_full
+                && edge.trouble != Trouble::Filled;
+            let share = edge.rate
+                / f64::from(edge.players.0.max(is_counted.into()) + u32::from(!is_counted));
+            link.traffic.advice = match says_full {
+                true => Advice::new(Duration::ZERO, true).with_share(share),
+                false => Advice::default(),
+            };
             let is_busy = self.crowd.edges_say_busy
                 && edge.trouble == Trouble::None
                 && edge.share < BUSY_BELOW;
@@ -318,6 +346,7 @@ impl World {
     fn deliver(&mut self, player: &mut Player, edge: usize, rate: f64, second: u32) {
         let link = player.links.iter_mut().find(|link| link.edge == edge);
         let Some(link) = link else { return };
+        link.served = self.now;
         link.credit += rate * STEP.as_secs_f64();
         if self.edges[edge].is_full && link.credit < BURST_BYTES.min(rate / 4.0) {
             return;

@@ -1,0 +1,52 @@
+# Shares and scouts
+
+It overtakes what [a hand of edges](a-hand-of-edges.md) does among full edges, and keeps the hand and its trials elsewhere.
+
+## The problem
+
+With the hand, a calm launch still ended behind nginx, and two shapes missed 1.25 times their limit by far. Players' logs and the
+bytes on each link showed these causes.
+
+| Shape | Last over limit | Cause |
+|---|--:|---|
+| Calm | 1.14 | A trial of 0.6 s sees three to eight of a full edge's turns, so its verdict was mostly chance. Each also cost bytes twice |
+| One region | 2.0 | A scout learned only whether an edge abroad was full. Once each had two guests, all others stayed at home on 2.4 Mbit/s, and their scouts' pauses grew to a minute. Abroad was under a third used from 70 s on, while home had 50 s to go |
+| The same | | A survey's link asks nothing, so by datagrams it never counted as greeted. Both edges of a region then "failed", and it was dark for the first 10 s |
+| No `uplink_mbit` | 1.4-1.5 | The edge sent whatever was asked, and the kernel's queue dropped whole bursts. Players took that queue for rivals on their own lines, pressed harder, timed out and moved to TCP. In one launch 554 sessions fell silent, and 14% of the bytes came twice |
+
+The guess that cold guests lost their trials was wrong: 7 of 400 did.
+
+## The rules
+
+[The client](../docs/internals/client.md#in-a-crowd) has the details.
+
+- **A full edge states its share,** in seven spare bits of its advice: what it sends, over the players that it has served in the last 0.8 s.
+  Players compare those, at home and abroad, and spend bytes only on an edge that offers more. An edge that brings under 60% of its offer is
+  worth what it brought. Keeping quiet already claims the whole line, so a lie gains nothing.
+- **About half of a crowd go first,** on two edges. The others catch up afterwards, which takes a line of four shares. So slower lines
+  always go first, and three in ten of the rest by lot.
+- **An edge with no rate learns it** from the bytes that wait in its own socket for the card.
+- **An ask can be cut** at the last segment that has been requested, so a move costs no bytes. An ask that follows another of its run has no proof.
+- **A small uplink's pace may fall two turns behind,** where it was 3 ms. A worker that woke late had lost that time for good.
+
+## Who goes first
+
+| Option | Verdict |
+|---|---|
+| The edge favours who came first, or who is nearly done | Bots that never stop, or lie, would be first for ever |
+| Players ask to be served last, and the edge obliges | What they yield goes to bots too |
+| The edge takes a whole download as one packet of its fair queue | Fair in the long run, and the largest gain in theory. But a player could borrow anew at each edge, and shares would say nothing. Not built |
+| **Some players take a second edge** | Chosen. No edge changes its order, and bots could always take any number. It costs edges 1.7 times the sessions |
+
+These are the simulation's three regions of 20 edges, with one seed and a limit of 64 s. Each cell has the mean, half, 90% and the last.
+
+| Who goes first | Lines of 10, 20 and 40 Mbit/s | 10 to 50, evenly | 42 to 100, on edges of 200 | All in one region |
+|---|--:|--:|--:|--:|
+| Nobody | 62.2; 63.1; 67.3; 72.5 | 61.0; 62.4; 65.5; 70.1 | 61.1; 62.4; 64.1; 65.2 | 61.6; 60.9; 73.8; 77.9 |
+| Everybody | 63.1; 63.5; 66.3; 71.6 | 62.1; 62.6; 65.7; 67.8 | 61.3; 62.4; 64.2; 64.9 | 63.0; 63.6; 71.0; 77.1 |
+| **Under four shares, and 30%** | 57.8; 56.4; 66.0; 69.1 | 55.9; 56.5; 65.3; 68.3 | 55.6; 60.5; 64.3; 65.2 | 60.6; 60.5; 69.2; 75.9 |
+| Under six, and 30% | 60.0; 59.7; 66.4; 71.9 | 56.4; 54.6; 65.2; 67.8 | 55.1; 59.1; 64.1; 65.1 | 61.1; 60.9; 70.6; 75.1 |
+| Under five, and 50% | 59.2; 58.2; 66.9; 71.1 | 56.9; 55.2; 65.3; 68.5 | 55.1; 52.9; 64.1; 65.2 | 61.2; 61.6; 70.0; 76.9 |
+
+So the gain comes from the inequality, and not from the second edge. With three shares, the slowest lines fell on either side of the rule,
+and the last in one region took 82 s. Scouts every 0.25 s, with half the back-off, opened 46 links a download in place of 28, and gained nothing.
