@@ -1,15 +1,20 @@
 //! Relays as real processes: what they check, what they keep, and whom they turn to.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
+use std::num::NonZeroU64;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use crate::common::cache::RawLink;
 use crate::common::{Overlay, eventually, noise, text};
+use ridgeline_client::{Client, Config};
 use ridgeline_overlay::local::{Plan, Tweak};
 use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
 use ridgeline_wire::Ask;
+use tokio::runtime::Runtime;
 
 const MIB: usize = 1 << 20;
 
@@ -257,6 +262,62 @@ fn the_disk_cache_outlives_restarts_and_damage_but_not_a_revocation() {
                 == 0
         });
     }
+}
+
+/// The edge has under half of the file in memory, so each pass reads the disk.
+#[test]
+fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage() {
+    let small = Tweak::settings("edge", "relay.memory_mib = 16");
+    let (mut overlay, bytes) = (start(|plan| plan.tweaks.push(small)), noise(1, 32 * MIB + 1367));
+    overlay.publish("/studio/patch", &bytes);
+    let by_http = |overlay: &Overlay| {
+        assert!(overlay.curl("edge-0", "/studio/patch", &[]) == (200, bytes.clone()));
+    };
+    let by_datagrams = |overlay: &Overlay| {
+        let mut config = Config::of(overlay.config()).unwrap();
+        // At a higher rate it would turn to TCP.
+        config.line_rate = NonZeroU64::new(12_000_000);
+        Runtime::new().unwrap().block_on(async {
+            let client = Client::new(config).unwrap();
+            let file = client.open(&"/studio/patch".parse().unwrap()).await.unwrap();
+            let (mut reader, mut got) = (file.read(..).unwrap(), Vec::new());
+            while let Some(chunk) = reader.next().await.unwrap() {
+                got.extend(chunk.bytes);
+            }
+            assert!(got == bytes);
+            // A false segment would have been fetched again.
+            assert_eq!(
+                (client.report().edges[0].transport, client.usage().fetched_twice),
+                ("udp", 0)
+            );
+        });
+    };
+    eventually("all of it is on the disk", || {
+        overlay.stop("edge-0").unwrap();
+        overlay.revive("edge-0");
+        by_http(&overlay);
+        count(&overlay, "edge-0", "relay_upstream_segments") == 0
+    });
+    std::thread::scope(|scope| {
+        scope.spawn(|| by_datagrams(&overlay));
+        scope.spawn(|| by_datagrams(&overlay));
+        (0..3).for_each(|_| by_http(&overlay));
+    });
+    let drops = |overlay: &Overlay| {
+        overlay.metrics("edge-0").unwrap().sum_where("relay_drops", "reason", "disk_damaged")
+            as usize
+    };
+    assert_eq!(drops(&overlay), 0);
+
+    // The edge has a MAC of each segment by now.
+    for path in cache_files(&overlay, "edge-0") {
+        let file = File::options().write(true).open(path).unwrap();
+        for offset in (MIB as u64 / 2..file.metadata().unwrap().len()).step_by(MIB) {
+            file.write_all_at(b"damage", offset).unwrap();
+        }
+    }
+    by_datagrams(&overlay);
+    assert!(drops(&overlay) >= 8);
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub struct Given {
 impl Given {
     fn of(run: &Run, indexes: Range<u32>) -> Option<Self> {
         let proof = run.proof().filter(|_| run.verified(&indexes) == indexes)?.encoded().clone();
-        let payloads = Bytes::copy_from_slice(run.bytes(&indexes));
+        let payloads = Bytes::copy_from_slice(&run.bytes(&indexes));
         Some(Self { key: run.file().key, indexes, proof, payloads })
     }
 
@@ -295,7 +295,7 @@ fn keep(node: &mut Node, claim: &Claim, deeds: &mut Vec<Deed>) {
             node.machine.disk.runs.entry(place).or_insert((given.proof.clone(), BTreeMap::new()));
         let kept = claim.filled().filter(|index| index % 3 == 0);
         payloads.extend(
-            kept.map(|index| (index, Bytes::copy_from_slice(run.bytes(&(index..index + 1))))),
+            kept.map(|index| (index, Bytes::copy_from_slice(&run.bytes(&(index..index + 1))))),
         );
         deeds.push(Deed::Stored(file.name_id(), given));
     }

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time};
 use ridgeline_relay::{
-    Allowance, Directory, Fate, Listed, Need, Opened, Outlet, Payload, ReadAhead, Reader, Reading,
-    Speed, Wanted,
+    Allowance, Directory, Fate, Form, Listed, Need, Opened, Outlet, Payload, ReadAhead, Reader,
+    Reading, Speed, Wanted,
 };
 use ridgeline_wire::Refusal;
 
@@ -259,6 +259,8 @@ struct Socket<'a, 'b> {
 }
 
 impl Outlet for Socket<'_, '_> {
+    const FORM: Form = Form::Plain;
+
     fn reader(&self) -> &Rc<Reader> {
         &self.to.reader
     }

@@ -20,10 +20,13 @@ use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Time};
 use ridgeline_wire::{Refusal, Span};
 
-use crate::{Allowance, Listed, Need, Reader, Reading};
+use crate::{Allowance, Form, Listed, Need, Reader, Reading};
 
 /// Where an asker's content goes.
 pub trait Outlet {
+    /// The form in which it sends.
+    const FORM: Form;
+
     /// The asker.
     fn reader(&self) -> &Rc<Reader>;
 
@@ -194,15 +197,16 @@ impl Wanted {
     }
 }
 
-fn miss(
+fn miss<To: Outlet>(
     now: Time,
-    to: &impl Outlet,
+    to: &To,
     (listed, span): (&Listed, Span),
     size: (usize, Need),
     allowance: Allowance,
 ) -> Result<Reading, Refusal> {
     let reader = to.reader();
     reader.is_rationed.set(to.is_debtor());
+    reader.form.set(To::FORM);
     let reading = reader.read(now, listed, span, size)?;
     if allowance.is_on_trust {
         reader.note_trusted(now, reading.bytes_left());

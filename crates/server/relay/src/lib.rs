@@ -14,7 +14,7 @@
 //! | `directory` | the name's binding, or a refusal for a false name or a revoked key |
 //! | `memory` | the run, whole or still being filled for someone else |
 //! | `roots` | the tree's verified root, for one rationed signature check |
-//! | `disk_reads`, `store`, `disk` | the run from the disk cache or the origin's store |
+//! | `disk_reads`, `ring`, `store`, `disk` | the run from the disk cache or the origin's store |
 //! | [`fetch`], `link` | the run from a parent |
 
 mod ahead;
@@ -37,6 +37,7 @@ mod reader;
 mod reading;
 mod recent;
 mod relay;
+mod ring;
 mod roots;
 mod settings;
 mod store;
@@ -51,7 +52,7 @@ pub use directory::{Directory, Fate, Lag, Listed, Lookup};
 #[doc(hidden)]
 pub use disk::Header as DiskRecord;
 pub use macs::Macs;
-pub use memory::{Cache, Claim, FramedRun, Payload, Run, Speed, Wait};
+pub use memory::{Cache, Claim, Form, FramedRun, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
 pub use reader::{Allowance, Reader};
 pub use reading::{Need, Reading};

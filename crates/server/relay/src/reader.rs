@@ -19,7 +19,7 @@ use crate::limits::{
     READ_AHEAD_TIME_MAX, SLOW_PAYLOAD_BYTES, TRUSTED_BYTES, TRUSTED_TIME,
 };
 use crate::recent::Recent;
-use crate::{Speed, Worker};
+use crate::{Form, Speed, Worker};
 
 /// How much may be missed for a reader at the moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +39,8 @@ pub struct Reader {
     pub(crate) missed_bytes: Cell<u64>,
     /// Whether it was a debtor at its latest miss.
     pub(crate) is_rationed: Cell<bool>,
+    /// The form in which it sends.
+    pub(crate) form: Cell<Form>,
     /// The proof of its latest passing piece, which will also do for the next.
     pub(crate) proof: Cell<Option<(RunId, ProvenRun)>>,
     guesses: RefCell<Vec<AbortHandle>>,
@@ -57,6 +59,7 @@ impl Reader {
             worker,
             missed_bytes,
             is_rationed: false.into(),
+            form: Form::Plain.into(),
             proof,
             guesses,
             pace,

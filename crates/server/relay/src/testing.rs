@@ -6,7 +6,8 @@ use std::sync::Arc;
 use ridgeline_proof::testing::{TestFile, TestKey, content};
 use ridgeline_proof::{BoundFile, Time};
 
-use crate::{Cache, Run};
+use crate::memory::Standing;
+use crate::{Cache, Form, Run};
 
 pub const MIB: usize = 1 << 20;
 
@@ -33,6 +34,12 @@ impl Sample {
         let run = cache.get_or_add(Time::ZERO, &self.file, indexes.clone()).unwrap();
         self.complete(&run, indexes);
         run
+    }
+
+    /// Makes room for segments of one run, as a read of the disk for a sender of datagrams does.
+    pub fn add_framed(&self, cache: &Cache, indexes: Range<u32>) -> Arc<Run> {
+        let wanted = (&self.file, indexes);
+        cache.get_or_add_for(Time::ZERO, wanted, Standing::Good, Form::Framed).unwrap()
     }
 
     /// Fills what `run` lacks of these segments.

@@ -1,6 +1,6 @@
 //! One thread's part of the relay. A miss stays on the thread that met it, from ask to answer.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use crate::limits::{
 use crate::link::ParentLink;
 use crate::memory::Standing;
 use crate::memory_line::{MemoryLine, Place};
+use crate::ring::Ring;
 use crate::{Claim, Relay, RunRoots, Unverified};
 
 /// Reads runs for the tasks of one thread, with its own connections to parents.
@@ -36,6 +37,8 @@ pub struct Worker {
     short_of_memory_since: Cell<Option<Time>>,
     /// Reads of the disk cache that were given up, and have not ended.
     pub(crate) hung_reads: Cell<usize>,
+    /// Made for its first direct read. `None` if the kernel refused.
+    pub(crate) ring: OnceCell<Option<Rc<Ring>>>,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Whether it stays connected to its parents however many they are, so that the node's health
@@ -60,6 +63,7 @@ impl Worker {
             signature_line: Mutex::default(),
             short_of_memory_since: Cell::default(),
             hung_reads: Cell::default(),
+            ring: OnceCell::new(),
             stirred: Notify::new(),
             counted: Cell::default(),
         });

@@ -103,7 +103,7 @@ fn parent_stream(mut bytes: &[u8]) -> bool {
         .is_ok()
     {}
     let kept = run.bytes(&run.verified(&(0..1)));
-    assert!(kept.is_empty() || kept == edition.signed.bytes);
+    assert!(kept.is_empty() || *kept == *edition.signed.bytes);
     CACHE.discard(&run);
     !kept.is_empty()
 }

@@ -20,7 +20,16 @@ pub(super) struct Burst {
 
 pub(super) enum Source {
     Ready(Weak<FramedRun>),
+    /// A framed piece, and the next if the burst goes on in that.
+    Pieces(Weak<Run>, Option<Weak<Run>>),
     Unframed(Box<Unframed>),
+}
+
+impl Source {
+    /// Whether it can be sent from where it lies.
+    pub fn is_framed(&self) -> bool {
+        !matches!(self, Self::Unframed(_))
+    }
 }
 
 /// Content that is copied into frames as it leaves.
@@ -45,8 +54,8 @@ impl Unframed {
         for (piece, segments) in &self.pieces {
             let Some(piece) = piece.upgrade().filter(|piece| !piece.is_discarded()) else { return };
             let honest = piece.bytes(segments);
-            let altered = dishonest::payload(honest);
-            let payloads = altered.as_deref().unwrap_or(honest).chunks(SEGMENT_BYTES);
+            let altered = dishonest::payload(&honest);
+            let payloads = altered.as_deref().unwrap_or(&honest).chunks(SEGMENT_BYTES);
             let firsts = layout.frames_of(segments.clone()).step_by(SEGMENT_FRAMES.into());
             for segment in firsts.zip(payloads) {
                 encode_frames(label, segment, frames, (buffer, start));

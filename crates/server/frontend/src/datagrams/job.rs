@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_relay::{Fate, FramedRun, Listed, Reading};
+use ridgeline_relay::{Fate, Form, FramedRun, Listed, Reading};
 use ridgeline_wire::datagram::{
     FRAME_PAYLOAD_BYTES, FramesAsk, Label, PROOF_FRAMES, Pacing, RunLayout, SEGMENT_FRAMES,
 };
@@ -82,11 +82,14 @@ impl Job {
 
     /// Its run's ready frames, if they will do.
     pub fn ready_frames(&self, cursor: &mut Reading) -> Option<Arc<FramedRun>> {
-        let will_do = self.label == self.common_label() && !dishonest::alters();
-        if will_do { cursor.framed() } else { None }
+        if self.takes_common_frames() { cursor.framed() } else { None }
     }
 
-    /// Takes up to `most` of its next frames: the `ready` ones, or else as many as memory has unframed.
+    fn takes_common_frames(&self) -> bool {
+        self.label == self.common_label() && !dishonest::alters()
+    }
+
+    /// Takes up to `most` of its next frames: the `ready` ones, or else as many as memory's pieces have.
     /// `None` if it lacks the first.
     pub fn next_burst(
         &mut self,
@@ -99,7 +102,7 @@ impl Job {
         let mut frames = self.frames.start..self.frames.start + count as u16;
         let source = match ready {
             Some(run) => Source::Ready(Arc::downgrade(&run)),
-            None => Source::Unframed(Box::new(self.find_unframed(cursor, &mut frames)?)),
+            None => self.find_pieces(cursor, &mut frames)?,
         };
         let begun = |frame: u16| frame.saturating_sub(PROOF_FRAMES).div_ceil(SEGMENT_FRAMES);
         cursor.count_sent((begun(frames.end) - begun(frames.start)).into());
@@ -108,7 +111,7 @@ impl Job {
     }
 
     /// Cuts `frames` down to those that memory has, if it has the first.
-    fn find_unframed(&self, cursor: &mut Reading, frames: &mut Range<u16>) -> Option<Unframed> {
+    fn find_pieces(&self, cursor: &mut Reading, frames: &mut Range<u16>) -> Option<Source> {
         let Self { label, layout, .. } = *self;
         let proof = if self.wants_proof() { Some(cursor.proof_here()?) } else { None };
         let mut segments = layout.segments_of(frames.clone());
@@ -124,6 +127,18 @@ impl Job {
         if frames.start >= frames.end {
             return None;
         }
-        Some(Unframed { key: self.listed.file.key, label, layout, proof, pieces })
+        let are_framed = proof.is_none()
+            && self.takes_common_frames()
+            && pieces.iter().all(|(piece, _)| piece.form() == Form::Framed);
+        let weak = |(piece, _): &(_, _)| Arc::downgrade(piece);
+        Some(match &pieces[..] {
+            [only] if are_framed => Source::Pieces(weak(only), None),
+            [first, second] if are_framed => Source::Pieces(weak(first), Some(weak(second))),
+            _ => {
+                let pieces = Vec::from_iter(pieces.iter().map(|it| (weak(it), it.1.clone())));
+                let key = self.listed.file.key;
+                Source::Unframed(Box::new(Unframed { key, label, layout, proof, pieces }))
+            }
+        })
     }
 }

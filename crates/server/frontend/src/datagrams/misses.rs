@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
-use ridgeline_relay::{Allowance, Listed, Need, Outlet, ReadAhead, Reader, Reading, Wanted};
+use ridgeline_relay::{Allowance, Form, Listed, Need, Outlet, ReadAhead, Reader, Reading, Wanted};
 use ridgeline_wire::{Refusal, Span};
 
 use super::job::Job;
@@ -20,6 +20,8 @@ use crate::session::Session;
 struct Paced<'a>(&'a Session);
 
 impl Outlet for Paced<'_> {
+    const FORM: Form = Form::Framed;
+
     fn reader(&self) -> &Rc<Reader> {
         &self.0.reader
     }

@@ -6,7 +6,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | this one, `replies` | Rounds, tokens, and answers to those who have no session |
-//! | `socket`, `sending`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
+//! | `socket`, `sending`, `in_flight`, `outbox`, `timetable` | Reading and sending in batches, now or at the player's pace |
 //! | `table`, `prefetch` | Who has a session, and when it is served |
 //! | `player`, `numbers`, `challenges` | One session's requests and notices, and how much it may be sent |
 //! | `asks`, `job`, `burst`, `misses`, `usage` | Its open asks, their bursts, their fetches and their counts |
@@ -14,6 +14,7 @@
 mod asks;
 mod burst;
 mod challenges;
+mod in_flight;
 mod job;
 mod misses;
 mod numbers;

@@ -2,20 +2,19 @@
 //!
 //! The kernel or the card cuts a burst into datagrams. Ready frames are sent from where they lie.
 
-use std::io::IoSlice;
 use std::net::UdpSocket;
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use nix::sys::socket::SockaddrStorage;
 use ridgeline_proof::{KeyId, Time};
-use ridgeline_relay::FramedRun;
+use ridgeline_relay::{FramedRun, Run};
 use ridgeline_wire::datagram::FRAME_BYTES;
 
 use super::burst::{Burst, Source};
-use super::sending::{Manner, SendingSocket};
+use super::sending::{Manner, Parts, SendingSocket};
 use super::socket::Route;
 use super::timetable::Timetable;
 use crate::limits::{BATCH, UPLINK_PAYLOAD_PERCENT, WIRE_OVERHEAD_BYTES};
@@ -30,6 +29,7 @@ const SEND_COST_FRAMES: usize = 16;
 enum Content {
     Copied(Range<usize>),
     Ready(Arc<FramedRun>, Range<u16>),
+    Pieces(Arc<Run>, Option<Arc<Run>>, Range<u16>),
 }
 
 pub(super) struct Outbox {
@@ -81,7 +81,7 @@ impl Outbox {
     /// Takes a burst that is to leave at `time` of the pacing clock, and gives what sending it costs.
     /// The caller has just checked its key.
     pub fn add_at(&mut self, time: Duration, to: Route, burst: Burst) -> Duration {
-        let is_zero_copy = matches!(burst.source, Source::Ready(_)) && self.has_zero_copy(to);
+        let is_zero_copy = burst.source.is_framed() && self.has_zero_copy(to);
         let cost = self.add_cost(burst.frames.len(), is_zero_copy);
         if self.timetable.is_due(time) {
             self.add_burst(to, burst, |_, _| true);
@@ -111,12 +111,18 @@ impl Outbox {
 
     fn add_burst(&mut self, to: Route, burst: Burst, may_use: impl FnOnce(&Self, KeyId) -> bool) {
         let Burst { frames, source } = burst;
-        let is_zero_copy = matches!(source, Source::Ready(_)) && self.has_zero_copy(to);
+        let is_zero_copy = source.is_framed() && self.has_zero_copy(to);
         self.make_room(Manner { own_address: to.own, is_zero_copy });
         match source {
             Source::Ready(run) => {
                 if let Some(run) = run.upgrade().filter(|run| may_use(self, run.key())) {
                     self.push(to, Content::Ready(run, frames));
+                }
+            }
+            Source::Pieces(first, second) => {
+                let find = |piece: Weak<Run>| piece.upgrade().filter(|piece| !piece.is_discarded());
+                if let Some(first) = find(first).filter(|piece| may_use(self, piece.file().key)) {
+                    self.push(to, Content::Pieces(first, second.and_then(find), frames));
                 }
             }
             Source::Unframed(content) if may_use(self, content.key) => {
@@ -170,17 +176,21 @@ impl Outbox {
 
     /// Sends all of it. What the kernel does not take is lost, and the players ask again.
     pub fn flush(&mut self) {
+        self.socket.release_finished();
         if self.contents.is_empty() {
             return;
         }
         let began = Time::now();
         let bursts = Vec::from_iter(self.contents.iter().map(|content| match content {
-            Content::Copied(bytes) => [IoSlice::new(&self.copied[bytes.clone()])],
-            Content::Ready(run, frames) => [IoSlice::new(run.frames(frames.clone()))],
+            Content::Copied(bytes) => Parts::one(&self.copied[bytes.clone()]),
+            Content::Ready(run, frames) => Parts::one(run.frames(frames.clone())),
+            Content::Pieces(first, second, frames) => {
+                Parts::of_pieces(first, second.as_ref(), frames)
+            }
         }));
         let outcome = self.socket.send_all(&bursts, &self.peers, self.manner);
-        let bytes: usize = bursts.iter().map(|[burst]| burst.len()).sum();
-        let frames: usize = bursts.iter().map(|[burst]| burst.len().div_ceil(FRAME_BYTES)).sum();
+        let bytes: usize = bursts.iter().map(Parts::len).sum();
+        let frames: usize = bursts.iter().map(|burst| burst.len().div_ceil(FRAME_BYTES)).sum();
 
         let now = Time::now();
         let frame_time = &mut self.frame_times[usize::from(self.manner.is_zero_copy)];

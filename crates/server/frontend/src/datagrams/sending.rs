@@ -8,22 +8,63 @@ use std::net::{IpAddr, UdpSocket};
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::Once;
+use std::sync::{Arc, Once};
 
 use nix::errno::Errno;
 use nix::sys::socket::{
-    ControlMessage, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg, sendmmsg,
+    ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrStorage, recvmmsg,
+    sendmmsg,
 };
+use ridgeline_proof::Time;
+use ridgeline_relay::Run;
 use ridgeline_wire::datagram::FRAME_BYTES;
 
+use super::in_flight::InFlight;
 use super::socket::{batch_headers, set_option};
-use crate::limits::{BATCH, COPIED_BURSTS};
+use crate::limits::{BATCH, COPIED_BURSTS, REPORT_PATIENCE, REPORTS_EVERY};
+
+/// From `linux/errqueue.h`.
+const SO_EE_ORIGIN_ZEROCOPY: u8 = 5;
 
 /// What all sends of one system call have in common.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct Manner {
     pub own_address: Option<IpAddr>,
     pub is_zero_copy: bool,
+}
+
+/// The bytes of one burst, which lie in one or two places.
+pub(super) struct Parts<'a> {
+    slices: [IoSlice<'a>; 2],
+    /// Those places' memory is used again once nobody holds these.
+    pieces: [Option<&'a Arc<Run>>; 2],
+}
+
+impl<'a> Parts<'a> {
+    /// Bytes that are never written again, or are sent with a copy.
+    pub fn one(bytes: &'a [u8]) -> Self {
+        Self { slices: [bytes, &[]].map(IoSlice::new), pieces: [None; 2] }
+    }
+
+    pub fn of_pieces(
+        first: &'a Arc<Run>,
+        second: Option<&'a Arc<Run>>,
+        frames: &Range<u16>,
+    ) -> Self {
+        let pieces = [Some(first), second];
+        let bytes = pieces.map(|piece| piece.map_or(&[][..], |piece| piece.frames(frames)));
+        Self { slices: bytes.map(IoSlice::new), pieces }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slices[0].len() + self.slices[1].len()
+    }
+}
+
+impl<'a> AsRef<[IoSlice<'a>]> for Parts<'a> {
+    fn as_ref(&self) -> &[IoSlice<'a>] {
+        &self.slices[..1 + usize::from(!self.slices[1].is_empty())]
+    }
 }
 
 /// Counts of the bursts of one batch.
@@ -42,7 +83,7 @@ trait Kernel {
     fn send_frames(&mut self, burst: usize) -> nix::Result<()>;
 
     /// Frees the room that reports of finished sends take, and says whether there were any.
-    fn discard_reports(&mut self) -> bool;
+    fn read_reports(&mut self) -> bool;
 }
 
 fn send_batch(kernel: &mut impl Kernel, count: usize, wants_zero_copy: bool) -> Outcome {
@@ -59,7 +100,7 @@ fn send_batch(kernel: &mut impl Kernel, count: usize, wants_zero_copy: bool) -> 
             }
             // Unfinished sends and their reports fill `net.core.optmem_max`, or no more pages may be locked.
             Err(Errno::ENOBUFS) if is_zero_copy => {
-                if !kernel.discard_reports() {
+                if !kernel.read_reports() {
                     copy_until = next + COPIED_BURSTS;
                 }
             }
@@ -87,6 +128,9 @@ pub(super) struct SendingSocket {
     has_segmentation: bool,
     /// Sends without a copy since the kernel's reports of them were last read.
     unreported: u64,
+    /// When they are next read for the sake of `in_flight`, however few they are.
+    reports_due: Time,
+    in_flight: InFlight<Arc<Run>>,
 }
 
 impl SendingSocket {
@@ -94,10 +138,15 @@ impl SendingSocket {
         let set = |level, name, value| set_option(&*socket, level, name, value).is_ok();
         Self {
             headers: batch_headers(&socket),
-            reports: MultiHeaders::preallocate(BATCH, None),
+            reports: MultiHeaders::preallocate(
+                BATCH,
+                Some(nix::cmsg_space!(libc::sock_extended_err, libc::sockaddr_in6)),
+            ),
             has_zero_copy: set(libc::SOL_SOCKET, libc::SO_ZEROCOPY, 1),
             has_segmentation: set(libc::SOL_UDP, libc::UDP_SEGMENT, FRAME_BYTES as i32),
             unreported: 0,
+            reports_due: Time::ZERO,
+            in_flight: InFlight::default(),
             socket,
         }
     }
@@ -109,7 +158,7 @@ impl SendingSocket {
     /// Sends each burst to its peer. What the kernel does not take is lost.
     pub fn send_all(
         &mut self,
-        bursts: &[[IoSlice; 1]],
+        bursts: &[Parts],
         peers: &[Option<SockaddrStorage>],
         manner: Manner,
     ) -> Outcome {
@@ -117,14 +166,49 @@ impl SendingSocket {
         let outcome = send_batch(&mut batch, bursts.len(), manner.is_zero_copy);
         self.unreported += outcome.zero_copy;
         if self.unreported >= BATCH as u64 {
-            self.discard_reports();
+            self.read_reports();
         }
         outcome
     }
 
+    /// Lets go of the pieces that the kernel has finished with, or has kept for too long.
+    pub fn release_finished(&mut self) {
+        if !self.in_flight.is_empty()
+            && let now = Time::now()
+            && now >= self.reports_due
+        {
+            self.reports_due = now + REPORTS_EVERY;
+            self.read_reports();
+            self.in_flight.give_up(|sent| now - sent > REPORT_PATIENCE, |piece| piece.expose());
+        }
+    }
+
     fn send(
         &mut self,
-        bursts: &[[IoSlice; 1]],
+        bursts: &[Parts],
+        peers: &[Option<SockaddrStorage>],
+        manner: Manner,
+    ) -> nix::Result<usize> {
+        if !manner.is_zero_copy {
+            return self.send_messages(bursts, peers, manner);
+        }
+        if self.in_flight.has_lost_count() {
+            self.read_reports();
+        }
+        let sent = self.send_messages(bursts, peers, manner);
+        let (now, count) = (Time::now(), sent.unwrap_or(0));
+        for burst in &bursts[..count] {
+            self.in_flight.note_sent(now, burst.pieces.into_iter().flatten().cloned());
+        }
+        if count < bursts.len() {
+            self.in_flight.note_refused();
+        }
+        sent
+    }
+
+    fn send_messages(
+        &mut self,
+        bursts: &[Parts],
         peers: &[Option<SockaddrStorage>],
         manner: Manner,
     ) -> nix::Result<usize> {
@@ -159,8 +243,8 @@ impl SendingSocket {
         }
     }
 
-    /// Ready frames are never written again, so it does not matter when the kernel is done with them.
-    fn discard_reports(&mut self) -> bool {
+    /// Reads all reports of finished sends, and says whether there were any.
+    fn read_reports(&mut self) -> bool {
         self.unreported = 0;
         let mut has_any = false;
         loop {
@@ -168,18 +252,36 @@ impl SendingSocket {
             let socket = self.socket.as_raw_fd();
             let flags = MsgFlags::MSG_ERRQUEUE;
             let read = recvmmsg(socket, &mut self.reports, &mut nowhere, flags, None);
-            let count = read.map_or(0, Iterator::count);
+            let mut count = 0;
+            for report in read.into_iter().flatten() {
+                count += 1;
+                for control in report.cmsgs().into_iter().flatten() {
+                    if let ControlMessageOwned::Ipv4RecvErr(done, _)
+                    | ControlMessageOwned::Ipv6RecvErr(done, _) = control
+                        && done.ee_origin == SO_EE_ORIGIN_ZEROCOPY
+                    {
+                        self.in_flight.note_finished(done.ee_info, done.ee_data);
+                    }
+                }
+            }
             has_any |= count > 0;
             if count < BATCH {
+                self.in_flight.note_all_read();
                 return has_any;
             }
         }
     }
 }
 
+impl Drop for SendingSocket {
+    fn drop(&mut self) {
+        self.in_flight.give_up(|_| true, |piece| piece.expose());
+    }
+}
+
 struct Batch<'a, 'bytes> {
     socket: &'a mut SendingSocket,
-    bursts: &'a [[IoSlice<'bytes>; 1]],
+    bursts: &'a [Parts<'bytes>],
     peers: &'a [Option<SockaddrStorage>],
     own_address: Option<IpAddr>,
 }
@@ -200,8 +302,8 @@ impl Kernel for Batch<'_, '_> {
                 "the kernel cannot cut UDP bursts on some route, so each frame costs a send there"
             );
         });
-        let frames = self.bursts[burst][0].chunks(FRAME_BYTES);
-        let frames = Vec::from_iter(frames.map(|frame| [IoSlice::new(frame)]));
+        let frames = self.bursts[burst].slices.iter().flat_map(|part| part.chunks(FRAME_BYTES));
+        let frames = Vec::from_iter(frames.map(Parts::one));
         let manner = Manner { own_address: self.own_address, is_zero_copy: false };
         self.socket.set_cutting(false)?;
         let sent = self.socket.send(&frames, &vec![self.peers[burst]; frames.len()], manner);
@@ -209,8 +311,8 @@ impl Kernel for Batch<'_, '_> {
         sent.map(drop)
     }
 
-    fn discard_reports(&mut self) -> bool {
-        self.socket.discard_reports()
+    fn read_reports(&mut self) -> bool {
+        self.socket.read_reports()
     }
 }
 
@@ -250,7 +352,7 @@ mod tests {
             Ok(())
         }
 
-        fn discard_reports(&mut self) -> bool {
+        fn read_reports(&mut self) -> bool {
             self.room += self.reported;
             std::mem::take(&mut self.reported) > 0
         }
@@ -285,7 +387,7 @@ mod tests {
         let bytes = [7; FRAME_BYTES + 100];
         let mut batch = Batch {
             socket: &mut SendingSocket::new(sender.into()),
-            bursts: &[[IoSlice::new(&bytes)]],
+            bursts: &[Parts::one(&bytes)],
             peers: &[Some(receiver.local_addr().unwrap().into())],
             own_address: None,
         };

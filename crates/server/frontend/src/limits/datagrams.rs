@@ -129,3 +129,9 @@ pub const MISS_SEGMENTS_MIN: u32 = 8;
 /// The stretches of frames that a session remembers having sent. A repair of an older one counts again
 /// in `usage`.
 pub const SENT_STRETCHES_MAX: usize = 512;
+
+/// How often the kernel's reports of finished sends are read, at least, while pieces are held for them.
+pub const REPORTS_EVERY: Duration = Duration::from_millis(4);
+
+/// A piece whose send is not reported in this time is let go, and its memory gets new pages.
+pub const REPORT_PATIENCE: Duration = Duration::from_millis(250);

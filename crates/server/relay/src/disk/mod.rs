@@ -36,7 +36,7 @@ use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use ridgeline_durable::{if_present, space};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, KeyId, Time};
+use ridgeline_proof::{BoundFile, KeyId, Time, payload_bytes};
 use ridgeline_wire::Span;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -57,6 +57,7 @@ use crate::limits::{
     INDEX_BYTES_MIN, INDEX_PARTS, OPEN_LOGS_MAX, PASSED_RUNS_PER_MIB, RUN_OVERHEAD_BYTES,
     UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN, WRITER_NICENESS,
 };
+use crate::ring::Pages;
 use crate::{Metrics, Run, Store};
 
 /// A run's proof and some of its payloads, which stay in the memory cache until they are written.
@@ -72,7 +73,8 @@ impl Unwritten {
     }
 
     fn weight(&self) -> usize {
-        RUN_OVERHEAD_BYTES + self.run.bytes(&self.indexes).len()
+        let (first, count) = (self.indexes.start, self.indexes.len() as u32);
+        RUN_OVERHEAD_BYTES + payload_bytes(self.run.file().length, first, count)
     }
 }
 
@@ -206,6 +208,14 @@ impl Disk {
         self.index.payloads(content_tag(file, span.run()), &span.indexes()).is_some()
     }
 
+    /// Where the first of `indexes` lie, if that is on whole pages of a file that is open.
+    pub(crate) fn pages(&self, file: &BoundFile, indexes: &Range<u32>) -> Option<Pages> {
+        let content = content_tag(file, indexes.start / RUN_SEGMENTS);
+        let (place, count) = self.index.payloads(content, indexes)?;
+        let bytes = payload_bytes(file.length, indexes.start, count);
+        self.open.get(&place.log)?.pages(place.offset.into(), bytes)
+    }
+
     /// Has `span` written when it is next fetched, even past the budget of writes.
     pub fn expect(&self, file: &BoundFile, span: Span) {
         self.budget.lock().note_fetched(content_tag(file, span.run()), &span.indexes());
@@ -330,7 +340,7 @@ impl Store for Disk {
             if let Some((run, held)) = waiting {
                 let bytes = run.bytes(&held);
                 let Some(room) = into.split_off_mut(..bytes.len()) else { return Ok(false) };
-                room.copy_from_slice(bytes);
+                room.copy_from_slice(&bytes);
                 indexes.start = held.end;
                 continue;
             }

@@ -10,6 +10,7 @@
 //! Nothing is synced. A crash leaves a torn record, which ends the file, or bytes that do not
 //! verify when they are read.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, IoSlice};
 use std::ops::Range;
@@ -17,7 +18,7 @@ use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, BufMut};
 use memmap2::MmapMut;
-use ridgeline_proof::limits::{PROOF_BYTES_MAX, RUN_SEGMENTS};
+use ridgeline_proof::limits::{PROOF_BYTES_MAX, RUN_BYTES, RUN_SEGMENTS};
 use ridgeline_proof::{Hash, KeyId, NameId};
 
 use super::Unwritten;
@@ -123,7 +124,8 @@ impl Scratch {
     const BYTES: usize = 512 << 10;
 
     pub fn new() -> io::Result<Self> {
-        MmapMut::map_anon(Self::BYTES).map(Self)
+        // A framed piece cannot be written from where it lies.
+        MmapMut::map_anon(Self::BYTES + RUN_BYTES).map(Self)
     }
 
     /// Lays out the first of `records`, and more while there is room and they are charged less than
@@ -151,18 +153,17 @@ impl Scratch {
             let proof = record.run.proof().expect("it has verified").encoded();
             let (payloads, start) = (record.run.bytes(&record.indexes), end);
             let is_large = payloads.len() >= LARGE_BYTES_MIN;
-            let (pages, rest) = payloads.split_at(if is_large {
-                payloads.len() / PAGE_BYTES * PAGE_BYTES
-            } else {
-                0
-            });
+            let pages = match payloads {
+                Cow::Borrowed(all) if is_large => &all[..all.len() / PAGE_BYTES * PAGE_BYTES],
+                _ => &[],
+            };
             put(&mut end, &[0; HEADER_BYTES], false);
             put(&mut end, proof, is_large);
             let payloads_at = end - start;
             if is_large {
                 pieces.push((std::mem::replace(&mut piece_start, end)..end, pages));
             }
-            put(&mut end, rest, false);
+            put(&mut end, &payloads[pages.len()..], false);
             header_places.push(start);
             headers.push(Header {
                 name: record.run.file().name_id(),

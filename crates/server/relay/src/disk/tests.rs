@@ -52,8 +52,12 @@ fn run(disk: &Disk, names: &Withdrawn) {
     finish(disk, writer);
 }
 
+fn memory() -> crate::Cache {
+    crate::Cache::new(64 << 20, Default::default()).unwrap()
+}
+
 fn offer(disk: &Disk, file: &Sample, indexes: Range<u32>) {
-    let memory = crate::Cache::new(64 << 20, Default::default()).unwrap();
+    let memory = memory();
     for indexes in Span::cover(indexes).map(Span::indexes) {
         disk.offer(Time::ZERO, &file.fill(&memory, indexes.clone()), indexes);
     }
@@ -501,4 +505,22 @@ fn past_the_budget_of_writes_only_a_second_fetch_is_written() {
     assert!(is_written(0, 5, 0..64));
     assert_eq!([6, 7].map(|number| is_written(9, number, 0..64)), [true, false]);
     assert_eq!(disk.metrics.disk_writes_deferred.get(), 3 * 64 + 16);
+}
+
+#[test]
+fn a_framed_piece_is_written_as_a_plain_one_is() {
+    let (files, folder) = (files_of_many_shapes(), tempdir().unwrap());
+    let (disk, memory) = (open(folder.path(), 64 * MIB), memory());
+    let writer = load(&disk);
+    for file in &files {
+        let mut rest = 0..file.file.segments();
+        while let Some(span) = Span::cover(rest.clone()).next() {
+            let piece = file.add_framed(&memory, span.indexes());
+            file.complete(&piece, piece.room());
+            disk.offer(Time::ZERO, &piece, piece.room());
+            rest.start = piece.room().end;
+        }
+    }
+    finish(&disk, writer);
+    assert!(files.iter().all(|file| holds(&disk, file)));
 }

@@ -119,7 +119,7 @@ impl Edge {
     fn is_whole(&self, run: &Run) -> bool {
         let indexes = self.sample.file.run_indexes(run.number());
         run.verified(&indexes) == indexes
-            && run.bytes(&indexes) == self.sample.signed.payloads(indexes)
+            && *run.bytes(&indexes) == *self.sample.signed.payloads(indexes)
     }
 }
 

@@ -17,10 +17,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::RandomState;
-use ridgeline_proof::limits::RUN_SEGMENTS;
+use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, KeyId, NameId, Time, lab, payload_bytes};
 use ridgeline_wire::Refusal;
 
+use super::form::Form;
 use super::history::History;
 use super::index::Index;
 use super::pool::{Block, Pool};
@@ -28,8 +29,8 @@ use super::run::{Extent, Run};
 use crate::id::RunId;
 use crate::limits::{
     AGE_TURNOVERS, BLOCK_BYTES, BLOCK_RUNS_MAX, EARLY_EVICTION_BLOCKS_MIN, EARLY_EVICTION_TRIES,
-    FRAMED_PARTS, FULL_PAUSE, MOVED_BYTES_MAX, OWED_TIMES_MAIN, OWED_TRIES, PAGE_BYTES,
-    PROBATION_PARTS, RATIONED_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
+    FRAMED_PARTS, FULL_PAUSE, LARGE_BYTES_MIN, MOVED_BYTES_MAX, OWED_TIMES_MAIN, OWED_TRIES,
+    PAGE_BYTES, PROBATION_PARTS, RATIONED_PARTS, READS_MAX, RUN_OVERHEAD_BYTES,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -76,17 +77,18 @@ struct Queued {
 struct Shape {
     room: usize,
     is_large: bool,
+    form: Form,
 }
 
 impl Shape {
     /// Large runs go to and from the disk where they lie, which needs whole pages.
-    fn new(length: usize, is_large: bool) -> Self {
+    fn new(length: usize, is_large: bool, form: Form) -> Self {
         let room = length.max(1).next_multiple_of(if is_large { PAGE_BYTES } else { 64 });
-        Self { room, is_large }
+        Self { room: room + form.lead(length), is_large, form }
     }
 
     fn of(run: &Run) -> Self {
-        Self::new(run.length(), run.content.is_some())
+        Self::new(run.length(), run.content.is_some(), run.form())
     }
 }
 
@@ -98,6 +100,8 @@ pub(super) struct Newcomer<'a> {
     /// Names the run's bytes, if it is large.
     pub content: Option<u64>,
     pub standing: Standing,
+    /// That of a large run, unless it shares another's memory.
+    pub form: Form,
 }
 
 /// One search for room.
@@ -160,7 +164,8 @@ impl Blocks {
 
     /// Gives room to the front of the newcomer's segments: as far as the next piece that is here.
     pub fn add(&mut self, search: Search, newcomer: Newcomer) -> Result<Arc<Run>, Refusal> {
-        let Newcomer { id, file, mut indexes, content, standing } = newcomer;
+        let Newcomer { id, file, mut indexes, content, standing, form } = newcomer;
+        let form = if content.is_some() { form } else { Form::Plain };
         let index = search.index;
         if self.revoked.contains(&file.key) {
             return Err(Refusal::Revoked);
@@ -171,11 +176,10 @@ impl Blocks {
         let whole = file.run_indexes(indexes.start / RUN_SEGMENTS);
         let twin = content.and_then(|content| self.share(index, content, file, &whole));
         indexes.end = indexes.end.min(index.next_start(&id, indexes.start).unwrap_or(whole.end));
-        let indexes = if twin.is_some() { whole.clone() } else { indexes };
+        let mut indexes = if twin.is_some() { whole.clone() } else { indexes };
         let proven = index.find(&id, |piece| piece.proof().is_some());
         let proof = proven.and_then(|piece| piece.proof().cloned());
         let reads = self.history.reads(self.history.key(&id, indexes.start));
-        let length = payload_bytes(file.length, indexes.start, indexes.len() as u32);
         let extent = match twin {
             Some(extent) => extent,
             None => {
@@ -185,17 +189,14 @@ impl Blocks {
                     Standing::Good if is_known => Lane::Main,
                     Standing::Good => Lane::Probation,
                 };
-                let shape = Shape::new(length, content.is_some());
-                let extent = self.extent(lane, shape, 0).or_else(|| {
-                    if lane == Lane::Rationed && self.is_ration_used_up() {
-                        return None;
-                    }
-                    self.make_room(search, lane.queue());
-                    self.extent(lane, shape, self.limit())
-                });
-                let extent = extent.ok_or(Refusal::Busy)?;
-                self.twins
-                    .extend(content.filter(|_| indexes == whole).map(|content| (content, id)));
+                if form == Form::Framed {
+                    indexes.end = indexes.end.min(indexes.start + self.framed_segments_max(lane));
+                }
+                let length = payload_bytes(file.length, indexes.start, indexes.len() as u32);
+                let shape = Shape::new(length, content.is_some(), form);
+                let extent = self.find_room(search, lane, shape).ok_or(Refusal::Busy)?;
+                let can_be_shared = indexes == whole && form == Form::Plain;
+                self.twins.extend(content.filter(|_| can_be_shared).map(|content| (content, id)));
                 extent
             }
         };
@@ -203,9 +204,22 @@ impl Blocks {
         let run = self.list(index, id, run);
         // Only what comes back could become a favourite, so a sweep must not wear the counts down.
         if reads > 0 {
-            self.age(length + overhead(&run));
+            self.age(run.length() + overhead(&run));
         }
         Ok(run)
+    }
+
+    /// Puts a plain copy in the place of a framed piece that is verified throughout, if there is room.
+    pub fn unframe(&mut self, search: Search, run: &Arc<Run>) {
+        let id = RunId::of(run.file(), run.number());
+        let listed = search.index.get(&id, run.room().start);
+        let shape = Shape::new(run.length(), true, Form::Plain);
+        if listed.is_some_and(|listed| Arc::ptr_eq(&listed, run))
+            && let Some(extent) = self.find_room(search, Lane::Main, shape)
+        {
+            self.discard(search.index, run);
+            self.list(search.index, id, run.move_to(extent));
+        }
     }
 
     pub fn discard(&mut self, index: &Index, run: &Arc<Run>) {
@@ -318,15 +332,34 @@ impl Blocks {
         whole: &Range<u32>,
     ) -> Option<Extent> {
         let length = payload_bytes(file.length, whole.start, RUN_SEGMENTS);
-        let is_twin = |run: &Run| run.is_whole() && run.length() == length;
+        let is_twin = |run: &Run| run.can_be_shared() && run.length() == length;
         let extent = index.find(self.twins.get(&content)?, is_twin)?.extent.clone()?;
         let has_room = self.queued.get(&extent.block.number)?.runs.len() < BLOCK_RUNS_MAX;
         has_room.then_some(Extent { shared: true, ..extent })
     }
 
+    /// A framed piece is a little longer than a power of two, so it ends where its block does.
+    fn framed_segments_max(&self, lane: Lane) -> u32 {
+        let open = self.open[lane as usize][usize::from(true)];
+        let left = open.map_or(0, |number| BLOCK_BYTES - self.queued[&number].used);
+        let fitting = left.saturating_sub(Form::Framed.lead(left));
+        if fitting < LARGE_BYTES_MIN { RUN_SEGMENTS } else { (fitting / SEGMENT_BYTES) as u32 }
+    }
+
+    /// Room in an open block, or else in one that is freed for it.
+    fn find_room(&mut self, search: Search, lane: Lane, shape: Shape) -> Option<Extent> {
+        self.extent(lane, shape, 0).or_else(|| {
+            if lane == Lane::Rationed && self.is_ration_used_up() {
+                return None;
+            }
+            self.make_room(search, lane.queue());
+            self.extent(lane, shape, self.limit())
+        })
+    }
+
     /// Room in an open block, or else in a new one if that leaves at most `limit` in use.
     fn extent(&mut self, lane: Lane, shape: Shape, limit: usize) -> Option<Extent> {
-        let Shape { room, is_large } = shape;
+        let Shape { room, is_large, form } = shape;
         let open = &mut self.open[lane as usize][usize::from(is_large)];
         let fits = |at: &Queued| at.used + room <= BLOCK_BYTES && at.runs.len() < BLOCK_RUNS_MAX;
         if !open.is_some_and(|number| fits(&self.queued[&number])) {
@@ -340,7 +373,12 @@ impl Blocks {
         }
         let queued = self.queued.get_mut(&(*open)?)?;
         queued.used += room;
-        Some(Extent { block: queued.block.clone(), offset: queued.used - room, shared: false })
+        Some(Extent {
+            block: queued.block.clone(),
+            offset: queued.used - room,
+            shared: false,
+            form,
+        })
     }
 
     /// Whether debtors' fetches keep as many blocks as they may.
@@ -520,7 +558,7 @@ impl Blocks {
                 self.history.remember(key, run.reads.load(Relaxed));
                 continue;
             };
-            if let Some(content) = run.content.filter(|_| run.is_whole()) {
+            if let Some(content) = run.content.filter(|_| run.can_be_shared()) {
                 moved.insert(old.offset, extent.clone());
                 self.twins.insert(content, id);
             }

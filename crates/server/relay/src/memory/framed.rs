@@ -5,6 +5,7 @@
 //!
 //! A thread of its own frames them, since the first touch of memory can take milliseconds.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -99,7 +100,7 @@ impl Chunk {
         &mut self,
         file: &Arc<BoundFile>,
         number: u32,
-        parts: &[(u16, &[u8])],
+        parts: &[(u16, Cow<[u8]>)],
     ) -> Arc<FramedRun> {
         assert!(self.runs.len() < PLACES);
         let start = self.memory.as_ptr().align_offset(BLOCK_BYTES) + self.runs.len() * PLACE_BYTES;
@@ -110,10 +111,10 @@ impl Chunk {
         let first_frame = parts[0].0;
         let mut frames = Vec::new();
         let mut end = 0;
-        for &part in parts {
+        for (first, bytes) in parts {
             frames.clear();
-            encode_frames(label, part, &(0..RUN_FRAMES_MAX), (&mut frames, 0));
-            end = usize::from(part.0 - first_frame) * FRAME_BYTES + frames.len();
+            encode_frames(label, (*first, bytes), &(0..RUN_FRAMES_MAX), (&mut frames, 0));
+            end = usize::from(first - first_frame) * FRAME_BYTES + frames.len();
             place[end - frames.len()..end].copy_from_slice(&frames);
         }
         let run = Arc::new(FramedRun {
@@ -183,7 +184,7 @@ impl FramedRuns {
             }
             chunks.all.push(Chunk::new()?);
         }
-        let mut parts = vec![(layout.proof_frames().start, &proof[..])];
+        let mut parts = vec![(layout.proof_frames().start, Cow::from(proof))];
         for index in file.run_indexes(number) {
             let piece = pieces.iter().find(|piece| piece.room().contains(&index))?;
             let segment = index..index + 1;

@@ -3,6 +3,7 @@
 #![expect(unsafe_code, reason = "runs are filled in place while other threads read them")]
 
 mod eviction;
+mod form;
 mod framed;
 mod history;
 mod index;
@@ -38,6 +39,7 @@ use ridgeline_wire::Refusal;
 
 pub(crate) use self::eviction::Standing;
 use self::eviction::{Blocks, Newcomer, Search};
+pub use self::form::Form;
 pub use self::framed::FramedRun;
 use self::framed::FramedRuns;
 use self::history::History;
@@ -99,8 +101,13 @@ impl Cache {
 
     /// Has run `number` framed soon, if it is popular and all of it is here. Says whether it will be.
     pub(crate) fn want_framed(&self, file: &Arc<BoundFile>, number: u32) -> bool {
+        // Framed pieces need no copy as they are, and gain only a shorter look-up.
+        let gains = |piece: Arc<Run>| match piece.form() {
+            Form::Plain => piece.is_popular(),
+            Form::Framed => piece.reads.load(Relaxed) >= READS_MAX,
+        };
         let is_worth_it = self.framed.takes_more()
-            && self.get(file, number * RUN_SEGMENTS).is_some_and(|first| first.is_popular())
+            && self.get(file, number * RUN_SEGMENTS).is_some_and(gains)
             && self.index.whole(&RunId::of(file, number), file.run_indexes(number)).is_some();
         if is_worth_it {
             self.framed.want(file, number);
@@ -134,6 +141,14 @@ impl Cache {
         Some(framed)
     }
 
+    /// Notes that a stream has taken from `piece`. A popular one must not cost each stream a copy.
+    pub(crate) fn note_streamed(&self, now: Time, piece: &Arc<Run>) {
+        let room = piece.room();
+        if piece.form() == Form::Framed && piece.is_popular() && piece.verified(&room) == room {
+            self.blocks.lock().unframe(Search { now, index: &self.index }, piece);
+        }
+    }
+
     /// Lets go of framed runs that are no longer read, and gives the memory that the rest take.
     pub(crate) fn review_framed(&self, now: Time) -> usize {
         let bytes_max = self.blocks.lock().framed_bytes_max();
@@ -156,15 +171,17 @@ impl Cache {
         file: &Arc<BoundFile>,
         indexes: Range<u32>,
     ) -> Result<Arc<Run>, Refusal> {
-        self.get_or_add_for(now, (file, indexes), Standing::Good)
+        self.get_or_add_for(now, (file, indexes), Standing::Good, Form::Plain)
     }
 
-    /// The same for a reader of this standing. `Busy` may then mean that its part is in use.
+    /// The same for a reader of this standing, who would like this form. `Busy` may then mean that its part
+    /// is in use, and a framed piece may be shorter.
     pub(crate) fn get_or_add_for(
         &self,
         now: Time,
         (file, indexes): (&Arc<BoundFile>, Range<u32>),
         standing: Standing,
+        form: Form,
     ) -> Result<Arc<Run>, Refusal> {
         let (first, number) = (indexes.start, indexes.start / RUN_SEGMENTS);
         let id = RunId::of(file, number);
@@ -178,7 +195,7 @@ impl Cache {
             return Ok(run);
         }
         let search = Search { now, index: &self.index };
-        let run = blocks.add(search, Newcomer { id, file, indexes, content, standing })?;
+        let run = blocks.add(search, Newcomer { id, file, indexes, content, standing, form })?;
         drop(blocks);
         let mut turnover = self.turnover.lock();
         *turnover = turnover.plus(now, run.own_bytes() as f64);
@@ -202,7 +219,7 @@ impl Cache {
         let key = self.history.key(&id, first);
         let (reads, passing) = (self.history.reads(key), self.passing.get(key, &id, first));
         if passing.is_none() && self.admits(reads) {
-            match self.get_or_add_for(now, (file, indexes.clone()), standing) {
+            match self.get_or_add_for(now, (file, indexes.clone()), standing, Form::Plain) {
                 Err(Refusal::Busy) => {}
                 added => return added,
             }

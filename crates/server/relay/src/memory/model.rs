@@ -57,7 +57,7 @@ impl Shared {
     fn read(&self) {
         let verified = self.run.verified(&(0..2));
         verified.clone().for_each(|index| self.cells[index as usize].with(drop));
-        assert!(self.sample.signed.bytes.starts_with(self.run.bytes(&verified)));
+        assert!(self.sample.signed.bytes.starts_with(&self.run.bytes(&verified)));
     }
 }
 

@@ -4,6 +4,8 @@
 //! themselves to the kernel, and nothing says when the kernel is done with them: a receiver on the
 //! same host acknowledges bytes that it has yet to copy out. So a block that was ever passed on
 //! gets new pages before it is used again, and the old ones keep their bytes for whoever has them.
+//!
+//! Datagrams are the exception: the kernel reports each one that it has finished with.
 
 use std::io;
 use std::sync::Arc;
@@ -246,6 +248,11 @@ impl Block {
         self.pool.address(self.number)
     }
 
+    /// Notes that the kernel may keep some of its pages.
+    pub fn expose(&self) {
+        self.exposed.store(true, Release);
+    }
+
     pub fn is_on_loan(&self) -> bool {
         self.loans.load(Relaxed) > 0
     }
@@ -288,7 +295,7 @@ impl Loan {
     }
 
     pub fn expose(&self) {
-        self.0.exposed.store(true, Release);
+        self.0.expose();
     }
 }
 

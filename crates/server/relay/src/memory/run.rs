@@ -2,7 +2,10 @@
 //!
 //! Each segment is missing, claimed or verified. Only the holder of a [`Claim`] writes, and only to
 //! its own segments. Readers see only verified ones, which never change again.
+//!
+//! A [framed](Form::Framed) piece is filled from front to back, by one claim at a time.
 
+use std::borrow::Cow;
 use std::ops::{Deref, Range};
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU8};
@@ -14,7 +17,9 @@ use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, Invalid, KeyId, ProvenRun, Time, VerifiedRoot, payload_bytes};
 use ridgeline_wire::Refusal;
+use ridgeline_wire::datagram::{FRAME_BYTES, Label, PROOF_FRAMES, SEGMENT_FRAMES};
 
+use super::form::{FRAMED_SEGMENT_BYTES, Form, frame_in_place, framed_length, unframe};
 use super::passing::Buffer;
 use super::pool::{Block, Loan};
 use super::sync::{AtomicU64, Mutex};
@@ -29,6 +34,7 @@ pub(super) struct Extent {
     pub offset: usize,
     /// It belongs to a whole run of another name with the same digest, and is never written.
     pub shared: bool,
+    pub form: Form,
 }
 
 /// A run of a catalogued file, or a piece of one, as far as it has been verified.
@@ -92,6 +98,11 @@ pub enum Wait {
 fn bits(indexes: &Range<u32>) -> u64 {
     let ones = u64::MAX.checked_shr(RUN_SEGMENTS - indexes.len() as u32).unwrap_or(0);
     ones << (indexes.start % RUN_SEGMENTS)
+}
+
+/// The index in its run of a segment's first frame.
+fn first_frame(segment: u32) -> u16 {
+    PROOF_FRAMES + (segment % RUN_SEGMENTS) as u16 * SEGMENT_FRAMES
 }
 
 impl Run {
@@ -171,10 +182,37 @@ impl Run {
         indexes.start..indexes.end.min(indexes.start + from_first.trailing_ones())
     }
 
-    /// The bytes of segments that must be [`Run::verified`].
-    pub fn bytes(&self, indexes: &Range<u32>) -> &[u8] {
+    /// How its verified segments lie.
+    pub fn form(&self) -> Form {
+        self.extent.as_ref().map_or(Form::Plain, |extent| extent.form)
+    }
+
+    /// The bytes of segments that must be [`Run::verified`]. Those of a framed piece are a copy.
+    pub fn bytes(&self, indexes: &Range<u32>) -> Cow<'_, [u8]> {
+        match self.form() {
+            Form::Plain => self.as_it_lies(indexes).into(),
+            Form::Framed => unframe(self.as_it_lies(indexes)).into(),
+        }
+    }
+
+    /// Those of these frames of the run that a framed piece has verified. Whoever passes their pages to
+    /// the kernel must hold the piece until the kernel has let go of them, or else [expose](Run::expose) it.
+    pub fn frames(&self, frames: &Range<u16>) -> &[u8] {
+        assert_eq!(self.form(), Form::Framed);
+        let all = self.as_it_lies(&self.verified(&self.room));
+        let before = |frame: u16| usize::from(frame.saturating_sub(first_frame(self.room.start)));
+        let offset = |frame| all.len().min(before(frame) * FRAME_BYTES);
+        &all[offset(frames.start)..offset(frames.end)]
+    }
+
+    /// Makes sure that its pages are never written again.
+    pub fn expose(&self) {
+        self.extent.iter().for_each(|extent| extent.block.expose());
+    }
+
+    fn as_it_lies(&self, indexes: &Range<u32>) -> &[u8] {
         assert_eq!(&self.verified(indexes), indexes);
-        let Some((memory, at)) = self.locate(indexes) else { return &[] };
+        let Some((memory, at)) = self.locate_verified(indexes) else { return &[] };
         // SAFETY: the run keeps its memory, and verified segments are never written again.
         unsafe { std::slice::from_raw_parts(memory.add(at.start), at.len()) }
     }
@@ -196,7 +234,8 @@ impl Run {
                 || self.content.is_none()
                 || (self.is_popular() && block.is_spare())
         };
-        let loan = self.extent.as_ref().map(|at| &at.block).filter(may_pin).and_then(Block::lend);
+        let plain = self.extent.as_ref().filter(|at| at.form == Form::Plain);
+        let loan = plain.map(|at| &at.block).filter(may_pin).and_then(Block::lend);
         let is_copied = loan.is_none() && !self.is_passing();
         let bytes_max = if is_copied { bytes_max.min(COPY_BYTES_MAX) } else { bytes_max };
         taken.end = taken.start + taken.len().min((bytes_max / SEGMENT_BYTES).max(1)) as u32;
@@ -204,7 +243,7 @@ impl Run {
         let bytes = match (loan, &self.buffer) {
             (Some(loan), _) => Backing::Pool(loan, self.locate(&taken)?.1),
             (None, Some(buffer)) => Backing::Passing(buffer.clone(), self.locate(&taken)?.1),
-            (None, None) => Backing::Copy(Bytes::copy_from_slice(self.bytes(&taken))),
+            (None, None) => Backing::Copy(self.bytes(&taken).into_owned().into()),
         };
         Some(Payload { bytes, file: self.file.clone(), is_popular: self.is_popular() })
     }
@@ -236,11 +275,12 @@ impl Run {
     }
 
     /// Claims the first stretch of `indexes` that nobody has or is getting. With no indexes, claims
-    /// the proof if that is so of it.
+    /// the proof if that is so of it. A claim on a framed piece is of all that it lacks.
     pub fn claim(self: &Arc<Self>, indexes: &Range<u32>) -> Option<Claim> {
         let mut claims = self.claims.lock();
-        let open =
-            bits(indexes) & bits(&self.room) & !claims.claimed & !self.verified.load(Acquire);
+        let lacking = bits(&self.room) & !claims.claimed & !self.verified.load(Acquire);
+        let wanted = bits(indexes) & lacking;
+        let open = if wanted != 0 && self.form() == Form::Framed { lacking } else { wanted };
         let rest = if open != 0 {
             let first = self.number() * RUN_SEGMENTS + open.trailing_zeros();
             first..first + (open >> open.trailing_zeros()).trailing_ones()
@@ -319,6 +359,11 @@ impl Run {
         self.verified.load(Acquire) == bits(&self.file.run_indexes(self.number()))
     }
 
+    /// Whether another name for the same bytes could use its memory. Frames have their name's label.
+    pub(super) fn can_be_shared(&self) -> bool {
+        self.is_whole() && self.form() == Form::Plain
+    }
+
     pub(super) fn is_popular(&self) -> bool {
         let bar = self.extent.as_ref().map(|extent| extent.block.pool.bar.load(Relaxed));
         bar.is_some_and(|bar| self.reads.load(Relaxed) > bar)
@@ -340,18 +385,23 @@ impl Run {
     }
 
     /// The same run in `extent`. The caller has made that for it alone, or has copied its twin there.
+    /// It must be plain, or have the run's own form.
     pub(super) fn move_to(&self, extent: Extent) -> Self {
         let moved = Self::new(self.file.clone(), self.room(), self.content, Some(extent));
         let mut moved = moved.knowing(self.proof().cloned(), self.reads.load(Relaxed));
         let verified = self.verified.load(Acquire);
         let indexes = self.room().map(|index| index..index + 1);
         for segment in indexes.filter(|segment| verified & bits(segment) != 0) {
-            let (memory, at) = moved.locate(&segment).expect("it was given one");
+            let (memory, at) = moved.locate_verified(&segment).expect("it was given one");
             if !moved.is_shared() {
-                let from = self.bytes(&segment);
-                // SAFETY: the extent has the run's length, and nobody else knows of it yet.
+                let from = match moved.form() {
+                    Form::Plain => self.bytes(&segment),
+                    Form::Framed => self.as_it_lies(&segment).into(),
+                };
+                assert_eq!(from.len(), at.len());
+                // SAFETY: that place is within the extent, and nobody else knows of it yet.
                 unsafe { memory.add(at.start).copy_from(from.as_ptr(), from.len()) };
-                moved.count_cached(from.len() as i64);
+                moved.count_cached(self.file.payload_len(segment.start) as i64);
             }
         }
         (moved.verified, moved.fetched) = (verified.into(), self.fetched.load(Relaxed).into());
@@ -371,11 +421,13 @@ impl Run {
         }
     }
 
-    /// The start of the run's block or buffer, and where in it these segments are.
+    /// The start of the run's block or buffer, and where in it these segments are filled.
     fn locate(&self, indexes: &Range<u32>) -> Option<(*mut u8, Range<usize>)> {
         let (memory, offset) = match &self.extent {
             _ if indexes.is_empty() => return None,
-            Some(extent) => (extent.block.address(), extent.offset),
+            Some(extent) => {
+                (extent.block.address(), extent.offset + extent.form.lead(self.length()))
+            }
             None => (self.buffer.as_ref()?.address(), 0),
         };
         let own = &self.room;
@@ -383,6 +435,16 @@ impl Run {
         let start = offset + (indexes.start - own.start) as usize * SEGMENT_BYTES;
         let length = payload_bytes(self.file.length, indexes.start, indexes.len() as u32);
         Some((memory, start..start + length))
+    }
+
+    /// The same once they have verified.
+    fn locate_verified(&self, indexes: &Range<u32>) -> Option<(*mut u8, Range<usize>)> {
+        let (memory, filled) = self.locate(indexes)?;
+        let Some(Extent { offset, form: Form::Framed, .. }) = self.extent else {
+            return Some((memory, filled));
+        };
+        let start = offset + (indexes.start - self.room.start) as usize * FRAMED_SEGMENT_BYTES;
+        Some((memory, start..start + framed_length(filled.len())))
     }
 
     fn change(&self, change: impl FnOnce(&mut Claims)) {
@@ -534,6 +596,13 @@ impl Claim {
         // SAFETY: as in `room`, which `&mut self` rules out meanwhile. A shared extent is constant.
         let arrived = unsafe { std::slice::from_raw_parts(memory.add(at.start), at.len()) };
         check(proof, verified.clone(), arrived)?;
+        if run.form() == Form::Framed {
+            let start = run.locate_verified(&verified).expect("they have a place").1.start;
+            // SAFETY: before these segments all is verified, and its frames end at `start`.
+            let room = unsafe { std::slice::from_raw_parts_mut(memory.add(start), at.end - start) };
+            let label = Label::common(run.file.name_id(), run.number());
+            frame_in_place(room, at.start - start..room.len(), label, first_frame(first));
+        }
         run.count_cached(at.len() as i64);
         run.filled_at.store(now.as_nanos(), Relaxed);
         run.change(|claims| {

@@ -3,6 +3,9 @@ use std::task::Waker;
 use ridgeline_proof::Invalid;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 
+use ridgeline_proof::testing::TestKey;
+use ridgeline_wire::datagram::{FRAME_BYTES, Label, RUN_FRAMES_MAX, RunLayout, encode_frames};
+
 use super::*;
 use crate::testing::{MIB, Sample};
 
@@ -15,7 +18,7 @@ fn read(cache: &Cache, sample: &Sample) -> bool {
     let (indexes, hit) = (sample.file.run_indexes(0), cache.get(&sample.file, 0).is_some());
     let run = sample.fill(cache, indexes.clone());
     run.note_read(&indexes);
-    assert!(run.bytes(&indexes) == sample.signed.payloads(indexes));
+    assert!(*run.bytes(&indexes) == *sample.signed.payloads(indexes));
     hit
 }
 
@@ -304,7 +307,7 @@ fn fetches_for_debtors_keep_only_a_sixteenth_of_the_blocks_waiting() {
     let (cache, cold) = (cache(68), samples(0..300, 2 * LARGE_BYTES_MIN));
     let sweep = |sample: &Sample| {
         cache
-            .get_or_add_for(Time::ZERO, (&sample.file, 0..8), Standing::Rationed)
+            .get_or_add_for(Time::ZERO, (&sample.file, 0..8), Standing::Rationed, Form::Plain)
             .ok()?
             .claim(&(0..8))
     };
@@ -396,4 +399,96 @@ fn framed_runs_take_their_memory_from_the_cache_and_at_most_half_of_it() {
         assert!(cache.pool.in_use() * BLOCK_BYTES + framed <= 64 * MIB);
     }
     assert_eq!(cache.review_framed(Time::ZERO), 32 * MIB);
+}
+
+/// What a sender makes of these segments by copying.
+fn copied_frames(sample: &Sample, indexes: Range<u32>) -> Vec<u8> {
+    let number = indexes.start / RUN_SEGMENTS;
+    let layout = RunLayout::new(sample.file.length, number).unwrap();
+    let (label, mut frames) = (Label::common(sample.file.name_id(), number), Vec::new());
+    for segment in indexes.map(|index| index..index + 1) {
+        let part = (layout.frames_of(segment.clone()).start, &*sample.signed.payloads(segment));
+        encode_frames(label, part, &(0..RUN_FRAMES_MAX), (&mut frames, 0));
+    }
+    frames
+}
+
+/// Each step brings all that is left, as a read does, and then checks only some of it.
+#[test]
+fn a_framed_piece_has_the_frames_that_a_copy_would_make_however_it_is_filled() {
+    let whole = 3 * MIB;
+    let shapes = [(whole, 0..64), (whole, 69..120), (whole, 127..128), (whole - 1, 128..192)];
+    let ends = [1, 1366, 1367, SEGMENT_BYTES].map(|last| (MIB + 4 * SEGMENT_BYTES + last, 66..69));
+    for (length, indexes) in shapes.into_iter().chain(ends) {
+        let sample = Sample::new(0, 0, length);
+        let number = indexes.start / RUN_SEGMENTS;
+        for step in [1, 7, 64] {
+            let cache = cache(16);
+            let piece = sample.add_framed(&cache, indexes.clone());
+            let neighbour = Sample::new(0, 1, MIB / 8);
+            let behind = neighbour.fill(&cache, 0..8);
+            // Whichever segment is wanted, the claim is of all that the piece lacks.
+            while let Some(mut claim) = piece.claim(&(indexes.end - 1..indexes.end)) {
+                let proof = sample.signed.proofs[number as usize].clone();
+                claim.prove(&sample.signed.roots(number), proof).unwrap();
+                let (rest, before) = (sample.signed.payloads(claim.rest()), claim.rest());
+                claim.room().copy_from_slice(&rest);
+                claim.room()[0] ^= 1;
+                assert!(claim.commit(Time::ZERO, usize::MAX).is_err() && claim.rest() == before);
+                claim.room()[0] ^= 1;
+                claim.commit(Time::ZERO, step * SEGMENT_BYTES).unwrap();
+                let (left, verified) = (claim.rest(), indexes.start..claim.rest().start);
+                assert!(*claim.room() == *sample.signed.payloads(left));
+                assert!(*piece.bytes(&verified) == *sample.signed.payloads(verified.clone()));
+
+                let (frames, copied) =
+                    (piece.frames(&(0..RUN_FRAMES_MAX)), copied_frames(&sample, verified));
+                let (own, padding) = frames.split_at(copied.len());
+                assert!(
+                    own == copied && padding.len() <= 8 && padding.iter().all(|byte| *byte == 0)
+                );
+                assert_eq!(frames.len().div_ceil(FRAME_BYTES), copied.len().div_ceil(FRAME_BYTES));
+            }
+            assert_eq!(piece.verified(&indexes), indexes);
+            assert!(*behind.bytes(&(0..8)) == *neighbour.signed.bytes);
+        }
+    }
+}
+
+#[test]
+fn framed_pieces_fill_their_blocks_and_outlast_them_if_they_are_popular() {
+    let (cache, files) = (cache(32), samples(0..80, MIB));
+    let fill = |sample: &Sample| {
+        let mut rest = 0..64;
+        while !rest.is_empty() {
+            let piece = sample.add_framed(&cache, rest.clone());
+            sample.complete(&piece, piece.room());
+            rest.start = piece.room().end;
+        }
+    };
+    files[..20].iter().for_each(fill);
+    assert_eq!(cache.pool.in_use(), 11);
+    cache.get(&files[0].file, 0).unwrap().reads.store(READS_MAX, Relaxed);
+    files[20..].iter().for_each(fill);
+    let moved = cache.get(&files[0].file, 0).unwrap();
+    assert!(cache.get(&files[1].file, 0).is_none());
+    assert!(moved.frames(&(0..RUN_FRAMES_MAX)).starts_with(&copied_frames(&files[0], 0..64)));
+}
+
+#[test]
+fn a_stream_gets_a_copy_of_a_framed_piece_until_that_is_popular_and_another_name_never_shares_it() {
+    let (cache, sample) = (cache(16), Sample::new(0, 0, MIB));
+    sample.complete(&sample.add_framed(&cache, 0..64), 0..64);
+    let twin = TestKey::new("game", 0).sign_file("/game/twin", &sample.signed.bytes);
+    assert!(!Sample::from(twin).add_framed(&cache, 0..64).claim(&(0..64)).unwrap().is_shared());
+    let are_copies = [(); 3].map(|()| {
+        let piece = cache.get(&sample.file, 0).unwrap();
+        piece.note_read(&(0..64));
+        let payload = piece.take(&mut (3..7), MIB, Speed::Fast).unwrap();
+        assert!(*payload == *sample.signed.payloads(3..7));
+        cache.note_streamed(Time::ZERO, &piece);
+        payload.is_copy()
+    });
+    assert_eq!(are_copies, [true, true, false]);
+    assert_eq!(cache.pool.cached.get(), MIB as i64);
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgeline_proof::BoundFile;
@@ -70,7 +70,7 @@ impl Reading {
         listed: &Listed,
         indexes: Range<u32>,
         is_repeat: bool,
-    ) -> Option<(Weak<Run>, Range<u32>)> {
+    ) -> Option<(Arc<Run>, Range<u32>)> {
         let has_first = |piece: &Arc<Run>| !piece.verified(&indexes).is_empty();
         let known = self.run.upgrade().filter(|piece| !piece.is_discarded() && has_first(piece));
         let is_new = known.is_none();
@@ -84,6 +84,6 @@ impl Reading {
         }
         let found = piece.verified(&indexes);
         self.misses += piece.note_taken(&found);
-        Some((self.run.clone(), found))
+        Some((piece, found))
     }
 }

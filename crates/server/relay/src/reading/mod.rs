@@ -19,7 +19,7 @@ use crate::id::RunId;
 use crate::limits::{LARGE_BYTES_MIN, PASSING_SEGMENTS_MAX, PIECE_SEGMENTS_MIN};
 use crate::memory::Standing;
 use crate::memory_line::Place;
-use crate::{FramedRun, Listed, Payload, Reader, Run, Speed, Wait, Worker};
+use crate::{Form, FramedRun, Listed, Payload, Reader, Run, Speed, Wait, Worker};
 
 /// One asker's place in a run. Dropping it withdraws the wish, and ends a fetch that nobody else
 /// waits for. It must always be polled by the same task.
@@ -240,6 +240,9 @@ impl Reading {
                 let id = RunId::of(&self.file, self.number);
                 reader.proof.set(run.proof().map(|proof| (id, proof.clone())));
             }
+            if let Some(piece) = self.run.upgrade() {
+                self.worker.relay.cache.note_streamed(now, &piece);
+            }
             self.misses += fetched;
             self.count_sent(segments);
             payload
@@ -307,6 +310,15 @@ impl Reading {
         }
     }
 
+    /// The form of a piece that is made for it. What is fetched stays plain, for the disk's writer.
+    fn form(&self) -> Form {
+        let wanted = self.reader.upgrade().map_or(Form::Plain, |reader| reader.form.get());
+        let span = Span::starting(self.rest.clone());
+        let is_stored =
+            || self.worker.relay.disk.as_ref().is_some_and(|it| it.has(&self.file, span));
+        if wanted == Form::Framed && is_stored() { wanted } else { Form::Plain }
+    }
+
     /// Whether it had better read a short piece into memory of its own than wait for the cache.
     fn may_pass(&self, now: Time) -> bool {
         let is_slow = |reader: Rc<Reader>| reader.appetite(now).1 == Speed::Slow;
@@ -340,11 +352,13 @@ impl Reading {
             self.own = run.is_passing().then(|| run.clone());
             run
         } else {
-            cache.get_or_add_for(now, (&self.file, start..end), standing).inspect_err(|_| {
-                self.was_hit = false;
-                let is_news = self.queued.is_none() && standing == Standing::Good;
-                self.worker.relay.metrics.memory_waits.inc_by(is_news.into());
-            })?
+            cache.get_or_add_for(now, (&self.file, start..end), standing, self.form()).inspect_err(
+                |_| {
+                    self.was_hit = false;
+                    let is_news = self.queued.is_none() && standing == Standing::Good;
+                    self.worker.relay.metrics.memory_waits.inc_by(is_news.into());
+                },
+            )?
         };
         if self.queued.take().is_some() {
             self.worker.memory_line(standing).wake(1);
