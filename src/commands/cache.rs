@@ -25,9 +25,9 @@ pub struct Args {
     /// The most to keep there. It keeps less if the disk is nearly full
     #[arg(long, value_name = "SIZE", default_value = "500GB", value_parser = parse_mebibytes)]
     disk: u64,
-    /// The most to keep in memory
-    #[arg(long, value_name = "SIZE", default_value = "1GiB", value_parser = parse_mebibytes)]
-    memory: u64,
+    /// The most to keep in memory [default: 1GiB, or half of the machine's or container's if that is less]
+    #[arg(long, value_name = "SIZE", value_parser = parse_mebibytes)]
+    memory: Option<u64>,
     /// Serve this network in place of all private ones, such as 198.51.100.0/24. May be repeated
     #[arg(long, value_name = "NETWORK", value_parser = parse_network)]
     allow: Vec<IpNet>,

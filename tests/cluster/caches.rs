@@ -401,3 +401,20 @@ fn bad_settings_are_refused_with_their_cause() {
     }
     assert_eq!(fs::read(overlay.path("file")).unwrap(), b"mine");
 }
+
+/// This needs root.
+#[cfg(feature = "program-tests")]
+#[test]
+fn a_cache_keeps_to_half_of_a_small_hosts_memory() {
+    let (overlay, patch) = start(40 << 20);
+    fs::write(overlay.path("meminfo"), "MemTotal: 49152 kB\n").unwrap();
+    let mut command = std::process::Command::new("unshare");
+    command.args(["--mount", "sh", "-c", r#"mount --bind "$0" /proc/meminfo && exec "$@""#]);
+    command.arg(overlay.path("meminfo")).arg(crate::common::BINARY);
+    let cache = Cache::start_by(command, &overlay, "127.0.0.1:0");
+    for _ in 0..3 {
+        assert!(download(cache.launcher(&overlay)).unwrap().0 == patch);
+    }
+    let held = cache.metric("relay_memory_cache_bytes");
+    assert!((1..=24 << 20).contains(&held), "{held}");
+}

@@ -3,7 +3,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -32,11 +32,17 @@ impl Cache {
 
     /// The same, with these lab switches.
     pub fn start_with(overlay: &Overlay, listen: &str, switches: &str) -> Self {
+        let mut command = overlay.command();
+        command.env("RIDGELINE_LAB", switches);
+        Self::start_by(command, overlay, listen)
+    }
+
+    /// The same, with a `command` that runs the program.
+    pub fn start_by(mut command: Command, overlay: &Overlay, listen: &str) -> Self {
         if !overlay.path("cafe").exists() {
             overlay.line("overlay export launcher cafe").succeeds();
         }
-        let mut command = overlay.command();
-        command.current_dir(overlay.path("")).env("RIDGELINE_LAB", switches);
+        command.current_dir(overlay.path(""));
         command.env("XDG_CACHE_HOME", overlay.path("cafe"));
         command.args("cache --json --config cafe/ridgeline.toml --dir kept".split(' '));
         command.args(["--admin", "127.0.0.1:0", "--listen", listen]);

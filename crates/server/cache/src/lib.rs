@@ -28,7 +28,7 @@ use ridgeline_filter::Filter;
 use ridgeline_frontend::{Frontend, HttpSettings, Ports, ServeSettings};
 use ridgeline_metrics::Registry;
 use ridgeline_metrics::endpoint::{self, Health, Readers};
-use ridgeline_node::DataDir;
+use ridgeline_node::{DataDir, Host};
 use ridgeline_proof::{Addresses, Label, Member, Role, SecretKey, Standing, Time};
 use ridgeline_relay::Relay;
 use tokio::net::TcpListener;
@@ -37,7 +37,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use crate::audience::Audience;
 use crate::leases::Leases;
-use crate::limits::{WAITING_MAX, WORKERS_MAX};
+use crate::limits::{MEMORY_MIB, MEMORY_QUARTERS_MAX, WAITING_MAX, WORKERS_MAX};
 use crate::loans::Loans;
 use crate::metrics::Metrics;
 use crate::names::Names;
@@ -55,8 +55,8 @@ pub struct Settings {
     pub dir: PathBuf,
     /// The most that it keeps there, in MiB. It shrinks when the disk is nearly full.
     pub disk_mib: u64,
-    /// The most that it keeps in memory, in MiB.
-    pub memory_mib: u64,
+    /// The most that it keeps in memory, in MiB. By default that follows from the host's.
+    pub memory_mib: Option<u64>,
     /// The networks to serve. With none, it serves private addresses.
     pub allow: Vec<IpNet>,
     /// Where to serve `/metrics` and `/healthz`.
@@ -82,19 +82,24 @@ impl Cache {
         let id: Label = "cache".parse()?;
         let folder = DataDir::claim_part(&settings.dir, STORE, &anchor, &id)?;
 
+        let host = Host::probe(&settings.dir);
+        let memory_mib = fit_memory(settings.memory_mib, &host);
+
         let mut registry = Registry::with_prefix("ridgeline");
         let metrics = Metrics::register(registry.sub_registry_with_prefix("cache"));
         let (purges, due_purges) = mpsc::unbounded_channel();
         let leases = Leases::start(client.clone(), purges.clone());
+        let names =
+            Names::new(client.clone(), leases.clone(), purges, host.memory_bytes, metrics.clone());
         let source = Source {
             runtime: Handle::current(),
-            names: Arc::new(Names::new(client.clone(), leases.clone(), purges, metrics.clone())),
+            names: Arc::new(names),
             leases,
             loans: Arc::new(Loans::new(config, client.clone())),
             waiting: Arc::new(Semaphore::new(WAITING_MAX)),
             metrics,
         };
-        let relay = start_relay(&source, id, &settings, &mut registry)?;
+        let relay = start_relay(&source, id, &settings, memory_mib, &mut registry)?;
         for key in relay.stored_keys()? {
             source.leases.watch(key);
         }
@@ -103,7 +108,13 @@ impl Cache {
         tokio::spawn(source.sweep(relay.clone()));
 
         let audience = Audience(settings.allow.clone());
-        let frontend = start_frontend(&relay, audience.clone(), settings.listen, &mut registry)?;
+        let frontend = start_frontend(
+            &relay,
+            audience.clone(),
+            settings.listen,
+            (&host, memory_mib),
+            &mut registry,
+        )?;
         if !settings.listen.ip().is_loopback() {
             match audience.answer_searches(anchor, frontend.ports().data) {
                 Ok(answering) => drop(tokio::spawn(answering)),
@@ -152,17 +163,30 @@ fn health(relay: &Relay) -> Health {
     relay.disk_fault(now).map_or(Health::Healthy, Health::Degraded)
 }
 
+fn fit_memory(wanted_mib: Option<u64>, host: &Host) -> u64 {
+    let Some(wanted) = wanted_mib else { return MEMORY_MIB.min(host.memory_mib(Role::Edge)) };
+    let all = host.memory_bytes >> 20;
+    let most = all * MEMORY_QUARTERS_MAX / 4;
+    if wanted > most {
+        tracing::warn!(
+            "this machine or container has {all} MiB of memory, so the cache keeps only {most} MiB there"
+        );
+    }
+    wanted.min(most)
+}
+
 fn start_relay(
     source: &Source,
     id: Label,
     settings: &Settings,
+    memory_mib: u64,
     registry: &mut Registry,
 ) -> Result<Arc<Relay>> {
     let parts = ridgeline_relay::Parts {
         identity: stand_in_identity(id, settings.listen)?,
         data_dir: &settings.dir,
         settings: &ridgeline_relay::Settings {
-            memory_mib: settings.memory_mib,
+            memory_mib,
             disk_mib: settings.disk_mib,
             ..Default::default()
         },
@@ -179,16 +203,20 @@ fn start_frontend(
     relay: &Arc<Relay>,
     audience: Audience,
     listen: SocketAddr,
+    (host, memory_mib): (&Host, u64),
     registry: &mut Registry,
 ) -> Result<Frontend> {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let parts = ridgeline_frontend::Parts {
         ports: Ports { data: listen, http: None, https: None, second_host: None },
         relay: relay.clone(),
         admits: Box::new(move |address| audience.includes(address)),
         filter: Filter::default(),
-        shared_bytes: None,
-        serve: &ServeSettings { workers: (cores / 2).clamp(1, WORKERS_MAX), ..Default::default() },
+        shared_bytes: Some(host.shared_bytes(memory_mib)),
+        serve: &ServeSettings {
+            workers: (host.cores / 2).clamp(1, WORKERS_MAX),
+            connections_max: host.connections(memory_mib),
+            ..Default::default()
+        },
         http: &HttpSettings::default(),
     };
     Ok(Frontend::start(parts, registry)?)

@@ -32,6 +32,15 @@ pub const SWEEP_PAUSE: Duration = Duration::from_millis(100);
 /// The memory for bindings. One that has been dropped is asked for again.
 pub const BINDINGS_BYTES: u64 = 256 << 20;
 
+/// They take no more than one part in this many of the host's memory.
+pub const BINDINGS_PARTS: u64 = 8;
+
+/// The memory for content, unless its owner says otherwise or that is over half of the host's.
+pub const MEMORY_MIB: u64 = 1024;
+
+/// The quarters of the host's memory that content may take, whatever its owner says.
+pub const MEMORY_QUARTERS_MAX: u64 = 3;
+
 /// What a small file's binding takes of that.
 pub const BINDING_BYTES_MIN: usize = 512;
 

@@ -18,8 +18,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::leases::Leases;
 use crate::limits::{
-    ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, CONFIRM_AFTER, ENDED_NAMES_MAX, NAMES_IN_ALL,
-    NAMES_PER_ASKER,
+    ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, BINDINGS_PARTS, CONFIRM_AFTER, ENDED_NAMES_MAX,
+    NAMES_IN_ALL, NAMES_PER_ASKER,
 };
 use crate::metrics::Metrics;
 use crate::purging::Purge;
@@ -80,12 +80,14 @@ impl Names {
         client: Client,
         leases: Arc<Leases>,
         purges: UnboundedSender<Purge>,
+        host_memory_bytes: u64,
         metrics: Metrics,
     ) -> Self {
+        let bytes = BINDINGS_BYTES.min(host_memory_bytes / BINDINGS_PARTS);
         // Each shard must have room for the largest binding.
         let options = quick_cache::OptionsBuilder::new()
-            .estimated_items_capacity(BINDINGS_BYTES as usize / BINDING_BYTES_MIN)
-            .weight_capacity(BINDINGS_BYTES)
+            .estimated_items_capacity(bytes as usize / BINDING_BYTES_MIN)
+            .weight_capacity(bytes)
             .shards(16)
             .build()
             .expect("both capacities are given");

@@ -16,9 +16,12 @@ const EMULATED_CARDS: [&str; 6] = ["virtio_net", "vmxnet3", "hv_netvsc", "vif", 
 /// What the disk cache leaves of a large disk by default: ten times a catalogue of 50 million names.
 const DISK_SPARE_BYTES: u64 = 200 << 30;
 
+/// What this process may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Host {
+    /// Its processors.
     pub cores: usize,
+    /// The machine's memory, or its container's.
     pub memory_bytes: u64,
     /// The size of the data folder's file system.
     pub disk_bytes: u64,
@@ -27,6 +30,7 @@ pub struct Host {
 }
 
 impl Host {
+    /// Looks at this machine. What cannot be read is taken to be small.
     pub fn probe(data_dir: &Path) -> Self {
         let (root, space) = (Path::new("/"), ridgeline_durable::space(data_dir));
         Self {

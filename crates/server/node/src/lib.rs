@@ -35,6 +35,7 @@ use tokio::runtime::Handle;
 
 pub use crate::data_dir::DataDir;
 pub use crate::file::NodeFile;
+pub use crate::host::Host;
 use crate::limits::FOLDER_RELEASE_TIME_MAX;
 pub use crate::limits::TAKE_OVER_TIME_MAX;
 use crate::running::{End, Running, Setup};
