@@ -96,6 +96,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Several origin groups for a publisher](several-groups.md) | Stands |
 | [A gateway for game servers](ingest.md) | Stands |
 | [Taking uploads from many servers](taking-uploads.md) | Stands |
+| [Sending each byte once](sending-once.md) | Stands |
 | [Who gets the last room in a quota](quota-races.md) | Stands |
 | [The tree store: packs, an index, and the page cache](tree-store.md) | Stands |
 | [Replication: receipts from a majority, then one commit](replication.md) | Stands in part |

@@ -37,7 +37,7 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | A change that waits for those copies | A new want between witnesses. On an older link it is sent as the old one |
 | Publishes of any size, whole or not at all | A `Change` that stages a batch, which is a fact, and one that activates the upload. A section holds the open uploads. The catalogue gets ordinary bindings, and the head that bulletins show passes them all at once |
 | A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit, its terms and a list of moves, which apply the existing rules in one draft |
-| Uploads that origins rebuild and pass on | New upload requests, for a packed tree and for a delta with its base, and a repair request by which an origin offers a tree to its peers. Receipts and stored trees do not change |
+| Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, `Pull`, which an origin serves by the fetches of repair, and `Squeezed`. Receipts and stored trees do not change |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
 | Signed mirrors | A record that the root key signs, with a serial, in a section. A table's row would change what older launchers hash. So the seats sign its digest for a recent entry, rounds carry both as a last field, and a new ask gives them to launchers |
 | "Busy" with a wait | A notice of kind 6, by datagram and on a stream. A player of 0.5 skips it |

@@ -28,6 +28,7 @@ mod progress;
 pub(crate) mod publish;
 mod publish_checks;
 mod publish_loose;
+mod publish_progress;
 mod publish_release;
 mod published;
 mod publisher;

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::output::progress_bar;
 
 /// Lines within a step are at least this far apart, but for its last.
-const PAUSE: Duration = Duration::from_millis(100);
+pub const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ProgressArgs {
@@ -27,6 +27,10 @@ enum Form {
 }
 
 impl ProgressArgs {
+    pub fn is_json(&self) -> bool {
+        self.progress.is_some()
+    }
+
     /// Has `install` report in the form that was asked for, if any was.
     pub fn apply(&self, install: Install) -> Install {
         match self.writer() {

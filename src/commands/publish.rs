@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
-use indicatif::{DecimalBytes, ProgressBar};
+use indicatif::DecimalBytes;
 use ridgeline_config::Config;
 use ridgeline_proof::{Label, Name};
 use ridgeline_publisher::channel::{Announcement, MoveError};
@@ -16,17 +16,19 @@ use ridgeline_registry_client::{
 use ridgeline_release::{game_name, given_game_name, is_short_cut};
 use serde_json::json;
 
+use super::progress::ProgressArgs;
 use super::publish_checks::{CheckArgs, Checked};
 use super::publish_loose;
+use super::publish_progress::Phases;
 use super::publish_release::{Job, Making, Prepared, ReleaseArgs, Summary};
 use crate::context::Context;
 use crate::exit::Exit;
-use crate::output::{Report, progress_bar};
+use crate::output::Report;
 use crate::registry;
 
 /// The options that mean nothing for loose files.
-const LOOSE_CONFLICTS: [&str; 7] =
-    ["parts", "channel", "game", "dry_run", "secret", "delta_from", "no_delta"];
+const LOOSE_CONFLICTS: [&str; 8] =
+    ["parts", "channel", "game", "dry_run", "secret", "delta_from", "no_delta", "progress"];
 
 /// How often `--revive` publishes a name that is retired meanwhile.
 const REVIVALS_MAX: u32 = 3;
@@ -79,6 +81,8 @@ pub struct Args {
     checks: CheckArgs,
     #[command(flatten)]
     release: ReleaseArgs,
+    #[command(flatten)]
+    progress: ProgressArgs,
 }
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
@@ -224,7 +228,9 @@ async fn publish_with(
         is_live: args.live,
         ..release.statement(name, if build.is_some() { Form::Release } else { Form::File })
     };
-    let sending = send_or_mend(args, config, checked, publisher, (&statement, is_game_assumed));
+    let phases = Phases::new(args.progress.is_json(), began);
+    let sending =
+        send_or_mend((args, phases), config, checked, publisher, (&statement, is_game_assumed));
     let (published, summary) = beside(sending, warn_of_quotas(publisher, outlook)).await?;
     let was_bound = matches!(outlook.states.first(), Some(NameState::Bound(_)));
     if (was_bound || published.new_names == 0) && !args.dry_run {
@@ -317,14 +323,21 @@ pub async fn until(holds: impl Fn() -> bool) {
 /// A rerun makes no delta again, and copies what it can. If origins turn out to have lost some of the
 /// release, it is made once more, as it was at first.
 async fn send_or_mend(
-    args: &Args,
+    (args, phases): (&Args, Phases),
     config: &Config,
     checked: &Checked,
     publisher: &Publisher,
     (statement, is_game_assumed): (&Statement, bool),
 ) -> Result<(Published, Option<Summary>)> {
     let send = |making| {
-        send(args, config, checked, publisher.clone(), (statement.clone(), is_game_assumed), making)
+        send(
+            (args, &phases),
+            config,
+            checked,
+            publisher.clone(),
+            (statement.clone(), is_game_assumed),
+            making,
+        )
     };
     let mut sent = send(Making::WhatIsNew).await?;
     // A publish to another channel has just bound its own ancestors, and this one can do without.
@@ -367,14 +380,14 @@ async fn send_or_mend(
 
 /// The outer error is one of making the release.
 async fn send(
-    args: &Args,
+    (args, phases): (&Args, &Phases),
     config: &Config,
     checked: &Checked,
     mut publisher: Publisher,
     (mut statement, is_game_assumed): (Statement, bool),
     making: Making,
 ) -> Result<Result<(Published, Option<Summary>), Error>> {
-    let bar = progress_bar("");
+    let phases = phases.clone();
     let build = checked.build.as_ref();
     let listing = match build {
         Some(build) => Some(build.listing().clone()),
@@ -383,7 +396,7 @@ async fn send(
     // The draft owns temporary files, so it must outlive the upload.
     let (items, summary, _draft) = match listing {
         Some(listing) => {
-            let (patience, bar) = (Duration::from_secs(args.timeout.into()), bar.clone());
+            let (patience, phases) = (Duration::from_secs(args.timeout.into()), phases.clone());
             let (name, channel, single_file) = (&args.name, args.channel.as_ref(), build.is_none());
             let job = Job {
                 config,
@@ -396,12 +409,15 @@ async fn send(
                 allow_kind_change: args.checks.allow_kind_change,
                 making,
             };
-            let prepared =
-                args.release.prepare(job, move |label, done, total| show(&bar, label, done, total));
-            let Prepared { mut parts, manifest, manifest_digest, summary, premises, draft } =
+            let prepared = args
+                .release
+                .prepare(job, move |label, done, total| phases.show(label, done, total));
+            let Prepared { mut parts, manifest, manifest_digest, summary, premises, mut draft } =
                 prepared.await?;
             checked.check_made(name, draft.manifest(), manifest_digest).map_err(failed)?;
-            publisher = publisher.with_premises(premises);
+            publisher = publisher
+                .with_premises(premises)
+                .with_relations(std::mem::take(&mut draft.relations));
             if statement.game.is_some() && !is_game_assumed {
                 parts.push(Item::bytes(given_game_name(name)?, Vec::new()));
             }
@@ -423,7 +439,13 @@ async fn send(
     };
     let publisher = publisher.with_statement(statement).with_progress(
         move |Progress { stage, done, total }| {
-            show(&bar, if stage == Stage::Hashing { "hashing" } else { "uploading" }, done, total);
+            let name = match stage {
+                Stage::Hashing => "hashing",
+                Stage::Uploading => "uploading",
+                Stage::Checking => "checking",
+                Stage::Committing => "committing",
+            };
+            phases.show(name, done, total);
         },
     );
     let published = match args.dry_run {
@@ -431,15 +453,6 @@ async fn send(
         false => publisher.publish(items).await,
     };
     Ok(published.map(|published| (published, summary)))
-}
-
-fn show(bar: &ProgressBar, label: &'static str, done: u64, total: u64) {
-    if bar.message() != label {
-        bar.set_message(label);
-        bar.reset();
-    }
-    bar.set_length(total);
-    bar.set_position(done);
 }
 
 fn report(

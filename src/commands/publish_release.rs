@@ -200,7 +200,8 @@ impl ReleaseArgs {
         let progress = Arc::new(move |stage, done, total| match stage {
             Stage::Scanning => show("scanning", done, total),
             Stage::Compressing => show("compressing", done, total),
-            Stage::Comparing => show("making a delta", done, total),
+            Stage::Downloading => show("downloading", done, total),
+            Stage::Comparing => show("comparing", done, total),
         });
         let paid = premises.iter().filter(|premise| paywall::access(premise) == Access::Paid);
         let paid_bases = paid.map(|premise| premise.base.clone()).collect();

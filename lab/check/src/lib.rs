@@ -77,6 +77,8 @@ pub enum Bug {
     AckFewWitnesses,
     /// An heir that has copied nothing says that it has all that was handed over
     HeirCopiesNothing,
+    /// An origin signs for a tree that a peer passed on, and keeps zeros
+    PullsKeepNothing,
 }
 
 /// What runs on local clusters have in common.

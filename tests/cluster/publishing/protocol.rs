@@ -1,6 +1,7 @@
 //! An origin against a publisher that speaks the protocol by hand.
 
 mod folders;
+mod recipes;
 
 use std::time::{Duration, Instant};
 

@@ -37,6 +37,7 @@ mod spare_preloads;
 mod spellings;
 mod stored;
 mod tickets;
+mod uploads;
 mod way_back;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -5,6 +5,7 @@
 //! | `skip-verification` | `--faults lies`; in the checker's own environment, `forged-datagrams` or `forged-http` | P1; P3 |
 //! | `ack-one-replica` | `--faults lone-origin`, on a seed that leaves `origin-0` alone, such as 1 | P2 |
 //! | `origin-healthy-early` | `--faults replace-disks` | P2 |
+//! | `pulls-keep-nothing` | `--faults replace-disks` | P2 |
 //! | `free-shared-bytes` | any run; `sim --origins` | P2 |
 //! | `erase-a-neighbour`, `erase-without-abort` | `sim --origins` | P2 |
 //! | `found-again` | `--aim stale-seeds` | P2 |
@@ -26,6 +27,8 @@
 //! | `previous-level` | A program's control links are those of the last release |
 //! | `heir-is-not-asked` | The registry lets a group be removed before its heir has copied it |
 //! | `keep-moment` | A command signs its first order from the first moment that it learnt, as if that were new |
+//! | `other-zstd` | What an origin packs comes out otherwise than for a publisher |
+//! | `alter-supplies` | An origin gives its peers wrong bytes |
 //! | `no-holes` | An origin's file system cannot punch holes |
 //! | `slow-sync`, `fail-sync` | A replica's syncs are slow; an origin's fail |
 //! | `no-signature-ration`, `no-root-cache`, `no-shunning`, `no-scan-resistance`, `no-read-ahead` | As named |

@@ -8,14 +8,10 @@ use std::ops::Range;
 use ridgeline_proof::{Hash, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::compress::{unzstd, zstd};
 use crate::encoding::{prefixed, split_prefixed};
-use crate::limits::{
-    BORROWED_CHUNKS_FACTOR, FRAME_LEVEL, PATCH_LEVEL, PATCH_SOURCE_BYTES_MAX,
-    PATCH_TARGET_BYTES_MAX, SMALL_MANIFEST_BYTES,
-};
+use crate::limits::{BORROWED_CHUNKS_FACTOR, PATCH_SOURCE_BYTES_MAX, PATCH_TARGET_BYTES_MAX};
 use crate::secret::{Purpose, decrypt, encrypt};
-use crate::{Chunk, Manifest, Secret, patch, total_length};
+use crate::{Chunk, Manifest, Secret, pack_manifest, patch, total_length, unpack_manifest};
 
 /// Some of a manifest's chunks, by their numbers in [`Manifest::slots`]: so many are skipped, then
 /// so many are taken, and so on.
@@ -121,13 +117,18 @@ pub struct DeltaIndex {
 impl DeltaIndex {
     /// `base` and `manifest` are encoded manifests.
     pub fn new(base: &[u8], manifest: &[u8], patches: Vec<PatchEntry>) -> Self {
-        let level = if manifest.len() <= SMALL_MANIFEST_BYTES { PATCH_LEVEL } else { FRAME_LEVEL };
         Self {
             base: Hash::of(base),
             manifest_length: manifest.len() as u32,
-            manifest: zstd(base, manifest, level),
+            manifest: pack_manifest(base, manifest),
             patches,
         }
+    }
+
+    /// Where the packed manifest is in a delta that is not encrypted, and whose head has so many bytes.
+    pub fn manifest_range(&self, head_bytes: usize) -> Range<usize> {
+        let end = head_bytes - codec::encode(&self.patches).len();
+        end - self.manifest.len()..end
     }
 
     /// The same index with other patches.
@@ -139,7 +140,7 @@ impl DeltaIndex {
     /// another `base`, or would make more than `length_max` bytes.
     pub fn manifest(&self, base: &[u8], length_max: u64) -> Option<Vec<u8>> {
         let sound = self.base == Hash::of(base) && u64::from(self.manifest_length) <= length_max;
-        unzstd(base, sound.then_some(&self.manifest)?, self.manifest_length as usize)
+        unpack_manifest(base, sound.then_some(&self.manifest)?, self.manifest_length as usize)
     }
 
     /// The patches, which fill `body` of the delta's file. `None` if one is beyond the limits, or if

@@ -41,7 +41,10 @@ pub use layout::{
 };
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};
-pub use pack::{estimate_frame, pack_chunk, pack_frame, unpack_chunks, unpack_frame};
+pub use pack::{
+    Filter, estimate_frame, filtered_frame, pack_chunk, pack_frame, pack_manifest, plain_of_frame,
+    unpack_chunks, unpack_frame, unpack_manifest,
+};
 pub use parts::{Audience, Group, OptionalPart, Parts, SYSTEMS};
 pub use places::{ChunkReader, Places};
 pub use route::{Packing, Run, cost, held_runs, read_cost, route};

@@ -6,7 +6,8 @@
 //! 1. [`Request::Offer`] asks which bytes of some trees the origin lacks. A publisher first offers
 //!    whole runs, and then offers again, cut into chunks, the runs that the origin did not know.
 //! 2. [`Request::Put`] sends those bytes. The origin adds the ones that it has, checks the tree
-//!    against its root and syncs it.
+//!    against its root and syncs it. [`Request::Build`] and [`Request::Pull`] do the same with bytes
+//!    that the origin makes itself, or fetches from a peer.
 //! 3. [`Request::Seal`] shows the bindings, which the origin checks against the trees it holds.
 //! 4. [`Request::Sign`] gets the receipt. It is a step of its own because sealing a large file
 //!    takes seconds, and a receipt must be fresh.
@@ -21,6 +22,7 @@ pub mod limits;
 mod messages;
 mod ranges;
 mod sketch;
+mod squeezed;
 
 pub use layout::{Layout, Run, Slot, leaves_of};
 pub use messages::{
@@ -28,3 +30,4 @@ pub use messages::{
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};
+pub use squeezed::Squeezed;

@@ -1,12 +1,14 @@
 //! The messages of upload and repair links.
 
+use std::time::Duration;
+
 use ridgeline_proof::{
     Binding, Challenge, Hash, Label, Name, PayloadHash, Receipt, Signed, SignedSeating, UploadId,
     Weight,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Ranges, Sketch};
+use crate::{Layout, Ranges, Sketch, Squeezed};
 
 /// A tree that a publisher is about to send.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +48,19 @@ pub struct Put {
     pub sketch: Sketch,
     /// Which of their bytes follow, and where the rest are.
     pub sent: Need,
+}
+
+impl Put {
+    /// Whether its parts agree with each other.
+    pub fn is_consistent(&self) -> bool {
+        self.sketch.fits(&self.layout) && self.sent.ranges.end() <= self.sketch.bytes()
+    }
+
+    /// The memory that checking it takes. A tree that borrows is put together beside the bytes that were sent.
+    pub fn memory_bytes(&self) -> usize {
+        let (sent, whole) = (self.sent.ranges.bytes() as usize, self.layout.bytes());
+        whole + if sent < whole { sent } else { 0 }
+    }
 }
 
 /// What a publisher asks of an origin.
@@ -133,6 +148,26 @@ pub enum Request {
     },
     /// Gets [`Success::Seating`], also while the registry is down. Only the operator may ask. Since level 4.
     Seating,
+    /// Like [`Request::Put`], but a parcel follows from which the origin makes the bytes. If they come
+    /// out wrong, for whatever reason, it gets [`Refused::Lacking`]. Since level 5.
+    Build {
+        /// The tree, and the bytes that the parcel stands for.
+        put: Put,
+        /// The parcel's length.
+        parcel_bytes: u32,
+    },
+    /// Like [`Request::Put`], but the origin fetches the tree from another of its group. If that fails it
+    /// gets [`Refused::Lacking`]. Since level 5.
+    Pull {
+        /// The tree.
+        root: Hash,
+        /// The origin that has it.
+        from: Label,
+        /// How long the fetch may take.
+        time_max: Duration,
+    },
+    /// Stands for another request. Since level 5.
+    Squeezed(Squeezed),
 }
 
 /// Content that the operator has purged.

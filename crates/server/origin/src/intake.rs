@@ -1,4 +1,4 @@
-//! Bounds the memory that trees take while they arrive, are checked or are read back.
+//! Bounds the memory that trees take while they arrive, are made, are checked or are read back.
 //!
 //! Trees that are still arriving may have half of each allowance, and further ones arrive in a
 //! [spool](crate::spool). So no upload waits for another's sender.
@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_proof::{GrantedKey, Label, Name};
+use ridgeline_recipe::limits::MEMORY_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::limits::{
-    INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX,
-    INTAKE_BYTES_PER_PUBLISHER_MIN, INTAKE_SHARE,
+    BENCHES_MAX, INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX,
+    INTAKE_BYTES_PER_PUBLISHER_MIN, INTAKE_SHARE, QUEUED_TREES_MAX,
 };
 
 /// Those who share an allowance.
@@ -31,6 +32,7 @@ enum Sharers {
 pub struct Intake {
     bytes: usize,
     bytes_per_publisher: usize,
+    benches: usize,
     allowances: Mutex<HashMap<Sharers, Allowance>>,
 }
 
@@ -39,6 +41,9 @@ struct Allowance {
     memory: Arc<Semaphore>,
     /// The part of it that may wait for senders.
     arriving: Arc<Semaphore>,
+    /// Each allowance may have all benches, but no more of them are in everyone's line. So they take turns.
+    benches: Arc<Semaphore>,
+    queue: Arc<Semaphore>,
 }
 
 /// Room for one tree, until it is dropped.
@@ -51,7 +56,10 @@ impl Intake {
         let bytes =
             (share.min(INTAKE_BYTES_MAX as u64) as usize).max(4 * INTAKE_BYTES_PER_PUBLISHER_MIN);
         let bytes_per_publisher = (bytes / 4).min(INTAKE_BYTES_PER_PUBLISHER_MAX);
-        Self { bytes, bytes_per_publisher, allowances: Mutex::default() }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let fitting = usize::try_from(share / MEMORY_BYTES_MAX as u64).unwrap_or(usize::MAX);
+        let benches = fitting.min(cores - 1).clamp(1, BENCHES_MAX);
+        Self { bytes, bytes_per_publisher, benches, allowances: Mutex::default() }
     }
 
     /// Waits for room, first come first served.
@@ -70,6 +78,21 @@ impl Intake {
         self.allowances_of(key).into_iter().map(take).collect()
     }
 
+    /// Waits for a place among the trees that are to be made or fetched.
+    pub async fn queue(&self, key: &GrantedKey) -> OwnedSemaphorePermit {
+        let own = self.allowances_of(key).swap_remove(0);
+        own.queue.acquire_owned().await.expect("none is ever closed")
+    }
+
+    /// Waits for the memory and the core to follow a recipe.
+    pub async fn bench(&self, key: &GrantedKey) -> Room {
+        let mut room = Room::new();
+        for Allowance { benches, .. } in self.allowances_of(key) {
+            room.push(benches.acquire_owned().await.expect("none is ever closed"));
+        }
+        room
+    }
+
     fn allowances_of(&self, key: &GrantedKey) -> Vec<Allowance> {
         let publisher = key.publisher().clone();
         let own = match key.folder() {
@@ -84,6 +107,8 @@ impl Intake {
             let new = || Allowance {
                 memory: Arc::new(Semaphore::new(limit)),
                 arriving: Arc::new(Semaphore::new(limit / 2)),
+                benches: Arc::new(Semaphore::new(self.benches)),
+                queue: Arc::new(Semaphore::new(QUEUED_TREES_MAX)),
             };
             allowances.entry(sharers).or_insert_with(new).clone()
         };

@@ -9,6 +9,7 @@
 //! and not its own disk: bytes are hashed whenever they are taken in or handed on.
 
 mod before_seats;
+mod building;
 mod collector;
 mod disk;
 mod disputes;
@@ -21,6 +22,7 @@ mod limits;
 mod metrics;
 mod piecing;
 mod pins;
+mod pulling;
 mod purge;
 mod questions;
 mod quota;
@@ -37,6 +39,7 @@ mod stripes;
 mod supply;
 mod transfer;
 mod upgrade;
+mod uploader;
 
 use std::collections::HashSet;
 use std::convert::Infallible;

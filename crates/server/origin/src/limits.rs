@@ -83,6 +83,19 @@ pub const INTAKE_BYTES_PER_PUBLISHER_MIN: usize = 2 * TREE_BYTES_MAX;
 /// The least that a tree counts against those, which bounds the threads that small ones take.
 pub const INTAKE_BYTES_MIN: usize = 4 << 20;
 
+/// The most trees that are made from recipes at once. A host has one fewer than its cores, and no more than fit
+/// another such share of its memory, but at least one. Further ones wait their turn.
+pub const BENCHES_MAX: usize = 16;
+
+/// The trees of one allowance that wait to be made, or are being fetched from peers. Its links then read no further.
+pub const QUEUED_TREES_MAX: usize = 64;
+
+/// The longest that fetching an uploaded tree from a peer may take, whatever its publisher allows.
+pub const PULL_TIME_MAX: Duration = Duration::from_secs(300);
+
+/// How long the peer may be silent meanwhile. The publisher then sends the tree.
+pub const PULL_SILENCE_MAX: Duration = Duration::from_secs(5);
+
 /// Requests of one link that await their replies. The origin then reads no further.
 pub const REPLIES_PENDING_MAX: usize = 4096;
 

@@ -29,11 +29,15 @@ metrics! {
         origin_whole_entries: Gauge,
         /// Trees with a good copy here.
         origin_trees: Gauge,
-        /// Payload bytes from publishers.
+        /// Payload bytes and parcels from publishers.
         origin_bytes_uploaded: Counter,
+        /// Payload bytes of uploads that came by way of a peer.
+        origin_bytes_pulled: Counter,
+        /// Uploaded trees that were made from a parcel.
+        origin_trees_built: Counter,
         /// Payload bytes that publishers did not have to send.
         origin_bytes_shared: Counter,
-        /// Payload bytes from peers.
+        /// Payload bytes that repair has copied from peers.
         origin_bytes_repaired: Counter,
         /// Payload bytes that the scrubber read.
         origin_bytes_scrubbed: Counter,

@@ -1,29 +1,26 @@
 //! One publisher's upload link. The steps are those of [`ridgeline_upload`].
 
 use std::collections::{BTreeMap, HashMap};
-use std::future::ready;
 use std::io;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
-use futures_util::FutureExt;
-use futures_util::future::BoxFuture;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
 use ridgeline_proof::{
-    Binding, Challenge, GrantedKey, Hash, PayloadHash, Publisher, Receipt, Time, UploadId,
+    Binding, Challenge, GrantedKey, Hash, Label, PayloadHash, Receipt, UploadId,
 };
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Offered, Put, Ranges, Refused, Reply, Request, Success};
-use ridgeline_wire::Refusal;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
-use crate::quota::{Charge, Spared};
-use crate::store::{Arrival, Borrower, Flaw, Pin, TreeRow, Wants, span};
-use crate::{Replica, handovers, purge, questions, seal, spool, transfer};
-
-type Pending = BoxFuture<'static, Reply>;
+use crate::pulling::{Pull, Spares};
+use crate::quota::Spared;
+use crate::store::{Borrower, Pin, TreeRow, Wants, span};
+use crate::uploader::{Pending, Uploader, at_once, detached};
+use crate::{Replica, building, handovers, purge, questions, seal, spool, transfer};
 
 pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result<(), LinkError> {
     let id = key.id();
@@ -33,15 +30,18 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     }
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
-    let (upload, offered, sealed, signed) = Default::default();
-    let mut session = Session { replica, reader, key, upload, offered, sealed, signed };
+    let uploader = &Uploader { replica: replica.clone(), key };
+    let (upload, offered, spares, sealed, signed) = Default::default();
+    let key = &uploader.key;
+    let mut session =
+        Session { replica, key, uploader, reader, upload, offered, spares, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
-            let request = session.reader.recv().await?;
+            let request = session.reader.recv::<Request>().await?.unsqueezed()?;
             unanswered.fetch_add(1, Ordering::Relaxed);
-            if !matches!(request, Request::Put(_)) {
-                // Only puts overlap, so a publisher that reads no replies piles up no long ones.
+            if !matches!(request, Request::Put(_) | Request::Build { .. } | Request::Pull { .. }) {
+                // Only trees overlap, so a publisher that reads no replies piles up no long ones.
                 drop(replies.reserve_many(REPLIES_PENDING_MAX).await);
             }
             replies.send(session.handle(request).await?).await.or(Err(LinkError::Closed))?;
@@ -66,7 +66,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
 /// The operator may ask what publishers store, free their unfinished uploads, and purge content.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
     loop {
-        let reply = match link.recv().await? {
+        let reply = match link.recv::<Request>().await?.unsqueezed()? {
             Request::Offer { upload: None, trees, .. } => questions::lacking(replica, trees).await,
             Request::Manifest { name, root, offset } => {
                 questions::manifest(replica, name, root, offset).await
@@ -137,11 +137,14 @@ async fn account_for(replica: &Replica, request: Request) -> Reply {
 
 struct Session<'a> {
     replica: &'a Replica,
+    key: &'a GrantedKey,
+    /// Those two together.
+    uploader: &'a Uploader,
     reader: LinkReader,
-    key: GrantedKey,
     upload: Option<UploadId>,
     /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
     offered: HashMap<Hash, u32>,
+    spares: Spares,
     /// The hash of the bindings last sealed, and the leaves that they need of each tree.
     sealed: Option<(Hash, BTreeMap<Hash, Ranges>)>,
     /// The bindings of the last receipt.
@@ -152,24 +155,34 @@ impl Session<'_> {
     async fn handle(&mut self, request: Request) -> Result<Pending, LinkError> {
         let reply = match request {
             Request::Put(put) => return self.put(put).await,
+            Request::Build { put, parcel_bytes } => {
+                let pin = self.pin();
+                return building::begin(self.uploader, &mut self.reader, pin, (put, parcel_bytes))
+                    .await;
+            }
+            Request::Pull { root, from, time_max } => match self.pull(root, from, time_max).await {
+                Ok(pending) => return Ok(pending),
+                Err(refused) => Err(refused),
+            },
+            Request::Squeezed(_) => return Err(LinkError::Malformed),
             Request::Offer { upload, serial, trees } => self.offer(upload, serial, trees).await,
             Request::Weigh { trees, bytes } => self.weigh(trees, bytes).await,
             Request::Seal(bindings) => self.seal(bindings).await,
             Request::Sign(challenge) => self.sign(challenge).await,
             Request::Hashes(roots) => self.hashes(roots).await,
             Request::Stored(_) | Request::Abandon(_) => self.own_account(request).await,
-            Request::Manifest { name, root, offset } => match self.authorize().await {
+            Request::Manifest { name, root, offset } => match self.uploader.authorize().await {
                 Ok(_) if self.key.may_sign(&name) => {
                     questions::manifest(self.replica, name, root, offset).await
                 }
                 other => Err(other.err().unwrap_or(Refused::NotAllowed)),
             },
             Request::Gaps { upload, roots } => self.gaps(upload, roots).await,
-            Request::Weight(roots) => match self.authorize().await {
-                Ok(_) => self.replica.weight(&self.key, roots).await,
+            Request::Weight(roots) => match self.uploader.authorize().await {
+                Ok(_) => self.replica.weight(self.key, roots).await,
                 Err(refused) => Err(refused),
             },
-            Request::Keeps(names) => match self.authorize().await {
+            Request::Keeps(names) => match self.uploader.authorize().await {
                 Ok(own) if names.iter().all(|name| name.publisher() == own.name) => {
                     questions::keeps(self.replica, names).await
                 }
@@ -184,20 +197,20 @@ impl Session<'_> {
             | Request::Unused2
             | Request::Unused3 => Err(Refused::NotAllowed),
         };
-        Ok(ready(reply).boxed())
+        Ok(at_once(reply))
     }
 
     /// Pins the offered trees that are here, and says what is needed for the rest.
     async fn offer(&mut self, upload: Option<UploadId>, serial: u64, trees: Vec<Offered>) -> Reply {
         check_count(trees.len())?;
         self.begin(upload);
-        let (account, pin) = (self.authorize().await?, self.pin().ok());
+        let (account, pin) = (self.uploader.authorize().await?, self.pin().ok());
         if account.serial < serial {
             self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
         }
         let roots: Vec<_> = trees.iter().map(|tree| tree.root).collect();
-        let rows = pin_those_here(self.replica, &self.key, &roots, pin.zip(Some(Wants::AllLeaves)))
-            .await?;
+        let rows =
+            pin_those_here(self.replica, self.key, &roots, pin.zip(Some(Wants::AllLeaves))).await?;
         let key = self.key.clone();
         let offer = move |replica: &Replica| {
             let borrower = Borrower::Key(&key);
@@ -224,6 +237,7 @@ impl Session<'_> {
     fn begin(&mut self, upload: Option<UploadId>) {
         if self.upload != upload {
             self.offered = HashMap::new();
+            self.spares = Spares::default();
         }
         self.upload = upload;
         self.sealed = None;
@@ -232,112 +246,66 @@ impl Session<'_> {
     async fn gaps(&mut self, upload: Option<UploadId>, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
         self.begin(upload);
-        self.authorize().await?;
+        self.uploader.authorize().await?;
         let rows = match upload {
-            Some(_) => check_those_here(self.replica, &self.key, &roots).await?,
-            None => pin_those_here(self.replica, &self.key, &roots, None).await?,
+            Some(_) => check_those_here(self.replica, self.key, &roots).await?,
+            None => pin_those_here(self.replica, self.key, &roots, None).await?,
         };
         Ok(questions::gaps(rows))
     }
 
     async fn weigh(&self, trees: u64, bytes: u64) -> Reply {
         let weigh = async |account| {
-            self.replica.check_room(&account, &self.key, (trees, bytes), &self.offered).await
+            self.replica.check_room(&account, self.key, (trees, bytes), &self.offered).await
         };
-        self.by_the_latest_quota(weigh).await?;
+        self.uploader.by_the_latest_quota(weigh).await?;
         self.replica.check_disk(self.key.publisher(), bytes).map(|()| Success::Done).map_err(disk)
     }
 
-    async fn admit(&self, root: Hash, bytes: u64) -> Result<Charge, Refused> {
-        let admit = async |account| self.replica.admit(&account, &self.key, root, bytes).await;
-        self.by_the_latest_quota(admit).await
-    }
-
-    /// Repeats a check that fails, since the quota may just have been raised, or names retired.
-    async fn by_the_latest_quota<T, F>(&self, check: impl Fn(Publisher) -> F) -> Result<T, Refused>
-    where
-        F: Future<Output = Result<T, Refused>>,
-    {
-        if let Ok(passed) = check(self.authorize().await?).await {
-            return Ok(passed);
-        }
-        self.replica.catch_up().await?;
-        check(self.authorize().await?).await
-    }
-
     async fn put(&mut self, put: Put) -> Result<Pending, LinkError> {
-        let (root, bytes) = (put.root, put.sent.ranges.bytes() as usize);
-        let (pin, charge) = match self.allow_put(&put).await {
+        let (uploader, bytes) = (self.uploader, put.sent.ranges.bytes());
+        let allowed = async {
+            uploader.check_names(&put.layout).await?;
+            let charge = uploader.admit(put.root, bytes).await?;
+            Ok((self.pin()?, charge))
+        };
+        let (pin, charge) = match allowed.await {
             Ok(allowed) => allowed,
             Err(refused) => {
-                // Closing with bytes unread would reset the link, and the refusal with it.
-                transfer::receive(&mut self.reader, bytes, |_| Ok(())).await?;
-                return Ok(ready(Err(refused)).boxed());
+                transfer::skip(&mut self.reader, bytes as usize).await?;
+                return Ok(at_once(Err(refused)));
             }
         };
-        let shared = put.layout.bytes();
-        let (incoming, room) =
-            match spool::receive(self.replica, &self.key, &mut self.reader, put).await? {
-                Ok(arrived) => arrived,
-                Err(error) => return Ok(ready(Err(disk(error))).boxed()),
-            };
-        self.replica.metrics.origin_bytes_uploaded.inc_by(bytes as u64);
-        let charge = match self.renew(charge, root, bytes as u64).await {
-            Ok(charge) => charge,
-            Err(refused) => return Ok(ready(Err(refused)).boxed()),
+        let arrived = match spool::receive(uploader, &mut self.reader, put).await? {
+            Ok(arrived) => arrived,
+            Err(error) => return Ok(at_once(Err(disk(error)))),
         };
-        let key = self.key.clone();
-        let written = self.replica.blocking(move |replica| {
-            let _room = room;
-            replica.check_disk(key.publisher(), bytes as u64).map_err(disk)?;
-            let assembled = replica.assemble(incoming, Borrower::Key(&key)).map_err(disk)?;
-            let record = assembled.map_err(|flaw| match flaw {
-                Flaw::Mismatch => Refused::Mismatch(root),
-                Flaw::Gone | Flaw::Suspect(_) => Refused::Lacking(root),
-            })?;
-            replica.metrics.origin_bytes_shared.inc_by((shared - bytes) as u64);
-            replica.store.put(record, Arrival::Upload(pin)).map_err(disk)
-        });
-        // A task of its own, since the tree is stored even if the link ends first.
-        let stored = tokio::spawn(async {
-            written.await?.done().await.map_err(disk)?;
-            charge.settle();
-            Ok(Success::Done)
-        });
-        Ok(async { stored.await.unwrap_or(Err(Refused::Unavailable)) }.boxed())
+        self.replica.metrics.origin_bytes_uploaded.inc_by(bytes.into());
+        Ok(detached(uploader.clone().store(arrived, pin, charge)))
     }
 
-    async fn allow_put(&self, put: &Put) -> Result<(Pin, Charge), Refused> {
-        let account = self.authorize().await?;
-        let belongs_here = |name| {
-            self.key.may_sign(name) && account.groups_of(name, None).contains(&&self.replica.group)
-        };
-        if !put.layout.runs().iter().all(|run| belongs_here(&run.name)) {
-            return Err(Refused::NotAllowed);
-        }
-        let charge = self.admit(put.root, put.sent.ranges.bytes().into()).await?;
-        Ok((self.pin()?, charge))
-    }
-
-    async fn renew(&self, charge: Charge, root: Hash, bytes: u64) -> Result<Charge, Refused> {
-        match charge.has_lapsed(root, bytes).await.map_err(disk)? {
-            true => self.admit(root, bytes).await,
-            false => Ok(charge),
-        }
+    async fn pull(&self, root: Hash, from: Label, time_max: Duration) -> Result<Pending, Refused> {
+        let (uploader, spares) = (self.uploader.clone(), self.spares.clone());
+        let pull = Pull { uploader, pin: self.pin()?, root, from, time_max, spares };
+        let place = self.replica.intake.queue(self.key).await;
+        Ok(detached(async move {
+            let _place = place;
+            pull.run().await
+        }))
     }
 
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {
         self.sealed = None;
-        let (_, pin, key) = (self.authorize().await?, self.pin()?, self.key.clone());
+        self.spares = Spares::default();
+        let (_, pin, key) = (self.uploader.authorize().await?, self.pin()?, self.key.clone());
         let check_signatures = move |_: &Replica| {
             seal::check_signatures(&bindings, &key).map(|needed| (bindings, needed))
         };
         let (bindings, needed) = self.replica.blocking(check_signatures).await?;
         let roots = Vec::from_iter(needed.keys().copied());
         // Pinned first, so that no tree can be collected once it has been looked at.
-        let rows =
-            pin_those_here(self.replica, &self.key, &roots, Some((pin, Wants::SealedLeaves)))
-                .await?;
+        let rows = pin_those_here(self.replica, self.key, &roots, Some((pin, Wants::SealedLeaves)))
+            .await?;
         check_kept(&needed, rows, pin.upload)?;
         let check_content = move |replica: &Replica| {
             for binding in &bindings {
@@ -350,7 +318,7 @@ impl Session<'_> {
     }
 
     async fn sign(&mut self, challenge: Challenge) -> Reply {
-        let (_, Pin { upload, .. }) = (self.authorize().await?, self.pin()?);
+        let (_, Pin { upload, .. }) = (self.uploader.authorize().await?, self.pin()?);
         let (bindings, needed) = self.sealed.clone().ok_or_else(|| invalid("nothing is sealed"))?;
         let mut counted_entries = self.replica.counted_entries();
         // The last receipt was refused, perhaps for an old weight, or by a restored registry that has
@@ -387,8 +355,8 @@ impl Session<'_> {
 
     async fn hashes(&self, roots: Vec<Hash>) -> Reply {
         check_count(roots.len())?;
-        self.authorize().await?;
-        let rows = pin_those_here(self.replica, &self.key, &roots, None).await?;
+        self.uploader.authorize().await?;
+        let rows = pin_those_here(self.replica, self.key, &roots, None).await?;
         all_here(&roots, rows.iter().map(Option::is_some))?;
         let key = self.key.clone();
         let hashes = move |replica: &Replica| {
@@ -400,7 +368,7 @@ impl Session<'_> {
 
     /// A key that is limited to a folder may not give up the uploads of the publisher's other keys.
     async fn own_account(&self, request: Request) -> Reply {
-        let own = self.authorize().await?.name;
+        let own = self.uploader.authorize().await?.name;
         let is_allowed = match &request {
             Request::Abandon(publisher) => *publisher == own && self.key.folder().is_none(),
             other => matches!(other, Request::Stored(publisher) if *publisher == own),
@@ -411,33 +379,6 @@ impl Session<'_> {
     fn pin(&self) -> Result<Pin, Refused> {
         let upload = self.upload.ok_or_else(|| invalid("an upload begins with an offer"))?;
         Ok(Pin { upload, key: Some(self.key.id()) })
-    }
-
-    /// The publisher's account, if the key is valid and this group stores its names.
-    async fn authorize(&self) -> Result<Publisher, Refused> {
-        match self.account() {
-            // The key or the account may be newer than our last round.
-            Err(Refused::NotAllowed) => {
-                self.replica.follower.fresh().await.or(Err(Refused::Unavailable))?;
-                self.account()
-            }
-            known => known,
-        }
-    }
-
-    fn account(&self) -> Result<Publisher, Refused> {
-        let follower = &self.replica.follower;
-        follower.may_use(Time::now(), self.key.id()).map_err(|refusal| match refusal {
-            Refusal::Revoked => Refused::Revoked,
-            Refusal::Busy => Refused::NotAllowed,
-            _ => Refused::Unavailable,
-        })?;
-        let view = follower.view().ok_or(Refused::Unavailable)?;
-        let account = view.tables.publishers.get(self.key.publisher());
-        account
-            .filter(|it| it.groups().contains(&self.replica.group))
-            .cloned()
-            .ok_or(Refused::NotAllowed)
     }
 }
 

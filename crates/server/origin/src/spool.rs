@@ -9,78 +9,98 @@ use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use ridgeline_control::{LinkError, LinkReader};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{GrantedKey, Time};
+use ridgeline_proof::Time;
 use ridgeline_upload::Put;
 use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_wire::Refusal;
 
 use crate::intake::Room;
 use crate::store::Incoming;
+use crate::uploader::Uploader;
 use crate::{Replica, transfer};
 
-/// Receives the bytes that follow `put`. After a failure of the disk it still reads them all, since
-/// closing with bytes unread would reset the link, and the refusal with it.
+/// Receives the bytes that follow `put`.
 pub async fn receive(
-    replica: &Replica,
-    key: &GrantedKey,
+    uploader: &Uploader,
     reader: &mut LinkReader,
     put: Put,
 ) -> Result<io::Result<(Incoming, Room)>, LinkError> {
-    let sent = put.sent.ranges.bytes() as usize;
-    let whole = put.layout.bytes();
-    if sent > whole {
+    if !put.is_consistent() {
         return Err(LinkError::Malformed);
     }
-    // A tree that borrows is put together beside the bytes that were sent.
-    let memory = whole + if sent < whole { sent } else { 0 };
-    let mut left = sent;
-    let mut next_piece = async || {
-        let piece = transfer::next_piece(reader, &mut left).await?;
-        // A thief must not keep the owner's room after the revocation by sending slowly.
-        match replica.follower.may_use(Time::now(), key.id()) {
-            Err(Refusal::Revoked) => Err(LinkError::Stranger),
-            _ => Ok(piece),
-        }
-    };
-
+    let Uploader { replica, key } = uploader;
+    let (mut left, memory) = (put.sent.ranges.bytes() as usize, put.memory_bytes());
     if let Some(_early) = replica.intake.try_early(key, memory) {
         let room = replica.intake.admit(key, memory).await;
         let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
-        while let Some(piece) = next_piece().await? {
+        while let Some(piece) = next_piece(uploader, reader, &mut left).await? {
             incoming.push(&piece);
         }
         return Ok(Ok((incoming, room)));
     }
 
-    let mut spool = replica.blocking(move |replica| Spool::new(replica, sent)).await;
-    while let Some(piece) = next_piece().await? {
-        if let Ok(open) = &mut spool
-            && let Err(error) = open.write(piece).await
-        {
-            spool = Err(error);
-        }
-    }
+    let spool = Spool::receive(uploader, reader, left).await?;
     let room = replica.intake.admit(key, memory).await;
     let mut incoming = Incoming::new(put).ok_or(LinkError::Malformed)?;
     Ok(blocking(move || spool?.read(incoming.fill()).map(|()| (incoming, room))).await)
 }
 
-enum Spool {
+async fn next_piece(
+    Uploader { replica, key }: &Uploader,
+    reader: &mut LinkReader,
+    left: &mut usize,
+) -> Result<Option<Bytes>, LinkError> {
+    let piece = transfer::next_piece(reader, left).await?;
+    // A thief must not keep the owner's room after the revocation by sending slowly.
+    match replica.follower.may_use(Time::now(), key.id()) {
+        Err(Refusal::Revoked) => Err(LinkError::Stranger),
+        _ => Ok(piece),
+    }
+}
+
+/// Bytes that have arrived, and take little memory yet.
+pub enum Spool {
     /// No longer than the frame that each link may have in memory anyway.
     Short(Vec<u8>),
     Long(Arc<SpoolFile>),
 }
 
 /// Counts against the disk's room until it is dropped.
-struct SpoolFile {
+pub struct SpoolFile {
     replica: Replica,
     file: File,
     bytes: i64,
 }
 
 impl Spool {
+    /// Receives so many bytes. After a failure of the disk it still reads them all, since closing with bytes
+    /// unread would reset the link, and the refusal with it.
+    pub async fn receive(
+        uploader: &Uploader,
+        reader: &mut LinkReader,
+        mut left: usize,
+    ) -> Result<io::Result<Self>, LinkError> {
+        let mut spool = uploader.replica.blocking(move |replica| Self::new(replica, left)).await;
+        while let Some(piece) = next_piece(uploader, reader, &mut left).await? {
+            if let Ok(open) = &mut spool
+                && let Err(error) = open.write(piece).await
+            {
+                spool = Err(error);
+            }
+        }
+        Ok(spool)
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Short(bytes) => bytes.len(),
+            Self::Long(spool) => spool.bytes as usize,
+        }
+    }
+
     /// Blocks.
     fn new(replica: &Replica, bytes: usize) -> io::Result<Self> {
         if bytes <= PIECE_BYTES {
@@ -93,7 +113,7 @@ impl Spool {
         Ok(Self::Long(Arc::new(spool)))
     }
 
-    async fn write(&mut self, piece: bytes::Bytes) -> io::Result<()> {
+    async fn write(&mut self, piece: Bytes) -> io::Result<()> {
         match self {
             Self::Short(bytes) => bytes.write_all(&piece),
             Self::Long(spool) => {
@@ -104,7 +124,7 @@ impl Spool {
     }
 
     /// Blocks.
-    fn read(self, into: &mut [u8]) -> io::Result<()> {
+    pub fn read(self, into: &mut [u8]) -> io::Result<()> {
         match self {
             Self::Short(bytes) => into.copy_from_slice(&bytes),
             Self::Long(spool) => spool.file.read_exact_at(into, 0)?,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
 use ridgeline_control::{Link, LinkError};
-use ridgeline_proof::{Hash, Label, Member, Role};
+use ridgeline_proof::{Hash, Label, Member, Role, lab};
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Described, Fetch, Ranges};
 
@@ -78,7 +78,10 @@ pub async fn serve(replica: &Replica, link: Link, peer: &Member) -> Result<(), L
                 while let Some((checked, ranges)) = checks.next().await {
                     let checked = checked?.filter(|it| ranges.end() as usize <= it.payloads.len());
                     writer.send(&checked.is_some()).await?;
-                    let Some(checked) = checked else { continue };
+                    let Some(mut checked) = checked else { continue };
+                    if lab::switch("alter-supplies") {
+                        checked.payloads.reverse();
+                    }
                     for range in ranges.iter() {
                         transfer::send(&mut writer, &checked.payloads[span(range)]).await?;
                     }

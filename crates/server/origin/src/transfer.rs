@@ -18,6 +18,11 @@ pub async fn receive(
     Ok(())
 }
 
+/// Reads and drops the bytes of a refused request. Closing with bytes unread would reset the link, and the refusal with it.
+pub async fn skip(reader: &mut LinkReader, bytes: usize) -> Result<(), LinkError> {
+    receive(reader, bytes, |_| Ok(())).await
+}
+
 /// Receives one frame of the bytes that are `left`, unless none are.
 pub async fn next_piece(
     reader: &mut LinkReader,

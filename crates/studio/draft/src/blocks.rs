@@ -12,8 +12,8 @@ use rayon::prelude::*;
 use ridgeline_proof::Hash;
 use ridgeline_release::limits::{BLOCK_BYTES_MAX, CHUNK_BYTES_MAX, LOOK_UP_BYTES};
 use ridgeline_release::{
-    Block, Chunk, DraftError, Manifest, Secret, Slot, estimate_frame, pack_chunk, pack_frame,
-    split, total_length,
+    Block, Chunk, DraftError, Filter, Manifest, Secret, Slot, estimate_frame, pack_chunk,
+    pack_frame, split, total_length,
 };
 
 use crate::draft::Gauge;
@@ -33,6 +33,8 @@ pub(crate) struct Made {
     pub packed: Vec<u16>,
     /// The number of the base's block that is the same, if there is one.
     pub same_as: Option<u32>,
+    /// That of its frame, if it has a new one that is not encrypted.
+    pub filter: Option<Filter>,
 }
 
 impl Made {
@@ -57,7 +59,8 @@ pub(crate) fn make(
             break;
         }
         let packed = span.iter().map(|(slot, _)| slot.chunk.packed).collect();
-        known.insert(identity(&span), Made { block: block.clone(), packed, same_as: Some(number) });
+        let made = Made { block: block.clone(), packed, same_as: Some(number), filter: None };
+        known.insert(identity(&span), made);
     }
     let one = |(span, number): (Span, u32)| {
         let made = match known.get(&identity(&span)) {
@@ -167,8 +170,9 @@ fn compress(span: &Span, mut bytes: &[u8], secret: Option<&Secret>) -> (Made, Ve
     let mut file = frame.filter(|frame| saves(frame.len() as u64, cost)).unwrap_or_default();
     let framed = if file.is_empty() { Vec::new() } else { Block::framing(&in_frame) };
     let block = Block { chunks: span.len() as u32, frame_bytes: file.len() as u32, framed };
+    let filter = Filter::of_frame(&file).filter(|_| secret.is_none());
     file.append(&mut singles);
-    (Made { block, packed, same_as: None }, file)
+    (Made { block, packed, same_as: None, filter }, file)
 }
 
 fn shrinks_singly(chunks: &[&[u8]]) -> bool {

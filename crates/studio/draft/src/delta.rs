@@ -1,6 +1,6 @@
 //! Writes the patches from one release to another as a delta.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
 use std::ops::Range;
@@ -8,8 +8,8 @@ use std::ops::Range;
 use ridgeline_install::Release;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
-    Audience, Chunk, ChunkId, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Run,
-    Secret, Slot, cost, read_cost, route,
+    Audience, Chunk, ChunkId, DeltaHead, DeltaIndex, DraftError, Manifest, Packing, Part, Patch,
+    Run, Secret, Slot, cost, read_cost, route,
 };
 
 use crate::blocks::saves;
@@ -30,15 +30,27 @@ pub(crate) fn allowed_use(
     }
 }
 
-/// Writes the delta, with those of `patches` that pay. Returns about what it costs to download, and
-/// what the rest of the update does.
+/// What a delta holds, and what an update by it downloads.
+pub(crate) struct Written {
+    /// About what it costs to download.
+    pub cost: u64,
+    /// About what the rest of the update does.
+    pub rest_cost: u64,
+    /// The blocks whose frames are part of that rest.
+    pub frames: BTreeSet<u32>,
+    /// Where its packed manifest is, unless it is encrypted.
+    pub manifest: Option<Range<usize>>,
+    pub patches: Vec<Patch>,
+}
+
+/// Writes the delta, with those of `patches` that pay.
 pub(crate) fn write(
     [old, new]: [&Manifest; 2],
     mut index: DeltaIndex,
     mut patches: Vec<Made>,
     secret: Option<&Secret>,
     file: File,
-) -> io::Result<(u64, u64)> {
+) -> io::Result<Written> {
     let mut have = ids(old, new);
     for chunk in for_more_players(old, new) {
         have.remove(&chunk);
@@ -69,12 +81,23 @@ pub(crate) fn write(
     let listed = if secret.is_some() { block_ranges(&rest) } else { Vec::new() };
 
     let mut file = BufWriter::new(file);
-    file.write_all(&DeltaHead::new(&index, listed, secret).encode())?;
+    let head = DeltaHead::new(&index, listed, secret).encode();
+    file.write_all(&head)?;
     for made in &patches {
         io::copy(&mut File::open(&made.path)?, &mut file)?;
     }
     let length = file.into_inner()?.metadata()?.len();
-    Ok((read_cost(length, std::iter::once(0..length)), cost(&rest, &|_| false)))
+    let frame = |run: &Run| match run.part {
+        Part::Block(number) if run.packing == Packing::Frame => Some(number),
+        _ => None,
+    };
+    Ok(Written {
+        cost: read_cost(length, std::iter::once(0..length)),
+        rest_cost: cost(&rest, &|_| false),
+        frames: rest.iter().filter_map(frame).collect(),
+        manifest: secret.is_none().then(|| index.manifest_range(head.len())),
+        patches: index.patches([old, new], head.len() as u64..length).unwrap_or_default(),
+    })
 }
 
 /// The chunks of `old` that players who lack them need for `new`, as when a part becomes required.

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use futures_util::future::try_join;
@@ -13,28 +13,32 @@ use rayon::prelude::*;
 use ridgeline_durable::blocking;
 use ridgeline_install::Release;
 use ridgeline_proof::{Hash, Name, NameError, PayloadHash};
+use ridgeline_recipe::Relations;
 use ridgeline_release::limits::LOOK_UP_BYTES;
 use ridgeline_release::{
     Content, DeltaIndex, DraftError, Layout, Listing, Manifest, Node, Places, Secret, ancestors,
     ancestors_name, blind_name, block_name, delta_name, parts_mark_name, placed, reclaimed,
-    reclaimed_name, secret_mark_name,
+    reclaimed_name, secret_mark_name, total_length,
 };
 use tempfile::{NamedTempFile, TempDir};
 
+use crate::delta::Written;
 use crate::disclosure::Access;
 use crate::limits::{LONG_FILE_BYTES, MANIFEST_SAVING_BYTES_MIN, PROGRESS_STEP_BYTES};
 use crate::material::{Material, Spool};
 use crate::pairing::Changes;
 use crate::patching;
-use crate::{blocks, delta, scan};
+use crate::{blocks, delta, relating, scan};
 
-/// What a draft is doing.
+/// What a draft is doing. The blocks and the deltas are made side by side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// Reading the files.
     Scanning,
     /// Making blocks.
     Compressing,
+    /// Fetching the chunks of a base that the build has dropped.
+    Downloading,
     /// Making a delta.
     Comparing,
 }
@@ -138,8 +142,19 @@ pub struct Draft {
     /// For each base, about how many bytes an update from it downloads. One that could not be
     /// downloaded has no delta.
     pub update_bytes: Vec<Result<u64, ridgeline_install::Error>>,
+    /// How the parts follow from each other, and from the first base. A secret release has none.
+    pub relations: Relations,
     manifest: Arc<Manifest>,
     scanned: Arc<Scanned>,
+}
+
+/// A draft without the deltas from its bases.
+struct Compressed {
+    draft: Draft,
+    /// For each base, an index without patches.
+    indexes: Vec<DeltaIndex>,
+    blocks: Vec<blocks::Made>,
+    from_nothing: Written,
 }
 
 /// A build that has been read. Its blocks and its patches are made from this, side by side.
@@ -158,8 +173,6 @@ struct Scanned {
     alike: Option<Release>,
     options: Options,
     scratch: TempDir,
-    /// Only one stage's progress is told at a time: the patches' once the blocks are done.
-    has_blocks: AtomicBool,
 }
 
 impl Draft {
@@ -182,14 +195,31 @@ impl Draft {
             }
             Ok(patches)
         };
-        let ((mut draft, indexes), patches) = try_join(compressing, comparing).await?;
+        let (compressed, patches) = try_join(compressing, comparing).await?;
+        let Compressed { mut draft, indexes, blocks, from_nothing } = compressed;
         blocking(move || {
+            let mut first = None;
             for ((base, index), patches) in bases.iter().zip(indexes).zip(patches) {
                 let bytes = match patches {
-                    Ok(patches) => Ok(draft.add_delta(base, index, patches)?),
+                    Ok(patches) => {
+                        let delta = draft.add_delta(base, index, patches)?;
+                        let bytes = LOOK_UP_BYTES + delta.cost + delta.rest_cost;
+                        first.get_or_insert((base, delta));
+                        Ok(bytes)
+                    }
                     Err(error) => Err(error),
                 };
                 draft.update_bytes.push(bytes);
+            }
+            if draft.scanned.options.secret.is_none() {
+                let made = relating::Made {
+                    name: &draft.scanned.name,
+                    manifest: &draft.manifest,
+                    manifest_bytes: draft.published_manifest.len(),
+                    blocks: &blocks,
+                    from_nothing: &from_nothing,
+                };
+                draft.relations = relating::relate(&made, first.as_ref());
             }
             Ok(draft)
         })
@@ -219,18 +249,17 @@ impl Draft {
         Ok(())
     }
 
-    /// Says about how many bytes an update from `base` downloads.
     fn add_delta(
         &mut self,
         base: &Release,
         index: DeltaIndex,
         patches: Vec<patching::Made>,
-    ) -> Result<u64, DraftError> {
+    ) -> Result<Written, DraftError> {
         let manifests = [&**base.manifest(), &self.manifest];
-        let (part, delta, rest) =
+        let (part, delta) =
             self.scanned.write_delta(Some(base.name()), manifests, index, patches)?;
         self.parts.push(part);
-        Ok(LOOK_UP_BYTES + delta + rest)
+        Ok(delta)
     }
 }
 
@@ -257,37 +286,21 @@ impl Scanned {
         let manifest = Manifest::new(entries)?;
         let manifest = manifest.with_parts(listing.outline().parts().cloned())?;
         let alike = previous.filter(|it| it.secret() == options.secret.as_ref());
-        let (folder, has_blocks) = (listing.folder().to_owned(), AtomicBool::new(false));
+        let folder = listing.folder().to_owned();
         let reclaimed = listing.reclaimed().to_vec();
-        Ok(Self {
-            name,
-            folder,
-            manifest,
-            names,
-            reclaimed,
-            segments,
-            alike,
-            options,
-            scratch,
-            has_blocks,
-        })
+        Ok(Self { name, folder, manifest, names, reclaimed, segments, alike, options, scratch })
     }
 
-    /// Makes all but the deltas from `bases`, and for each of those an index without patches.
-    fn compress(
-        self: Arc<Self>,
-        bases: &[Release],
-    ) -> Result<(Draft, Vec<DeltaIndex>), DraftError> {
+    fn compress(self: Arc<Self>, bases: &[Release]) -> Result<Compressed, DraftError> {
         let (secret, nothing) = (self.options.secret.as_ref(), Manifest::default());
         let base = self.alike.as_ref().map_or(&nothing, |it| it.manifest());
         let total = self.manifest.files().map(|(_, content)| content.length()).sum();
         let gauge = Gauge::new(&*self.options.progress, Stage::Compressing, total);
         let build = (&self.manifest, self.folder.as_path());
         let blocks = blocks::make(build, base, secret, self.scratch.path(), &gauge)?;
-        self.has_blocks.store(true, Ordering::Relaxed);
 
         let mut parts = self.parts(&blocks)?;
-        let manifest = with_blocks(self.manifest.clone(), blocks, &self.options)?;
+        let manifest = with_blocks(self.manifest.clone(), &blocks, &self.options)?;
         let encoded = manifest.encode()?;
         // The delta from nothing is the manifest compressed, and what to preload without the secret.
         let index = |base: &[u8]| DeltaIndex::new(base, &encoded, Vec::new());
@@ -307,19 +320,22 @@ impl Scanned {
             let list = reclaimed::encode(Hash::of(&published_manifest), &self.reclaimed, secret);
             parts.push(Part { name: own(reclaimed_name(&self.name))?, bytes: Bytes::Memory(list) });
         }
-        let (from_nothing, compressed, rest) = from_nothing?;
+        let (part, from_nothing) = from_nothing?;
         let mut manifest_bytes = published_manifest.len() as u64;
-        if secret.is_some() || compressed + MANIFEST_SAVING_BYTES_MIN <= manifest_bytes {
-            parts.push(from_nothing);
-            manifest_bytes = compressed;
+        if secret.is_some() || from_nothing.cost + MANIFEST_SAVING_BYTES_MIN <= manifest_bytes {
+            parts.push(part);
+            manifest_bytes = from_nothing.cost;
         }
-        let (install_bytes, update_bytes) = (LOOK_UP_BYTES + manifest_bytes + rest, Vec::new());
-        let manifest = Arc::new(manifest);
-        let scanned = self;
-        Ok((
-            Draft { parts, published_manifest, install_bytes, update_bytes, manifest, scanned },
-            indexes,
-        ))
+        let draft = Draft {
+            parts,
+            published_manifest,
+            install_bytes: LOOK_UP_BYTES + manifest_bytes + from_nothing.rest_cost,
+            update_bytes: Vec::new(),
+            relations: Relations::default(),
+            manifest: Arc::new(manifest),
+            scanned: self,
+        };
+        Ok(Compressed { draft, indexes, blocks, from_nothing })
     }
 
     /// The files, the blocks, and a secret release's marks.
@@ -370,21 +386,20 @@ impl Scanned {
             return Ok(Ok(Vec::new()));
         }
         let old = Spool::new(&scratch).map_err(DraftError::Temporary)?;
-        if let Err(error) = old.download(base, &changes.gone()).await {
+        let (gone, progress) = (changes.gone(), self.options.progress.clone());
+        let total = total_length(&gone);
+        progress(Stage::Downloading, 0, total);
+        let count = move |done| progress(Stage::Downloading, done, total);
+        if let Err(error) = old.download(base, &gone, count).await {
             return Ok(Err(error));
         }
         let this = self.clone();
         blocking(move || {
-            let Self { folder, manifest, options, has_blocks, .. } = &*this;
+            let Self { folder, manifest, options, .. } = &*this;
             let files = manifest.files().map(|(path, it)| (folder.join(path), placed(&it.chunks)));
             let material = Material { build: Places::new(files), downloaded: &old };
-            let report = |stage, done, total| {
-                if has_blocks.load(Ordering::Relaxed) {
-                    (options.progress)(stage, done, total);
-                }
-            };
             let total = changes.targets.iter().map(|target| target.bytes).sum();
-            let gauge = Gauge::new(&report, Stage::Comparing, total);
+            let gauge = Gauge::new(&*options.progress, Stage::Comparing, total);
             patching::patches(
                 &changes,
                 &material,
@@ -398,29 +413,28 @@ impl Scanned {
         .await
     }
 
-    /// Gives the delta, about what it costs to download, and what the rest of the update does.
     fn write_delta(
         &self,
         base: Option<&Name>,
         manifests: [&Manifest; 2],
         index: DeltaIndex,
         patches: Vec<patching::Made>,
-    ) -> Result<(Part, u64, u64), DraftError> {
+    ) -> Result<(Part, Written), DraftError> {
         let name = own(delta_name(&self.name, base))?;
         let write = || {
             let (file, path) = NamedTempFile::new_in(self.scratch.path())?.keep()?;
-            let costs =
+            let written =
                 delta::write(manifests, index, patches, self.options.secret.as_ref(), file)?;
-            Ok((path, costs))
+            Ok((path, written))
         };
-        let (path, (delta, rest)) = write().map_err(DraftError::Temporary)?;
-        Ok((Part { name, bytes: Bytes::Temporary(path) }, delta, rest))
+        let (path, written) = write().map_err(DraftError::Temporary)?;
+        Ok((Part { name, bytes: Bytes::Temporary(path) }, written))
     }
 }
 
 fn with_blocks(
     scanned: Manifest,
-    blocks: Vec<blocks::Made>,
+    blocks: &[blocks::Made],
     options: &Options,
 ) -> Result<Manifest, DraftError> {
     let parts = scanned.parts().cloned();
@@ -435,7 +449,7 @@ fn with_blocks(
                 .for_each(|(chunk, packed)| chunk.packed = *packed);
         }
     }
-    let blocks = blocks.into_iter().map(|made| made.block).collect();
+    let blocks = blocks.iter().map(|made| made.block.clone()).collect();
     let layout =
         Layout { blocks, secret: options.secret.is_some(), single_file: options.single_file };
     Ok(Manifest::new(entries)?.with_layout(layout)?.with_parts(parts)?)

@@ -45,7 +45,8 @@ impl LaterDelta {
         let spool = Spool::new(scratch.path()).map_err(DraftError::Temporary)?;
         let added = Vec::from_iter(changes.targets.iter().flat_map(|it| it.chunks.clone()));
         let gone = changes.gone();
-        let both = try_join(spool.download(&base, &gone), spool.download(&release, &added));
+        let both =
+            try_join(spool.download(&base, &gone, drop), spool.download(&release, &added, drop));
         if let Err(error) = both.await {
             return Ok(Err(error));
         }

@@ -118,3 +118,6 @@ pub const NOISE_PERCENT_MIN: u64 = 75;
 
 /// Progress is told once for this many bytes, since its listener may take a lock.
 pub const PROGRESS_STEP_BYTES: u64 = 1 << 20;
+
+/// The most that one relation copies or packs chunk by chunk. An origin does all of it for any byte that it needs.
+pub const RELATION_BYTES_MAX: u32 = 512 << 10;

@@ -6,11 +6,14 @@
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use foldhash::HashMap;
 use ridgeline_install::{Error, Release};
 use ridgeline_release::{Chunk, ChunkId, ChunkReader, Places, total_length};
+
+use crate::limits::PROGRESS_STEP_BYTES;
 
 /// Downloaded chunks.
 pub(crate) struct Spool {
@@ -30,14 +33,20 @@ impl Spool {
         Ok(Arc::new(Self { folder: folder.to_owned(), spooled: Mutex::new(spooled) }))
     }
 
-    /// Adds these chunks of `release`.
+    /// Adds these chunks of `release`. `count` hears now and then how many of their bytes have come.
     pub async fn download(
         self: &Arc<Self>,
         release: &Release,
         chunks: &[Chunk],
+        count: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<(), Error> {
-        let this = self.clone();
+        let (this, done, total) = (self.clone(), AtomicU64::new(0), total_length(chunks));
         let keep = move |chunk: &Chunk, bytes: &[u8]| {
+            let more = bytes.len() as u64;
+            let done = done.fetch_add(more, Ordering::Relaxed) + more;
+            if done >= total || done % PROGRESS_STEP_BYTES < more {
+                count(done);
+            }
             this.add(chunk, bytes).map_err(|cause| Error::Disk { path: this.folder.clone(), cause })
         };
         release.download_chunks(chunks, keep).await

@@ -1,4 +1,4 @@
-//! Publishes files: hashes them into trees, sends every origin of the publisher's group the bytes
+//! Publishes files: hashes them into trees, brings every origin of the publisher's group the bytes
 //! that it lacks, and commits the names once a majority has given receipts.
 //!
 //! ```no_run
@@ -14,9 +14,11 @@
 //! its files to stay the same while it reads them.
 
 mod batch;
+mod board;
 mod build;
 mod census;
 pub mod channel;
+mod derivations;
 mod each;
 mod error;
 mod foresee;
@@ -51,6 +53,7 @@ mod room;
 mod seatings;
 mod stored;
 mod succession;
+mod transfer;
 mod upload;
 
 pub use build::{Build, BuildError, Rules, guard_file};
@@ -69,6 +72,7 @@ pub use progress::{Progress, Stage};
 pub use publisher::{Published, Publisher};
 pub use purge::Left;
 pub use resign::{Resigned, Scope};
+pub use ridgeline_recipe::Relations;
 pub use ridgeline_registry_client::{Form, Secrecy, Statement};
 pub use ridgeline_upload::{Purged, Stored};
 pub use seatings::stored_seatings;

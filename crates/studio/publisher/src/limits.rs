@@ -85,7 +85,8 @@ pub(crate) const MOVE_TRIES_MAX: usize = 8;
 pub const CHALLENGE_AGE_MAX: Duration = Duration::from_secs(RECEIPT_AGE_MAX.as_secs() / 3);
 
 /// An upload up to this long is cut into chunks and weighed whether or not that is needed, which takes
-/// less time than the two round trips that it saves.
+/// less time than the two round trips that it saves. Unless it is a release, it also goes to each origin as it is:
+/// replays and live pieces do not shrink, and passing them on would add to their lag.
 pub const EAGER_BYTES_MAX: u64 = 64 << 20;
 
 /// How often a live playlist is read. It is published once two readings agree.
@@ -102,3 +103,35 @@ pub const PLAYLIST_BYTES_MAX: u64 = 8 << 20;
 
 /// How long an origin group that was full or down is tried only after the others.
 pub const GROUP_PASSED_OVER: Duration = Duration::from_secs(60);
+
+/// A tree for which fewer bytes must be sent goes to each origin, which is quicker than passing it on.
+pub const SHARED_BYTES_MIN: u32 = 16 << 10;
+
+/// The recipes and fetches that an origin is given ahead. Replies come in order, so more would delay the word that
+/// another tree can be fetched.
+pub const WORK_AHEAD_MAX: usize = 8;
+
+/// An origin that has failed so often to fetch a tree is sent it.
+pub const PULLS_MAX: usize = 2;
+
+/// An origin's work for each byte that need not be sent. At this much, a millisecond saves 100 bytes.
+pub const WORK_PER_SAVED_BYTE_MAX: u64 = 10_000;
+
+/// A tree is offered again as chunks only if one of its needed bytes in so many would be sent. Each offer takes
+/// 0.06% of the tree, and cutting it a pass over its files.
+pub const CUT_SHARE: u64 = 8;
+
+/// How often links say what they have carried.
+pub const BOARD_PAUSE: Duration = Duration::from_millis(100);
+
+/// Links that carry less between two looks at their pace have stopped.
+pub const PACE_BYTES_MIN: u64 = 8 << 10;
+
+/// If they are so many times slower than they have been, the line is not what holds them up.
+pub const SLOWDOWN_FACTOR: f64 = 4.0;
+
+/// Whether bytes shrink is judged by so many of their stretches.
+pub const SAMPLES: u32 = 16;
+
+/// The length of each.
+pub const SAMPLE_BYTES: u32 = 8 << 10;

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, LinkError, LinkReader, LinkWriter, Meter, Purpose, dial};
-use ridgeline_proof::{Label, Member};
+use ridgeline_proof::{Label, Member, codec};
+use ridgeline_upload::limits::BUILDING_LEVEL;
 use ridgeline_upload::{Reply, Request, Success};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -72,21 +73,31 @@ async fn connect(identity: Identity, (origin, address): Address) -> Result<Halve
     if link.peer().member().is_none_or(|peer| peer.id != origin) {
         return Err(Fault::Impostor);
     }
-    let round_trip = link.round_trip();
+    let (round_trip, level) = (link.round_trip(), link.level());
     let (reader, writer) = link.split();
     let receiver = Receiver { reader, replies: 0, unwanted: 0 };
-    Ok((Sender { writer, round_trip, requests: 0, is_torn: false }, receiver))
+    Ok((Sender { writer, round_trip, level, requests: 0, is_torn: false }, receiver))
 }
 
 pub(crate) struct Sender {
     writer: LinkWriter,
     round_trip: Duration,
+    level: u8,
     requests: usize,
     /// Whether a request has been sent only in part.
     is_torn: bool,
 }
 
+/// A request as a frame for a link of this level.
+pub(crate) fn encode(request: &Request, level: u8) -> Vec<u8> {
+    if level >= BUILDING_LEVEL { request.encode_squeezed() } else { codec::encode(request) }
+}
+
 impl Sender {
+    pub(crate) fn level(&self) -> u8 {
+        self.level
+    }
+
     /// Sends a frame of a request, which is over with its `last` one.
     pub(crate) async fn send(&mut self, frame: &[u8], last: bool) -> Result<(), LinkError> {
         self.is_torn = true;
@@ -223,7 +234,7 @@ async fn exchange(
     moved: &Notify,
 ) -> Result<Vec<Reply>, LinkError> {
     for request in requests {
-        sender.send(&ridgeline_proof::codec::encode(request), true).await?;
+        sender.send(&encode(request, sender.level), true).await?;
     }
     let mut replies = Vec::new();
     for _ in requests {

@@ -11,6 +11,7 @@ use ridgeline_release::STATE_FOLDER;
 use crate::census::parts_of;
 use crate::plan::{self, Packing, Plan, PlannedTree};
 use crate::publisher::{Mode, Sources};
+use crate::upload::Traffic;
 use crate::{Error, Origins, Publisher};
 
 impl Publisher {
@@ -49,7 +50,7 @@ impl Publisher {
         sends: &HashSet<Hash>,
         sources: &Sources,
         mode: Mode,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<Traffic>, Error> {
         kept.extend(self.other_parts(&kept, sources).await?);
         let mut sent = Vec::new();
         if parts_of(&kept).iter().all(|(root, _)| sends.contains(root)) {
@@ -68,7 +69,7 @@ impl Publisher {
         sends: &HashSet<Hash>,
         sources: &Sources,
         mode: Mode,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<Traffic>, Error> {
         let mut parts = parts_of(&kept);
         parts.retain(|(root, _)| !sends.contains(root));
         let mut scarce = origins.census(parts, mode).await?;

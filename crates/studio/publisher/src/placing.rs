@@ -7,7 +7,7 @@ use std::time::Instant;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::LinkError;
-use ridgeline_proof::{Kind, Label, Name, Publisher as Account, Tables};
+use ridgeline_proof::{Label, Name, Publisher as Account, Tables};
 use ridgeline_registry_client::NameState;
 use ridgeline_upload::limits::SOUGHT_NAMES_MAX;
 use ridgeline_upload::{Request, Success};
@@ -29,7 +29,7 @@ impl Plan {
         }
         let Some(first) = self.bindings.first() else { return vec![&account.group] };
         // Builds stay together while there is room, since bytes are shared only inside a group.
-        let is_build = self.bindings.iter().any(|binding| binding.kind == Kind::Release);
+        let is_build = self.has_release();
         account.open_groups(&first.name, Some(&first.trees[0].root).filter(|_| !is_build))
     }
 }

@@ -20,6 +20,7 @@ use ridgeline_upload::limits::PIECE_BYTES;
 use ridgeline_upload::{Layout, Refused, Run, Sketch};
 use tempfile::SpooledTempFile;
 
+use crate::derivations::Derivations;
 use crate::item::Source;
 use crate::limits::{HASH_WINDOW_TREES, SHARED_SEGMENTS_MAX};
 use crate::{Error, Fault, Progress, Stage};
@@ -57,6 +58,8 @@ pub(crate) struct Plan {
     pub(crate) has_spare_trees: bool,
     /// The origin group that has the trees which it signs again, mends or copies.
     pub(crate) group: Option<Label>,
+    /// How origins can make some of the trees themselves.
+    pub(crate) derivations: Derivations,
     /// Held while runs are cut into chunks.
     pub(crate) cutting: Mutex<()>,
 }
@@ -68,14 +71,12 @@ impl Plan {
     }
 
     pub(crate) fn new(bindings: Vec<Binding>, trees: Vec<PlannedTree>) -> Self {
-        Self {
-            bindings,
-            trees,
-            standing: Vec::new(),
-            has_spare_trees: false,
-            group: None,
-            cutting: Mutex::new(()),
-        }
+        Self { bindings, trees, ..Self::default() }
+    }
+
+    /// Whether it has a release's manifest.
+    pub(crate) fn has_release(&self) -> bool {
+        self.bindings.iter().any(|binding| binding.kind == Kind::Release)
     }
 
     /// Whether an upload has failed since an origin keeps losing trees that it was sent. It does so once

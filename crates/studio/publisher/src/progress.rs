@@ -9,6 +9,10 @@ pub enum Stage {
     Hashing,
     /// Sending trees. Bytes count once a majority of origins has them on disk.
     Uploading,
+    /// Making sure that the sources have not changed meanwhile.
+    Checking,
+    /// Getting receipts, and binding the names.
+    Committing,
 }
 
 /// One report.

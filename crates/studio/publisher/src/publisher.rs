@@ -26,8 +26,8 @@ use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
 use crate::stored::account_of;
 use crate::succession::Succession;
-use crate::upload::Upload;
-use crate::{DeltaPremise, Error, Item, Progress};
+use crate::upload::{Traffic, Upload};
+use crate::{DeltaPremise, Error, Item, Progress, Relations, Stage};
 
 /// What a publish did, or would do.
 #[derive(Clone, Debug, Default)]
@@ -40,10 +40,10 @@ pub struct Published {
     pub new_trees: usize,
     /// The length of those trees' payloads.
     pub new_bytes: u64,
-    /// The payload bytes that one origin was sent, or would be. Bytes that it has in any of the
-    /// publisher's trees are not sent again.
+    /// The payload bytes that one origin lacked, before they are packed. It lacks none that it has in any
+    /// of the publisher's trees, or can make from those.
     pub bytes_to_send: u64,
-    /// Payload bytes that origins took, all of them counted.
+    /// What was sent for those, to all origins together.
     pub bytes_sent: u64,
 }
 
@@ -66,6 +66,7 @@ pub struct Publisher {
     packing: Packing,
     pub(crate) terms: Arc<Terms>,
     pub(crate) premises: Arc<[DeltaPremise]>,
+    pub(crate) relations: Arc<Relations>,
     pub(crate) listener: Listener,
     pub(crate) lines: Lines,
     pub(crate) heard: Arc<Heard>,
@@ -137,6 +138,7 @@ impl Publisher {
             packing: Packing::Shared,
             terms: Arc::new(Terms { machine: Some(machine_mark(config)), ..Terms::default() }),
             premises: Arc::default(),
+            relations: Arc::default(),
             listener: Arc::new(|_| {}),
             lines: Lines::default(),
             heard: Arc::default(),
@@ -184,6 +186,12 @@ impl Publisher {
     /// has become paid since.
     pub fn with_premises(self, premises: Vec<DeltaPremise>) -> Self {
         Self { premises: premises.into(), batcher: Arc::default(), ..self }
+    }
+
+    /// Says how the items of the next publish follow from each other and from published names, so that origins
+    /// can make most of them.
+    pub fn with_relations(self, relations: Relations) -> Self {
+        Self { relations: Arc::new(relations), batcher: Arc::default(), ..self }
     }
 
     /// Lets it publish names again that are retired, or that the operator has purged. Otherwise it
@@ -352,10 +360,11 @@ impl Publisher {
             self.adopt(kept).await;
         }
         if !plan.trees.is_empty() {
+            let plan = self.derive(plan, &bindings).await?;
             sent.extend(self.send(plan, sources, tables, mode).await?);
         }
-        let bytes_to_send = sent.iter().copied().max().unwrap_or(0);
-        let bytes_sent = if mode == Mode::Real { sent.iter().sum() } else { 0 };
+        let bytes_to_send = sent.iter().map(|it| it.lacked).max().unwrap_or(0);
+        let bytes_sent = sent.iter().map(|it| it.sent).sum();
         let published =
             Published { bindings, new_names, new_trees, new_bytes, bytes_to_send, bytes_sent };
         Ok((published, is_new))
@@ -388,7 +397,7 @@ impl Publisher {
         sources: Sources,
         tables: Tables,
         mode: Mode,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<Traffic>, Error> {
         if mode == Mode::Real {
             return self.upload(Arc::new(plan), sources, tables).await;
         }
@@ -428,7 +437,7 @@ impl Publisher {
         plan: Arc<Plan>,
         sources: Sources,
         mut tables: Tables,
-    ) -> Result<Vec<u64>, Error> {
+    ) -> Result<Vec<Traffic>, Error> {
         let (mut attempts, mut sent) = (0, Vec::new());
         loop {
             let mut upload = self.start_upload(&plan, &tables, Mode::Real).await?;
@@ -458,7 +467,10 @@ impl Publisher {
         upload.store().await?;
         if !sources.is_empty() && !plan.bindings.is_empty() {
             let (ledger, plan, sources) = (self.ledger.clone(), plan.clone(), sources.clone());
+            let total = sources.iter().map(|source| source.length).sum();
+            (self.listener)(Progress { stage: Stage::Checking, done: 0, total });
             blocking(move || vouch(&ledger, &plan, &sources)).await?;
+            (self.listener)(Progress { stage: Stage::Checking, done: total, total });
             self.check_not_succeeded().await?;
         }
         upload.commit().await?;

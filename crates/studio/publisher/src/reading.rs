@@ -1,20 +1,30 @@
 //! The later passes over the sources: cutting what origins do not know into chunks, and reading the
 //! bytes that they lack.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use rayon::prelude::*;
 use ridgeline_durable::blocking;
-use ridgeline_proof::codec;
+use ridgeline_recipe::{Effort, Parcel};
 use ridgeline_upload::limits::PIECE_BYTES;
-use ridgeline_upload::{Chunk, Need, Put, Request, Run, Sketch};
+use ridgeline_upload::{Chunk, Need, Put, Ranges, Request, Run, Sketch};
 use tokio::sync::mpsc;
 
 use crate::Error;
+use crate::derivations::{Derivation, Using};
 use crate::item::Source;
-use crate::limits::FRAMES_AHEAD_MAX;
+use crate::limits::{CUT_SHARE, FRAMES_AHEAD_MAX, SAMPLE_BYTES, SAMPLES};
+use crate::line::encode;
 use crate::plan::{Plan, PlannedTree};
+
+/// How a tree's bytes are brought to an origin. After a failure the next one is tried.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Means {
+    /// Packed, or through a peer, and without what these relations make.
+    Parcel(Using),
+    /// As they are, from the publisher.
+    Raw,
+}
 
 /// A tree of the plan that one origin does not have.
 #[derive(Clone)]
@@ -24,16 +34,74 @@ pub(crate) struct Lacking {
     pub(crate) need: Need,
     /// The runs that the origin needs, and has not seen as chunks: it may have some of their bytes.
     pub(crate) uncut: Vec<usize>,
+    pub(crate) means: Means,
 }
 
 impl Lacking {
     /// The origin's answer to an offer of `sketch`.
-    pub(crate) fn new(tree: usize, sketch: &Sketch, need: Need) -> Self {
+    pub(crate) fn new(tree: usize, sketch: &Sketch, need: Need, means: Means) -> Self {
         let runs = sketch.runs().iter().zip(sketch.ranges()).enumerate();
         let uncut =
             runs.filter(|(_, (run, at))| run.lacks_chunks() && need.ranges.touch(at.clone()));
-        Self { tree, uncut: uncut.map(|(number, _)| number).collect(), need }
+        Self { tree, uncut: uncut.map(|(number, _)| number).collect(), need, means }
     }
+}
+
+/// A lacking tree that is ready to go.
+#[derive(Clone)]
+pub(crate) struct Task {
+    pub(crate) lacking: Lacking,
+    pub(crate) derivation: Arc<Derivation>,
+    /// How often fetching it from a peer has failed.
+    pub(crate) pulls: usize,
+}
+
+impl Task {
+    /// Blocks.
+    fn new(plan: &Plan, lacking: Lacking) -> Self {
+        let Lacking { tree, ref need, means, .. } = lacking;
+        let using = if let Means::Parcel(using) = means { using } else { Using::None };
+        let derivation = plan.derivations.derive((tree, &plan.trees[tree]), &need.ranges, using);
+        Self { lacking, derivation: Arc::new(derivation), pulls: 0 }
+    }
+
+    /// Whether so much would be sent that the origin should first see the tree as chunks.
+    pub(crate) fn is_worth_cutting(&self) -> bool {
+        let [sent, needed] = [&self.derivation.sent, &self.lacking.need.ranges].map(Ranges::bytes);
+        !self.lacking.uncut.is_empty() && u64::from(sent) * CUT_SHARE >= needed.into()
+    }
+
+    /// Whether there is more to try if the origin cannot make the tree. A copy has no bytes to send.
+    pub(crate) fn has_plainer_means(&self, plan: &Plan) -> bool {
+        let Lacking { tree, need, means, .. } = &self.lacking;
+        let tree = &plan.trees[*tree];
+        let is_last = *means == Means::Raw && *need == Need::whole(tree.layout.bytes() as u32);
+        !is_last && tree.original().is_none()
+    }
+
+    /// The same with its next means.
+    pub(crate) fn failed(mut self, plan: &Plan) -> Self {
+        let (recipe, lacking) = (&self.derivation.recipe, &mut self.lacking);
+        lacking.means = match lacking.means {
+            Means::Parcel(Using::All) if recipe.packs() => Means::Parcel(Using::Unpacking),
+            Means::Parcel(_) if !recipe.steps.is_empty() => Means::Parcel(Using::None),
+            _ => {
+                lacking.need = Need::whole(plan.trees[lacking.tree].layout.bytes() as u32);
+                lacking.uncut.clear();
+                Means::Raw
+            }
+        };
+        self
+    }
+}
+
+/// Works out on all cores how these trees are to go.
+pub(crate) async fn prepare(plan: &Arc<Plan>, lacking: Vec<Lacking>) -> Vec<Task> {
+    if !plan.derivations.exist() {
+        return lacking.into_iter().map(|it| Task::new(plan, it)).collect();
+    }
+    let plan = plan.clone();
+    blocking(move || lacking.into_par_iter().map(|it| Task::new(&plan, it)).collect()).await
 }
 
 /// Cuts the uncut runs of these trees on all cores. Each is cut once, whichever origin asks first.
@@ -59,7 +127,7 @@ pub(crate) async fn cut_whole(plan: &Arc<Plan>) -> Result<(), Error> {
     let readable = plan.trees.iter().enumerate().filter(|(_, tree)| tree.original().is_none());
     let whole = |(at, tree): (usize, &PlannedTree)| {
         let sketch = tree.sketch.lock();
-        Lacking::new(at, &sketch, Need::whole(sketch.bytes()))
+        Lacking::new(at, &sketch, Need::whole(sketch.bytes()), Means::Raw)
     };
     let uncut = Vec::from_iter(readable.map(whole).filter(|tree| !tree.uncut.is_empty()));
     if uncut.is_empty() { Ok(()) } else { cut(plan, &uncut).await }
@@ -83,16 +151,16 @@ fn cut_run(run: &Run, source: &Source) -> Result<Vec<Chunk>, Error> {
 /// A frame, and whether it is the last of its request.
 type Frame = (Vec<u8>, bool);
 
-/// The frames that put these trees, read on a thread that ends when the receiver is dropped.
-pub(crate) fn read_ahead(
+/// The frames that bring a tree over a link of this level, read on a thread that ends when the receiver is dropped.
+pub(crate) fn frames_of(
     plan: Arc<Plan>,
-    lacking: Vec<Lacking>,
+    task: Task,
+    level: u8,
 ) -> mpsc::Receiver<Result<Frame, Error>> {
     let (frames, receiver) = mpsc::channel(FRAMES_AHEAD_MAX);
     tokio::task::spawn_blocking(move || {
         let send = |frame| frames.blocking_send(Ok(frame)).or(Err(None));
-        let put = |it: Lacking| read_tree(&plan.trees[it.tree], it.need, send);
-        if let Err(Some(error)) = lacking.into_iter().try_for_each(put) {
+        if let Err(Some(error)) = send_tree(&plan, task, level, send) {
             let _ = frames.blocking_send(Err(error));
         }
     });
@@ -100,20 +168,69 @@ pub(crate) fn read_ahead(
 }
 
 /// Fails with `None` if nobody wants the frames any more.
-fn read_tree(
-    tree: &PlannedTree,
-    sent: Need,
+fn send_tree(
+    plan: &Plan,
+    Task { lacking, derivation, .. }: Task,
+    level: u8,
     send: impl Fn(Frame) -> Result<(), Option<Error>>,
 ) -> Result<(), Option<Error>> {
-    let (ranges, sketch) = (sent.ranges.clone(), tree.sketch.lock().clone());
-    let places: Vec<Range<u32>> = sketch.ranges().collect();
-    let (mut unsent, mut piece) = (ranges.bytes() as usize, Vec::new());
-    let put = Put { root: tree.root, layout: tree.layout.clone(), sketch, sent };
-    send((codec::encode(&Request::Put(put)), unsent == 0))?;
-    for ((run, source), place) in tree.layout.runs().iter().zip(&tree.sources).zip(places) {
-        for range in ranges.within(place.clone()) {
-            let mut reader =
-                source.read_from(run.offset() + u64::from(range.start - place.start))?;
+    let (tree, Derivation { recipe, sent, .. }) = (&plan.trees[lacking.tree], &*derivation);
+    let sketch = tree.sketch.lock().clone();
+    let put = Put { root: tree.root, layout: tree.layout.clone(), sketch, sent: lacking.need };
+    let mut effort = Effort::None;
+    if lacking.means != Means::Raw && !sent.is_empty() {
+        effort = if plan.has_release() { Effort::Thorough } else { Effort::Quick };
+        effort = effort.unless_wasted_on(&read_all(tree, &sample_of(sent))?);
+    }
+    if effort == Effort::None && recipe.steps.is_empty() {
+        send((encode(&Request::Put(put), level), sent.is_empty()))?;
+        return read_pieces(tree, sent, send);
+    }
+    let parcel = Parcel::encode(recipe, &read_all(tree, sent)?, effort);
+    send((encode(&Request::Build { put, parcel_bytes: parcel.len() as u32 }, level), false))?;
+    let mut pieces = parcel.chunks(PIECE_BYTES).peekable();
+    while let Some(piece) = pieces.next() {
+        send((piece.to_vec(), pieces.peek().is_none()))?;
+    }
+    Ok(())
+}
+
+/// Some of `ranges`, evenly spread over their bytes.
+fn sample_of(ranges: &Ranges) -> Ranges {
+    let spacing = (ranges.bytes() / SAMPLES).max(SAMPLE_BYTES);
+    let (mut sample, mut before) = (Vec::new(), 0);
+    for range in ranges.iter() {
+        let after = before + (range.end - range.start);
+        for start in (before / spacing * spacing..after).step_by(spacing as usize) {
+            let [from, to] =
+                [start, start + SAMPLE_BYTES].map(|at| at.clamp(before, after) - before);
+            sample.push(range.start + from..range.start + to);
+        }
+        before = after;
+    }
+    sample.into_iter().collect()
+}
+
+fn read_all(tree: &PlannedTree, ranges: &Ranges) -> Result<Vec<u8>, Option<Error>> {
+    let mut bytes = Vec::with_capacity(ranges.bytes() as usize);
+    let add = |(piece, _): Frame| {
+        bytes.extend(piece);
+        Ok(())
+    };
+    read_pieces(tree, ranges, add).map(|()| bytes)
+}
+
+/// Hands `take` these bytes of a tree, in frames.
+fn read_pieces(
+    tree: &PlannedTree,
+    ranges: &Ranges,
+    mut take: impl FnMut(Frame) -> Result<(), Option<Error>>,
+) -> Result<(), Option<Error>> {
+    let (mut unsent, mut piece, mut start) = (ranges.bytes() as usize, Vec::new(), 0);
+    for (run, source) in tree.layout.runs().iter().zip(&tree.sources) {
+        let end = start + run.bytes() as u32;
+        for range in ranges.within(start..end) {
+            let mut reader = source.read_from(run.offset() + u64::from(range.start - start))?;
             let mut left = range.len();
             while left > 0 {
                 let (at, more) = (piece.len(), left.min(PIECE_BYTES - piece.len()));
@@ -121,10 +238,11 @@ fn read_tree(
                 reader.fill(&mut piece[at..])?;
                 (left, unsent) = (left - more, unsent - more);
                 if piece.len() == PIECE_BYTES || unsent == 0 {
-                    send((std::mem::take(&mut piece), unsent == 0))?;
+                    take((std::mem::take(&mut piece), unsent == 0))?;
                 }
             }
         }
+        start = end;
     }
     Ok(())
 }

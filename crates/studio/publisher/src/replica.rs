@@ -1,25 +1,28 @@
 //! One origin's side of an upload: sends it what it lacks, then gets a receipt for each commit.
 //!
-//! Each origin has its own reader, so a slow one holds back no other and nothing is buffered.
+//! Each origin has its own link and its own reader. They meet only on the [`Board`].
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Hash, Member, Receipt, Signed, UploadId};
 use ridgeline_registry_client::limits::back_off;
-use ridgeline_upload::limits::REQUEST_TREES_MAX;
-use ridgeline_upload::{Need, Offered, Refused, Request, Success};
-use tokio::sync::{Notify, watch};
+use ridgeline_upload::limits::{BUILDING_LEVEL, REQUEST_TREES_MAX};
+use ridgeline_upload::{Offered, Refused, Request, Success};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
+use crate::board::Board;
+use crate::derivations::Using;
 use crate::limits::{
     CENSUS_PAUSE, EAGER_BYTES_MAX, PATIENCE, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES,
 };
-use crate::line::{Line, unless_stalled};
+use crate::line::Line;
 use crate::plan::{Plan, PlannedTree};
-use crate::reading::{Lacking, cut, cut_whole, read_ahead};
+use crate::reading::{Lacking, Means, Task, cut, cut_whole, prepare};
 use crate::{Error, Fault, Publisher};
 
 /// A commit that needs receipts.
@@ -46,7 +49,9 @@ pub(crate) enum Event {
         bytes: u64,
         all: bool,
     },
-    /// This many more bytes were sent to it, or would be.
+    /// It lacked this many more bytes that it could not make itself.
+    Lacked(u64),
+    /// This many more were sent to it.
     Sent(u64),
     Receipt(Vouch),
     /// It refuses, or has been failing for too long. A later event of another kind ends this.
@@ -62,7 +67,7 @@ struct Surveyed {
     has_room: bool,
 }
 
-enum Failure {
+pub(crate) enum Failure {
     Origin(Fault),
     Fatal(Error),
 }
@@ -77,6 +82,10 @@ impl<T: Into<Fault>> From<T> for Failure {
 pub(crate) struct Replica {
     pub(crate) publisher: Publisher,
     pub(crate) origin: Member,
+    /// All origins of the upload, and this one's place among them.
+    pub(crate) group: Arc<[Member]>,
+    pub(crate) number: usize,
+    pub(crate) board: watch::Sender<Board>,
     /// `None` for a dry run.
     pub(crate) upload: Option<UploadId>,
     /// That of the account.
@@ -84,23 +93,31 @@ pub(crate) struct Replica {
     pub(crate) plan: Arc<Plan>,
     pub(crate) jobs: watch::Receiver<Option<Job>>,
     pub(crate) report: Box<dyn Fn(Event) + Send + Sync>,
+    pub(crate) headway: Mutex<Headway>,
+}
+
+/// How far an origin has come.
+#[derive(Default)]
+pub(crate) struct Headway {
     /// The most trees that it is known to have had. Sending lost ones again is not progress.
-    pub(crate) most_held: Option<usize>,
-    pub(crate) failing_since: Option<Instant>,
+    most_held: Option<usize>,
+    failing_since: Option<Instant>,
     /// The trees that it has on this link, and their length.
-    pub(crate) held: (usize, u64),
+    held: (usize, u64),
 }
 
 impl Replica {
     /// Keeps trying until the upload ends or the origin has refused for good.
     pub(crate) async fn run(mut self) {
         while let Err(failure) = self.session().await {
+            self.board.send_modify(|board| board.forget(self.number));
             let fault = match self.blame(failure) {
                 Failure::Fatal(error) => return (self.report)(Event::Fatal(error)),
                 Failure::Origin(fault) => fault,
             };
             tracing::debug!(origin = %self.origin.id, %fault, "an upload link failed");
-            let failing_for = self.failing_since.get_or_insert_with(Instant::now).elapsed();
+            let failing_for =
+                self.headway.get_mut().failing_since.get_or_insert_with(Instant::now).elapsed();
             let is_overdue = failing_for >= self.publisher.patience;
             // Sending lost trees yet again would end the fault, perhaps each time before another origin's
             // begins. The upload would then never fail, and so never start anew.
@@ -142,9 +159,16 @@ impl Replica {
 
     async fn converse(&mut self, line: &mut Line) -> Result<(), Failure> {
         let mut lacking = self.survey(line).await?;
+        lacking.sort_by_key(|it| self.plan.derivations.rank(it.tree));
+        let is_brief = self.plan.bytes() <= EAGER_BYTES_MAX && !self.plan.has_release();
+        if is_brief || line.halves().0.level() < BUILDING_LEVEL {
+            lacking.iter_mut().for_each(|it| it.means = Means::Raw);
+        }
         if self.upload.is_none() {
-            (self.report)(Event::Sent(bytes_of(&lacking)));
-            self.note_stored(lacking.iter().map(|it| it.tree));
+            let tasks = self.prepare(line, lacking).await?;
+            let sent = tasks.iter().map(|task| u64::from(task.derivation.sent.bytes()));
+            (self.report)(Event::Lacked(sent.sum()));
+            self.note_stored(tasks.iter().map(|task| task.lacking.tree));
             return Ok(());
         }
         while !lacking.is_empty() {
@@ -153,10 +177,12 @@ impl Replica {
                 bytes += u64::from(it.need.ranges.bytes());
                 bytes <= SEND_WINDOW_BYTES
             };
-            let window = lacking.drain(..lacking.iter().take_while(fits).count()).collect();
-            let mut window = self.look_closer(line, window).await?;
+            let mut window =
+                Vec::from_iter(lacking.drain(..lacking.iter().take_while(fits).count()));
             while !window.is_empty() {
-                window = self.transfer(line, window).await?;
+                let tasks = self.prepare(line, window).await?;
+                let left = self.transfer(line, tasks).await?;
+                window = left.into_iter().map(|task| task.lacking).collect();
             }
         }
         self.jobs.mark_changed();
@@ -173,7 +199,7 @@ impl Replica {
         loop {
             let vouch = self.get_receipt(line, &job).await?;
             let is_new = vouch.is_new;
-            self.failing_since = None;
+            self.headway.get_mut().failing_since = None;
             (self.report)(Event::Receipt(vouch));
             if !is_new {
                 return Ok(());
@@ -191,8 +217,8 @@ impl Replica {
 
     /// Finds what the origin lacks, and makes sure that it has room before any of that is sent.
     async fn survey(&mut self, line: &mut Line) -> Result<Vec<Lacking>, Failure> {
-        self.held = (0, 0);
-        if self.failing_since.is_some() {
+        self.headway.get_mut().held = (0, 0);
+        if self.headway.get_mut().failing_since.is_some() {
             // An origin drops a revoked key's long requests unread, and explains only a short one.
             self.offer(line, Vec::new(), None).await?;
         }
@@ -205,14 +231,12 @@ impl Replica {
             });
         }
         let trees = self.plan.trees.iter().map(|tree| Vec::from_iter(tree.original()));
-        let Surveyed { lacking, has_room } =
-            self.offer(line, trees.enumerate().collect(), weigh).await?;
-        if self.upload.is_some() {
-            match if has_room { Ok(()) } else { self.weigh(line, &lacking).await } {
-                // It may fit once the bytes that the origin already has are left out.
-                Err(Fault::Refused(Refused::OverQuota { .. } | Refused::Disk(_))) => {}
-                weighed => return Ok(weighed.map(|()| lacking)?),
-            }
+        let trees = trees.enumerate().map(|(at, sources)| (at, sources, Means::Parcel(Using::All)));
+        let Surveyed { lacking, has_room } = self.offer(line, trees.collect(), weigh).await?;
+        match if has_room { Ok(()) } else { self.weigh(line, &lacking).await } {
+            // It may fit once the bytes that the origin already has are left out.
+            Err(Fault::Refused(Refused::OverQuota { .. } | Refused::Disk(_))) => {}
+            weighed => return Ok(weighed.map(|()| lacking)?),
         }
         let lacking = self.look_closer(line, lacking).await?;
         self.weigh(line, &lacking).await?;
@@ -224,7 +248,7 @@ impl Replica {
     async fn offer(
         &mut self,
         line: &mut Line,
-        trees: Vec<(usize, Vec<Hash>)>,
+        trees: Vec<(usize, Vec<Hash>, Means)>,
         mut weigh: Option<Request>,
     ) -> Result<Surveyed, Fault> {
         let plan = self.plan.clone();
@@ -233,7 +257,7 @@ impl Replica {
         // An upload with no trees still begins with an offer.
         for start in (0..trees.len().max(1)).step_by(REQUEST_TREES_MAX) {
             let batch = &trees[start..trees.len().min(start + REQUEST_TREES_MAX)];
-            let offered = batch.iter().map(|(at, sources)| {
+            let offered = batch.iter().map(|(at, sources, _)| {
                 let PlannedTree { root, sketch, .. } = &plan.trees[*at];
                 Offered { root: *root, sketch: sketch.lock().clone(), sources: sources.clone() }
             });
@@ -249,7 +273,7 @@ impl Replica {
                 _ => return Err(LinkError::Malformed.into()),
             };
             let mut here = Vec::new();
-            for ((&(at, _), Offered { root, sketch, .. }), need) in
+            for ((&(at, _, means), Offered { root, sketch, .. }), need) in
                 batch.iter().zip(offered).zip(needs)
             {
                 match need {
@@ -261,9 +285,12 @@ impl Replica {
                     Some(need) if need.ranges.end() > 0 && plan.trees[at].original().is_some() => {
                         return Err(Refused::Lacking(root).into());
                     }
-                    Some(need) => lacking.push(Lacking::new(at, &sketch, need)),
+                    Some(need) => lacking.push(Lacking::new(at, &sketch, need, means)),
                 }
             }
+            self.board.send_modify(|board| {
+                here.iter().for_each(|&tree| board.settle(self.number, tree, true));
+            });
             self.note_stored(here);
         }
         Ok(Surveyed { lacking, has_room })
@@ -279,9 +306,8 @@ impl Replica {
             lacking.into_iter().partition(|it| it.uncut.is_empty());
         if !uncut.is_empty() {
             cut(&self.plan, &uncut).await.map_err(Failure::Fatal)?;
-            let again = uncut.into_iter().map(|it| (it.tree, it.need.sources)).collect();
+            let again = uncut.into_iter().map(|it| (it.tree, it.need.sources, it.means)).collect();
             lacking.extend(self.offer(line, again, None).await?.lacking);
-            lacking.sort_by_key(|it| it.tree);
         }
         Ok(lacking)
     }
@@ -294,53 +320,33 @@ impl Replica {
         line.call(&weigh, self.publisher.patience).await.map(drop)
     }
 
-    /// Sends trees without waiting for replies, and returns when all are answered. Gives back, to be
-    /// sent whole, those that the origin could not make from the bytes that it had.
-    async fn transfer(
+    /// Works out how these trees are to go, and in which order.
+    async fn prepare(
         &mut self,
         line: &mut Line,
         lacking: Vec<Lacking>,
-    ) -> Result<Vec<Lacking>, Failure> {
-        let (meter, (sender, receiver), moved) = (line.meter(), line.halves(), Notify::new());
-        let (patience, plan) = (self.publisher.patience, self.plan.clone());
-        let mut frames = read_ahead(plan.clone(), lacking.clone());
-        let sending = async {
-            while let Some(frame) = frames.recv().await {
-                let (frame, last) = frame.map_err(Failure::Fatal)?;
-                sender.send(&frame, last).await?;
-                moved.notify_one();
-            }
-            Ok::<_, Failure>(())
-        };
-        let receiving = async {
-            let mut again = Vec::new();
-            for Lacking { tree, need, .. } in lacking {
-                let whole = Need::whole(plan.trees[tree].layout.bytes() as u32);
-                let may_resend = need != whole && plan.trees[tree].original().is_none();
-                match receiver.reply(&moved).await? {
-                    Err(Refused::Lacking(_)) if may_resend => {
-                        again.push(Lacking { tree, need: whole, uncut: Vec::new() });
-                    }
-                    Err(refused) => return Err(refused.into()),
-                    Ok(_) => self.note_stored([tree]),
-                }
-                (self.report)(Event::Sent(need.ranges.bytes().into()));
-            }
-            Ok(again)
-        };
-        let both = async { tokio::try_join!(biased; receiving, sending) };
-        Ok(unless_stalled(patience, &meter, &moved, both).await??.0)
+    ) -> Result<Vec<Task>, Failure> {
+        let mut tasks = prepare(&self.plan, lacking).await;
+        let uncut = tasks.extract_if(.., |task| task.is_worth_cutting());
+        let uncut = Vec::from_iter(uncut.map(|task| task.lacking));
+        if !uncut.is_empty() {
+            let cut = self.look_closer(line, uncut).await?;
+            tasks.extend(prepare(&self.plan, cut).await);
+        }
+        tasks.sort_by_key(|task| self.plan.derivations.rank(task.lacking.tree));
+        Ok(tasks)
     }
 
-    fn note_stored(&mut self, trees: impl IntoIterator<Item = usize>) {
+    pub(crate) fn note_stored(&self, trees: impl IntoIterator<Item = usize>) {
+        let Headway { most_held, failing_since, held: (held, bytes) } = &mut *self.headway.lock();
         for tree in trees {
-            self.held =
-                (self.held.0 + 1, self.held.1 + self.plan.trees[tree].layout.bytes() as u64);
+            *held += 1;
+            *bytes += self.plan.trees[tree].layout.bytes() as u64;
         }
-        let (held, bytes) = self.held;
-        if Some(held) > self.most_held {
-            (self.most_held, self.failing_since) = (Some(held), None);
-            (self.report)(Event::Stored { bytes, all: held == self.plan.trees.len() });
+        if Some(*held) > *most_held {
+            *most_held = Some(*held);
+            *failing_since = None;
+            (self.report)(Event::Stored { bytes: *bytes, all: *held == self.plan.trees.len() });
         }
     }
 

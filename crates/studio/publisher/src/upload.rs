@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
-use ridgeline_proof::{Label, Member, Name, Tables, UploadId, lab, random_bytes};
+use ridgeline_proof::{Binding, Label, Member, Name, Tables, UploadId, lab, random_bytes};
 use ridgeline_registry_client::{
     self as registry, Commit, NameState, Refusal, Terms, commit_batches,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+use crate::board::Board;
 use crate::limits::{ATTEMPTS_MAX, LINGER_MIN, LINGER_SHARE, RETRY_PAUSE, ROOM_PATIENCE};
 use crate::mend::releases_among;
 use crate::plan::Plan;
@@ -19,11 +20,20 @@ use crate::replica::{Event, Job, Replica, Vouch};
 use crate::stored::origins_in;
 use crate::{Error, Fault, Progress, Publisher, Stage};
 
+/// What one origin took in one attempt.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Traffic {
+    /// The payload bytes that it neither had nor could make.
+    pub(crate) lacked: u64,
+    /// What it was sent for those.
+    pub(crate) sent: u64,
+}
+
 /// What is known of one origin.
 struct Standing {
     origin: Member,
     stored_bytes: u64,
-    sent_bytes: u64,
+    traffic: Traffic,
     has_all: bool,
     receipt: Option<Vouch>,
     fault: Option<Fault>,
@@ -53,7 +63,7 @@ pub(crate) struct Upload {
     majority: usize,
     began: Instant,
     jobs: watch::Sender<Option<Job>>,
-    /// Bounded by the plan: each tree gives a few events for each origin.
+    /// Bounded by the plan: each tree and each frame gives a few events for each origin.
     events: mpsc::UnboundedReceiver<(usize, Event)>,
     _tasks: JoinSet<()>,
 }
@@ -75,26 +85,29 @@ impl Upload {
         }
         let id = UploadId(random_bytes());
         let (jobs, (reports, events)) = (watch::Sender::new(None), mpsc::unbounded_channel());
+        let members = Arc::<[Member]>::from(&origins[..]);
+        let board = watch::Sender::new(Board::new(publisher.patience, Instant::now()));
         let tasks = origins.iter().enumerate().map(|(number, origin)| {
             let reports = reports.clone();
             let replica = Replica {
                 publisher: publisher.clone(),
                 origin: origin.clone(),
+                group: members.clone(),
+                number,
+                board: board.clone(),
                 upload: (mode == Mode::Real).then_some(id),
                 serial,
                 plan: plan.clone(),
                 jobs: jobs.subscribe(),
                 report: Box::new(move |event| _ = reports.send((number, event))),
-                most_held: None,
-                failing_since: None,
-                held: (0, 0),
+                headway: Default::default(),
             };
             replica.run()
         });
         let standing = |origin| Standing {
             origin,
             stored_bytes: 0,
-            sent_bytes: 0,
+            traffic: Traffic::default(),
             has_all: false,
             receipt: None,
             fault: None,
@@ -121,9 +134,9 @@ impl Upload {
         self.id
     }
 
-    /// The payload bytes that each origin took.
-    pub(crate) fn sent(&self) -> impl Iterator<Item = u64> {
-        self.origins.iter().map(|origin| origin.sent_bytes)
+    /// What each origin took.
+    pub(crate) fn sent(&self) -> impl Iterator<Item = Traffic> {
+        self.origins.iter().map(|origin| origin.traffic)
     }
 
     /// Returns when a majority has every tree on disk.
@@ -145,9 +158,15 @@ impl Upload {
             }
         }
         self.list_standing_files().await?;
+        let bytes_of = |bindings: &[Binding]| bindings.iter().map(|it| it.length).sum::<u64>();
+        let mut progress =
+            Progress { stage: Stage::Committing, done: 0, total: bytes_of(&plan.bindings) };
+        (self.publisher.listener)(progress);
         for batch in commit_batches(&plan.bindings) {
             self.commit_batch(start..start + batch.len()).await?;
             start += batch.len();
+            progress.done += bytes_of(batch);
+            (self.publisher.listener)(progress);
         }
         Ok(())
     }
@@ -289,13 +308,16 @@ impl Upload {
 
     fn apply(&mut self, number: usize, event: Event) -> Result<(), Error> {
         let origin = &mut self.origins[number];
-        origin.fault = None;
+        if !matches!(event, Event::Sent(_)) {
+            origin.fault = None;
+        }
         match event {
             Event::Stored { bytes, all } => {
                 (origin.stored_bytes, origin.has_all) = (bytes, all);
                 self.report_progress();
             }
-            Event::Sent(bytes) => origin.sent_bytes += bytes,
+            Event::Lacked(bytes) => origin.traffic.lacked += bytes,
+            Event::Sent(bytes) => origin.traffic.sent += bytes,
             Event::Receipt(vouch) => origin.receipt = Some(vouch),
             Event::Down(fault) => origin.fault = Some(fault),
             Event::Fatal(error) => return Err(error),

@@ -391,6 +391,17 @@ fn upload_requests() -> Vec<Vec<u8>> {
         encode_each(of_level_3),
         encode_each(fetches_of_level_3),
         encode_each([upload::Request::Seating]),
+        encode_each([
+            upload::Request::Build {
+                put: Put { root, layout: layout(), sketch: sketch(), sent: need() },
+                parcel_bytes: 300,
+            },
+            upload::Request::Pull {
+                root,
+                from: label("a"),
+                time_max: std::time::Duration::from_secs(9),
+            },
+        ]),
     ]
     .concat()
 }

@@ -16,6 +16,7 @@ mod records;
 mod releases;
 mod state_files;
 mod tickets;
+mod uploads;
 mod witnesses;
 
 use std::io::Write;
@@ -44,6 +45,7 @@ pub fn all() -> impl Iterator<Item = Decoder> {
         .into_iter()
         .chain([datagrams::ALL, paid::ALL, witnesses::ALL])
         .chain(of_disks)
+        .chain([uploads::ALL])
         .flatten()
         .copied()
 }

@@ -10,7 +10,7 @@ use crate::common::{eventually, noise};
 use crate::publishing::THREE_TREES;
 
 impl Overlay {
-    fn add_folder_key(&self, folder: &str) -> PublisherKey {
+    pub(super) fn add_folder_key(&self, folder: &str) -> PublisherKey {
         let added = self.line(&format!("key add studio --folder {folder}")).succeeds();
         let id = added["key_id"].as_str().unwrap().parse().unwrap();
         self.config().find_key(id).unwrap().unwrap()

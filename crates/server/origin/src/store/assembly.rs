@@ -20,6 +20,8 @@ pub struct Incoming {
     own: Blocks,
     filled: usize,
     gaps: Gaps,
+    /// Only a planted bug sets it.
+    is_lost: bool,
 }
 
 /// Leaves that a tree is stored without. Whatever bytes stand in their place are freed at once.
@@ -34,19 +36,28 @@ pub struct Gaps {
 impl Incoming {
     /// Makes room for the bytes that follow `put`. `None` if its parts contradict each other.
     pub fn new(put: Put) -> Option<Self> {
-        let sent = &put.sent.ranges;
-        let is_possible = put.sketch.fits(&put.layout) && sent.end() <= put.sketch.bytes();
-        is_possible.then(|| Blocks::new(sent.bytes() as usize)).map(|own| Self {
+        put.is_consistent().then(|| Blocks::new(put.sent.ranges.bytes() as usize)).map(|own| Self {
             put,
             own,
             filled: 0,
             gaps: Gaps::default(),
+            is_lost: false,
         })
+    }
+
+    /// The tree, and which of its bytes these are.
+    pub fn put(&self) -> &Put {
+        &self.put
     }
 
     /// Has the tree stored without some leaves.
     pub fn with_gaps(self, gaps: Gaps) -> Self {
         Self { gaps, ..self }
+    }
+
+    /// For a planted bug: zeros are stored in place of the bytes that were checked.
+    pub fn lost_once_checked(self) -> Self {
+        Self { is_lost: true, ..self }
     }
 
     /// The room for all the bytes that were announced, which the caller must fill.
@@ -88,7 +99,8 @@ impl Store {
         incoming: Incoming,
         borrower: Borrower,
     ) -> io::Result<Result<Record, Flaw>> {
-        let Incoming { put: Put { root, layout, sketch, sent }, own, gaps, .. } = incoming;
+        let Incoming { put: Put { root, layout, sketch, sent }, mut own, gaps, is_lost, .. } =
+            incoming;
         let found = self.find_in(borrower, &sketch, &sent.sources)?;
         let left_out = sent.ranges.complement(sketch.bytes());
         let Some((parts, borrowed)) = arrange(&sent.ranges, &left_out, &found.map()) else {
@@ -132,6 +144,9 @@ impl Store {
         }
         let mut sketch = Sketch::new(&layout, &hashes);
         chunks.into_iter().enumerate().for_each(|(run, chunks)| sketch.set_chunks(run, chunks));
+        if is_lost {
+            own.fill(0);
+        }
         let header = Header { root, layout, hashes, sketch, parts };
         Ok(Ok(Record { header, own, borrowed: retainer, gaps: gaps.leaves }))
     }

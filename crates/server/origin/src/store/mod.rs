@@ -19,6 +19,7 @@ mod doubts;
 pub mod fuzzing;
 mod index;
 mod leaves;
+mod lending;
 mod missing;
 mod packs;
 mod record;
@@ -207,12 +208,12 @@ impl Store {
         self.shared.summary.lock()
     }
 
-    /// Counts a tree that was read back for an upload.
+    /// Counts work for an upload that has yet to store anything.
     pub fn note_progress(&self) {
         self.shared.progress.fetch_add(1, Ordering::Relaxed);
     }
 
-    /// A number that rises whenever trees are stored, or read back for an upload.
+    /// A number that rises whenever trees are stored, or are read back, made or fetched for an upload.
     pub fn progress(&self) -> u64 {
         self.shared.progress.load(Ordering::Relaxed)
     }

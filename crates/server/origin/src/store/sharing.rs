@@ -48,7 +48,7 @@ impl Borrower<'_> {
         }
     }
 
-    fn may_read(self, name: &Name) -> bool {
+    pub(super) fn may_read(self, name: &Name) -> bool {
         match self {
             Self::Key(key) => key.may_sign(name),
             Self::Origin(publisher) => name.publisher() == *publisher,

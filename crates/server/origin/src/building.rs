@@ -1,0 +1,88 @@
+//! Makes an uploaded tree from its [parcel](ridgeline_recipe), and from stored bytes that its key may read.
+
+use ridgeline_control::{LinkError, LinkReader};
+use ridgeline_proof::lab;
+use ridgeline_recipe::Parcel;
+use ridgeline_recipe::limits::PARCEL_EXTRA_BYTES_MAX;
+use ridgeline_upload::{Put, Refused, Reply};
+
+use crate::quota::Charge;
+use crate::session::disk;
+use crate::spool::Spool;
+use crate::store::{Borrower, Incoming, Pin, span};
+use crate::uploader::{Pending, Uploader, at_once, detached};
+use crate::{Replica, transfer};
+
+/// Receives the parcel that follows `put`, and has the tree made.
+pub async fn begin(
+    uploader: &Uploader,
+    reader: &mut LinkReader,
+    pin: Result<Pin, Refused>,
+    (put, parcel_bytes): (Put, u32),
+) -> Result<Pending, LinkError> {
+    let (replica, needed) = (&uploader.replica, put.sent.ranges.bytes());
+    if !put.is_consistent() || parcel_bytes as usize > needed as usize + PARCEL_EXTRA_BYTES_MAX {
+        return Err(LinkError::Malformed);
+    }
+    // How much of the tree is new to this origin is known only once it is made.
+    let allowed = async {
+        uploader.check_names(&put.layout).await?;
+        Ok((pin?, uploader.admit(put.root, parcel_bytes.min(needed)).await?))
+    };
+    let (pin, charge) = match allowed.await {
+        Ok(allowed) => allowed,
+        Err(refused) => {
+            transfer::skip(reader, parcel_bytes as usize).await?;
+            return Ok(at_once(Err(refused)));
+        }
+    };
+    let parcel = match Spool::receive(uploader, reader, parcel_bytes as usize).await? {
+        Ok(parcel) => parcel,
+        Err(error) => return Ok(at_once(Err(disk(error)))),
+    };
+    replica.metrics.origin_bytes_uploaded.inc_by(parcel_bytes.into());
+    let place = replica.intake.queue(&uploader.key).await;
+    let uploader = uploader.clone();
+    Ok(detached(async move {
+        let _place = place;
+        build(uploader, put, parcel, pin, charge).await
+    }))
+}
+
+async fn build(uploader: Uploader, put: Put, parcel: Spool, pin: Pin, charge: Charge) -> Reply {
+    let (replica, root) = (uploader.replica.clone(), put.root);
+    let bench = replica.intake.bench(&uploader.key).await;
+    uploader.authorize().await?;
+    let key = uploader.key.clone();
+    let made = replica.blocking(move |replica| make(replica, Borrower::Key(&key), put, parcel));
+    let incoming = made.await.map_err(disk)?.ok_or(Refused::Lacking(root))?;
+    let room = replica.intake.admit(&uploader.key, incoming.put().memory_bytes()).await;
+    drop(bench);
+    let reply = uploader.store_indirect((incoming, room), pin, charge).await;
+    replica.metrics.origin_trees_built.inc_by(reply.is_ok().into());
+    reply
+}
+
+/// `None` if the parcel is unsound, or needs bytes that are not the borrower's to have. Blocks.
+fn make(
+    replica: &Replica,
+    borrower: Borrower,
+    put: Put,
+    spool: Spool,
+) -> std::io::Result<Option<Incoming>> {
+    let mut parcel = vec![0; spool.len()];
+    spool.read(&mut parcel)?;
+    let Some(decoded) = Parcel::decode(&parcel) else { return Ok(None) };
+    let packed = decoded.recipe().steps.iter().find(|step| step.packs());
+    let altered = packed.and_then(|step| step.outputs.first().copied());
+    let Some(mut payloads) = replica.store.left_out(&put, borrower)? else { return Ok(None) };
+    if decoded.fill(&put.sent.ranges, &mut payloads, &mut replica.store.lenders(borrower)).is_none()
+    {
+        return Ok(None);
+    }
+    drop(parcel);
+    if let Some(output) = altered.filter(|_| lab::switch("other-zstd")) {
+        payloads[span(output.range())].reverse();
+    }
+    replica.store.pare(put, &payloads, borrower)
+}

@@ -1,0 +1,269 @@
+//! Brings one origin the trees that it lacks, each by the shortest way.
+//!
+//! | The origin gets | If |
+//! |---|---|
+//! | A recipe, from which it makes the tree | Little must be sent with it |
+//! | The word to fetch the tree from a peer | More must, and a peer has the tree |
+//! | The bytes, packed, with a recipe for the rest | No peer has it or is being sent it |
+//!
+//! Whatever fails is [tried again by plainer means](Means), down to all of the tree's bytes as they are.
+
+use std::collections::{HashSet, VecDeque};
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use ridgeline_control::Meter;
+use ridgeline_upload::{Refused, Request};
+use tokio::sync::{Notify, mpsc};
+use tokio::time::timeout;
+
+use crate::board::Way;
+use crate::limits::{BOARD_PAUSE, PULLS_MAX, SHARED_BYTES_MIN, WORK_AHEAD_MAX};
+use crate::line::{Line, Receiver, Sender, encode, unless_stalled};
+use crate::reading::{Means, Task, frames_of};
+use crate::replica::{Event, Failure, Replica};
+
+/// What has become of the trees of one transfer.
+struct Queue {
+    /// In the order of sending.
+    waiting: VecDeque<Task>,
+    /// The trees that the origin has yet to store.
+    unstored: HashSet<usize>,
+    /// Those of them that are left for the next transfer, since they or trees that they need have failed.
+    left: Vec<Task>,
+    left_trees: HashSet<usize>,
+    /// The requests that await their replies.
+    unanswered: usize,
+    /// Those of them that the origin does more for than to read them.
+    working: usize,
+    /// The recipes that pack which have come out right, and wrong.
+    packed: (usize, usize),
+}
+
+impl Queue {
+    fn leave(&mut self, task: Task) {
+        self.left_trees.insert(task.lacking.tree);
+        self.left.push(task);
+    }
+
+    /// Whether the origin's zstd seems to differ from ours.
+    fn packs_otherwise(&self) -> bool {
+        matches!(self.packed, (0, 2..))
+    }
+}
+
+/// A task whose request has been sent.
+struct Flight {
+    task: Task,
+    way: Way,
+}
+
+impl Flight {
+    fn is_work(&self) -> bool {
+        self.way != Way::Send || !self.task.derivation.recipe.steps.is_empty()
+    }
+}
+
+struct Transfer<'a> {
+    replica: &'a Replica,
+    queue: Mutex<Queue>,
+    meter: Meter,
+    /// What the meter read when the board last heard of it.
+    metered: Mutex<u64>,
+    moved: Notify,
+}
+
+impl Replica {
+    /// Returns when each of `tasks` is stored or has failed. Gives back those that are to be tried again.
+    pub(crate) async fn transfer(
+        &self,
+        line: &mut Line,
+        tasks: Vec<Task>,
+    ) -> Result<Vec<Task>, Failure> {
+        let queue = Queue {
+            unstored: tasks.iter().map(|task| task.lacking.tree).collect(),
+            waiting: tasks.into(),
+            left: Vec::new(),
+            left_trees: HashSet::new(),
+            unanswered: 0,
+            working: 0,
+            packed: (0, 0),
+        };
+        let meter = line.meter();
+        let metered = Mutex::new(meter.bytes().unwrap_or(0));
+        let transfer = Transfer {
+            replica: self,
+            queue: Mutex::new(queue),
+            meter,
+            metered,
+            moved: Notify::new(),
+        };
+        let (sender, receiver) = line.halves();
+        let (flights, flown) = mpsc::unbounded_channel();
+        let both = async {
+            tokio::try_join!(biased; transfer.receive(receiver, flown), transfer.send(sender, flights))
+        };
+        let watched =
+            unless_stalled(self.publisher.patience, &transfer.meter, &transfer.moved, both);
+        tokio::select! {
+            biased;
+            outcome = watched => outcome??,
+            never = transfer.watch_pace() => match never {},
+        };
+        Ok(transfer.queue.into_inner().left)
+    }
+}
+
+impl Transfer<'_> {
+    /// Tells the board what the link carries. That also wakes whoever waits for a claim.
+    async fn watch_pace(&self) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(BOARD_PAUSE).await;
+            let bytes = self.meter.bytes().unwrap_or(0);
+            let more = bytes.saturating_sub(std::mem::replace(&mut self.metered.lock(), bytes));
+            self.replica.board.send_modify(|board| board.note_moved(more, Instant::now()));
+        }
+    }
+
+    async fn send(
+        &self,
+        sender: &mut Sender,
+        flights: mpsc::UnboundedSender<Flight>,
+    ) -> Result<(), Failure> {
+        let mut changes = self.replica.board.subscribe();
+        loop {
+            changes.mark_unchanged();
+            if let Some(flight) = self.next() {
+                let (task, way) = (flight.task.clone(), flight.way);
+                let _ = flights.send(flight);
+                self.ask(sender, task, way).await?;
+                continue;
+            }
+            let (is_empty, unanswered) = {
+                let queue = self.queue.lock();
+                (queue.waiting.is_empty(), queue.unanswered)
+            };
+            match (is_empty, unanswered) {
+                (true, 0) => return Ok(()),
+                // It waits for another origin, which is no fault of this one.
+                (false, 0) => self.moved.notify_one(),
+                _ => {}
+            }
+            let _ = timeout(BOARD_PAUSE, changes.changed()).await;
+        }
+    }
+
+    /// Takes the first task that can go now.
+    fn next(&self) -> Option<Flight> {
+        let Replica { board, number, plan, .. } = self.replica;
+        let queue = &mut *self.queue.lock();
+        let mut at = 0;
+        while let Some(task) = queue.waiting.get(at) {
+            let is_futile = queue.packs_otherwise() && task.derivation.recipe.packs();
+            if is_futile || task.derivation.after.iter().any(|tree| queue.left_trees.contains(tree))
+            {
+                let task = queue.waiting.remove(at)?;
+                queue.leave(if is_futile { task.failed(plan) } else { task });
+                continue;
+            }
+            let mut chosen = None;
+            // Nobody waits to hear of a claim.
+            board.send_if_modified(|board| {
+                let (tree, now) = (task.lacking.tree, Instant::now());
+                let is_shared = task.derivation.sent.bytes() >= SHARED_BYTES_MIN;
+                let may_pull =
+                    is_shared && task.lacking.means != Means::Raw && task.pulls < PULLS_MAX;
+                let way = if may_pull { board.way(*number, tree, now) } else { Way::Send };
+                let is_ready = match way {
+                    Way::Send if task.derivation.recipe.steps.is_empty() => true,
+                    _ if queue.working >= WORK_AHEAD_MAX => false,
+                    Way::Send => {
+                        !task.derivation.after.iter().any(|it| queue.unstored.contains(it))
+                    }
+                    Way::Pull(_) => true,
+                    Way::Wait => false,
+                };
+                if is_ready && is_shared && way == Way::Send {
+                    board.claim(*number, tree, now);
+                }
+                chosen = is_ready.then_some(way);
+                false
+            });
+            if let Some(way) = chosen {
+                let flight = Flight { task: queue.waiting.remove(at)?, way };
+                queue.unanswered += 1;
+                queue.working += usize::from(flight.is_work());
+                return Some(flight);
+            }
+            at += 1;
+        }
+        None
+    }
+
+    async fn ask(&self, sender: &mut Sender, task: Task, way: Way) -> Result<(), Failure> {
+        let Replica { plan, group, board, report, .. } = self.replica;
+        if let Way::Pull(holder) = way {
+            let bytes = u64::from(task.lacking.need.ranges.bytes()) * WORK_AHEAD_MAX as u64;
+            let (root, from) = (plan.trees[task.lacking.tree].root, group[holder].id.clone());
+            let pull = Request::Pull { root, from, time_max: board.borrow().time_to_pull(bytes) };
+            return Ok(sender.send(&encode(&pull, sender.level()), true).await?);
+        }
+        let mut frames = frames_of(Arc::clone(plan), task, sender.level());
+        let mut is_payload = false;
+        while let Some(frame) = frames.recv().await {
+            let (frame, last) = frame.map_err(Failure::Fatal)?;
+            sender.send(&frame, last).await?;
+            self.moved.notify_one();
+            if std::mem::replace(&mut is_payload, true) {
+                report(Event::Sent(frame.len() as u64));
+            }
+        }
+        Ok(())
+    }
+
+    async fn receive(
+        &self,
+        receiver: &mut Receiver,
+        mut flown: mpsc::UnboundedReceiver<Flight>,
+    ) -> Result<(), Failure> {
+        let Replica { board, number, plan, origin, report, .. } = self.replica;
+        while let Some(flight) = flown.recv().await {
+            let (is_work, Flight { mut task, way }) = (flight.is_work(), flight);
+            let tree = task.lacking.tree;
+            let is_stored = match receiver.reply(&self.moved).await? {
+                Ok(_) => true,
+                Err(Refused::Lacking(_)) if way != Way::Send || task.has_plainer_means(plan) => {
+                    false
+                }
+                Err(refused) => return Err(refused.into()),
+            };
+            let queue = &mut *self.queue.lock();
+            queue.unanswered -= 1;
+            queue.working -= usize::from(is_work);
+            if way == Way::Send && task.derivation.recipe.packs() {
+                *if is_stored { &mut queue.packed.0 } else { &mut queue.packed.1 } += 1;
+            }
+            board.send_modify(|board| {
+                board.settle(*number, tree, is_stored);
+                if let (Way::Pull(holder), false) = (way, is_stored) {
+                    board.note_failure(*number, holder, Instant::now());
+                }
+            });
+            if is_stored {
+                queue.unstored.remove(&tree);
+                report(Event::Lacked(task.derivation.sent.bytes().into()));
+                self.replica.note_stored([tree]);
+                continue;
+            }
+            tracing::debug!(origin = %origin.id, tree, ?way, means = ?task.lacking.means, "a tree is tried again");
+            if way == Way::Send {
+                queue.leave(task.failed(plan));
+            } else {
+                task.pulls += 1;
+                queue.waiting.push_front(task);
+            }
+        }
+        Ok(())
+    }
+}

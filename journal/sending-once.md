@@ -1,0 +1,49 @@
+# Sending each byte once
+
+Figures are in [publishing](../docs/performance/publishing.md).
+
+## The problem
+
+A studio sent 2,842 MB for a game whose install is 295 MB, and 505 MB for a patch of 7.5. Three causes multiplied.
+Each of three origins was sent everything. A release holds its content up to three times: as files, as frames and as singly packed chunks.
+And one edit makes a whole block's frame new.
+
+## What origins are told
+
+| Option | Why not, or why |
+|---|---|
+| Compress the link | Leaves three forms of the same bytes, and nothing of a patch's gain. Not built |
+| Origins understand releases: they get the manifest and the delta, and make all parts | A second `draft` on servers, with state that spans a publish, must survive its crashes, and holds a manifest of up to 512 MiB. Every change of the format would need new origins. Not built |
+| Send the files compressed, and have origins pack all blocks | Strictly layered, but both ends compress everything. It remains as the fallback for a tree that holds files and blocks |
+| A store of sent pieces beside the trees | Whatever is worth sending is some tree's payload anyway. A second store needs its own quota, purge and resumption. Not built |
+| **A recipe for each tree, over stored trees** | No new state. A killed publish resumes as before, and who may read what is the rule of [shared bytes](shared-bytes.md) |
+
+A step joins stretches of stored trees, applies up to two operations, and scatters the result into the tree. That covers a patch, a frame, packed chunks, a
+moved chunk, a duplicate and the manifest. The draft states relations in both directions, frame to files and files to frame. The order of the trees
+decides which are used, so no recipe can wait for itself. Trees are sent just before their first reader, so origins build while the line carries the next.
+
+A recipe is only a hint, since the root decides. So nothing has to say why one failed. The publisher tries again without the steps that pack, then with no steps,
+and then with every byte.
+
+Origins cut what they have made into chunks themselves. Otherwise the offers alone would take 0.37% of each changed file, which is 15 MB beside a 4 GB pack's patch of 38.
+
+## Who passes it on
+
+| Option | Why not, or why |
+|---|---|
+| A first origin forwards the requests | Its peers would take a key's word from a node, for pins and quotas. The chain has one speed and one point of failure. Not built |
+| Commit on one copy, and let repair do the rest | Breaks P2 |
+| **The publisher keeps a link to each, and tells one to fetch from another** | Rights, pins, quotas and receipts are as they were. It uses repair's fetches, so the holder may be of 0.5 |
+
+No origin is first. Each link claims the next tree when it is free. The three share the line, each origin passes on a third, and a slow one claims little.
+A claim is passed over only if the whole upload has slowed to a quarter of its best pace, so a thin line is not mistaken for a slow origin.
+One case escapes that: a single tree on a slow path, with no pace to compare. It is waited for.
+
+A tree that needs under 16 KiB goes to each origin with its recipe. That triples the origins' work, but they do it side by side, and no raw bytes cross between regions.
+
+Publishes of up to 64 MiB with no release go to each origin as before. Replays and live pieces do not shrink, and a fetch would add a sync and two round trips to their lag.
+
+## Wrong guesses
+
+- **That a tree's turn is its latest file's.** One tree holds the last small files and the first small blocks. It came after the large blocks that are packed from those files,
+  so their frames were sent: 2.5 MB for a patch of 0.55. It now comes between the files and the blocks.
