@@ -38,8 +38,8 @@ const _: () = assert!(SECTION_BYTES > u16::MAX as u64);
 /// [`WORKING_BYTES_MAX`], so that the line stays busy while the largest patches are applied.
 pub const ARRIVED_BYTES_MAX: u64 = 48 << 20;
 
-/// The memory for unpacking and patching: enough for five of the largest patches, which keep up with
-/// 1 Gbit/s where three do not. Writers wait for it.
+/// The memory for unpacking and patching: enough for five of the largest patches, which keep a line of
+/// 1 Gbit/s busy where three did not. Writers wait for it.
 pub const WORKING_BYTES_MAX: u64 = 5 * (PATCH_SOURCE_BYTES_MAX + 2 * PATCH_TARGET_BYTES_MAX);
 
 /// A download begins once those before it lack no more than the line brings in this time. That outlasts
