@@ -294,7 +294,7 @@ pub const RING_READS_MAX: usize = 32;
 pub const DISK_PASSED_OVER: Duration = Duration::from_secs(2);
 
 /// Payloads that wait for the disk cache's writer, and never more than a quarter of the memory cache.
-/// Past it, they stay in memory only.
+/// Past it, they are written later if they are still in memory.
 pub const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
 
 /// The writer gets a quarter of a core that it shares with a busy worker: enough for a real disk.

@@ -278,7 +278,7 @@ impl Relay {
             relay.spawn("framer", |relay| relay.cache.keep_framing())?;
         }
         if let Some(disk) = relay.disk.clone() {
-            relay.spawn(WRITER, move |relay| disk.run(&*relay))?;
+            relay.spawn(WRITER, move |relay| disk.run(&*relay, &relay.cache))?;
         }
         Ok(relay)
     }

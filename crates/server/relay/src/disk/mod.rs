@@ -1,7 +1,7 @@
 //! The disk cache: append-only files, one key to a file, freed oldest first.
 //!
 //! A revocation is thus an unlink. No lock is held while the disk works, and a writer that falls
-//! behind only loses what it was to write, so a slow or full disk holds up nothing else.
+//! behind at worst loses what it was to write, so a slow or full disk holds up nothing else.
 //!
 //! | Thread | Does |
 //! |---|---|
@@ -17,6 +17,7 @@ mod loading;
 mod log_file;
 mod pieces;
 mod purge;
+mod queue;
 mod record;
 mod table;
 mod threads;
@@ -36,7 +37,7 @@ use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use ridgeline_durable::{if_present, space};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, KeyId, Time, payload_bytes};
+use ridgeline_proof::{BoundFile, payload_bytes};
 use ridgeline_wire::Span;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -44,9 +45,9 @@ use rustix::thread::gettid;
 use self::budget::WriteBudget;
 use self::index::{Index, Usage};
 use self::log_file::LogFile;
-use self::pieces::Pieces;
 pub use self::purge::Names;
 use self::purge::Retired;
+use self::queue::{Queue, Unwritten};
 pub use self::record::Header;
 use self::record::{LogId, Scratch};
 use self::table::Place;
@@ -54,38 +55,11 @@ use self::upkeep::Condition;
 use self::writer::Writer;
 use crate::id::{RunId, content_tag};
 use crate::limits::{
-    INDEX_BYTES_MIN, INDEX_PARTS, OPEN_LOGS_MAX, PASSED_RUNS_PER_MIB, RUN_OVERHEAD_BYTES,
-    UNWRITTEN_BYTES_MAX, WRITE_BYTES_MIN, WRITER_NICENESS,
+    INDEX_BYTES_MIN, INDEX_PARTS, LARGE_BYTES_MIN, OPEN_LOGS_MAX, PASSED_RUNS_PER_MIB,
+    UNWRITTEN_BYTES_MAX, WRITER_NICENESS,
 };
 use crate::ring::Pages;
-use crate::{Metrics, Run, Store};
-
-/// A run's proof and some of its payloads, which stay in the memory cache until they are written.
-struct Unwritten {
-    run: Arc<Run>,
-    tags: (u64, u64),
-    indexes: Range<u32>,
-}
-
-impl Unwritten {
-    fn key(&self) -> KeyId {
-        self.run.file().key
-    }
-
-    fn weight(&self) -> usize {
-        let (first, count) = (self.indexes.start, self.indexes.len() as u32);
-        RUN_OVERHEAD_BYTES + payload_bytes(self.run.file().length, first, count)
-    }
-}
-
-#[derive(Default)]
-struct Queue {
-    records: Vec<Unwritten>,
-    /// Their weight, and that of those being written.
-    bytes: usize,
-    pieces: Pieces,
-    closed: bool,
-}
+use crate::{Metrics, Store};
 
 /// What a disk cache may take, in bytes.
 #[derive(Clone, Copy)]
@@ -109,6 +83,7 @@ pub struct Disk {
     open: Cache<u32, Arc<LogFile>>,
     queue: Mutex<Queue>,
     queue_bytes_max: usize,
+    postponed_max: usize,
     queue_grew: Condvar,
     is_closed: Mutex<bool>,
     closing: Condvar,
@@ -148,6 +123,7 @@ impl Disk {
             open: Cache::new(OPEN_LOGS_MAX),
             queue: Mutex::default(),
             queue_bytes_max: (memory / 4).min(UNWRITTEN_BYTES_MAX as u64) as usize,
+            postponed_max: memory as usize / LARGE_BYTES_MIN,
             queue_grew: Condvar::new(),
             is_closed: false.into(),
             closing: Condvar::new(),
@@ -165,7 +141,7 @@ impl Disk {
     }
 
     /// Reads the folder, and meanwhile writes what is offered, until [`Disk::close`].
-    pub fn run(&self, names: &dyn Names) {
+    pub fn run(&self, names: &dyn Names, memory: &crate::Cache) {
         // On a busy core, sending comes first. Without this the two only share the core equally.
         let _ = setpriority_process(Some(gettid()), WRITER_NICENESS);
         let outcome = Scratch::new().and_then(|scratch| {
@@ -179,7 +155,7 @@ impl Disk {
                         self.keep_reviewing(names);
                     },
                 )?;
-                writer.run(scratch);
+                writer.run(scratch, memory);
                 Ok(())
             })
         });
@@ -219,55 +195,6 @@ impl Disk {
     /// Has `span` written when it is next fetched, even past the budget of writes.
     pub fn expect(&self, file: &BoundFile, span: Span) {
         self.budget.lock().note_fetched(content_tag(file, span.run()), &span.indexes());
-    }
-
-    /// Queues verified segments to be written, unless the writer is too far behind or the budget forbids
-    /// it. What is here is written again only if it is about to go, which keeps content that is in use.
-    pub fn offer(&self, now: Time, run: &Arc<Run>, mut indexes: Range<u32>) {
-        let (tags, index) = (tags(run.file(), run.number()), &self.index);
-        let stays = |place| index.will_keep(place, self.limit());
-        while !indexes.is_empty()
-            && let Some((_, count)) = index.payloads(tags.1, &indexes).filter(|(at, _)| stays(*at))
-        {
-            indexes.start += count;
-        }
-        if indexes.is_empty() && index.proof(tags).is_some_and(|(place, _)| stays(place)) {
-            return run.note_on_disk();
-        }
-        let is_new = !indexes.is_empty() && index.payloads(tags.1, &indexes).is_none();
-        let record = Unwritten { run: run.clone(), tags, indexes };
-        if is_new && !self.budget.lock().admits(now, tags.1, &record.indexes, record.weight()) {
-            self.metrics.disk_writes_deferred.inc_by(record.indexes.len() as u64);
-            return;
-        }
-        let mut queue = self.queue.lock();
-        let before = queue.bytes;
-        if before > self.queue_bytes_max || queue.closed {
-            self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
-            return;
-        }
-        self.budget.lock().spend(now, record.weight());
-        queue.bytes += record.weight();
-        queue.pieces.add(&record);
-        queue.records.push(record);
-        if queue.records.len() == 1 || (before < WRITE_BYTES_MIN && queue.bytes >= WRITE_BYTES_MIN)
-        {
-            self.queue_grew.notify_one();
-        }
-    }
-
-    /// Gives up what waits to be written, for the sake of its memory.
-    pub fn shed(&self) {
-        self.shed_if(|_| true);
-    }
-
-    fn shed_if(&self, is_shed: impl Fn(&BoundFile) -> bool) {
-        let Queue { records, bytes, pieces, .. } = &mut *self.queue.lock();
-        for record in records.extract_if(.., |record| is_shed(record.run.file())) {
-            *bytes -= record.weight();
-            pieces.remove(&record);
-            self.metrics.disk_writes_skipped.inc_by(record.indexes.len() as u64);
-        }
     }
 
     fn note_usage(&self) {

@@ -2,8 +2,8 @@ use std::collections::HashSet;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use ridgeline_proof::NameId;
 use ridgeline_proof::testing::{TestKey, content};
+use ridgeline_proof::{NameId, Time};
 use tempfile::tempdir;
 
 use super::*;
@@ -42,7 +42,7 @@ fn load(disk: &Disk) -> Writer<'_> {
 /// Writes what has been offered, and stops.
 fn finish(disk: &Disk, writer: Writer) {
     disk.close();
-    writer.run(Scratch::new().unwrap());
+    writer.run(Scratch::new().unwrap(), &memory());
 }
 
 /// All that [`Disk::run`] does, in order.
@@ -206,8 +206,9 @@ fn a_writer_that_hangs_or_fails_costs_bounded_memory_and_is_counted() {
     let (folder, file) = (tempdir().unwrap(), file(0, 0, 40 * MIB));
     let (disk, segments) = (open(folder.path(), 64 * MIB), file.file.segments());
     offer(&disk, &file, 0..segments);
-    assert!(disk.metrics.disk_writes_skipped.get() >= 7 * 64);
+    assert!(disk.queue.lock().bytes < 33 * MIB);
     disk.shed();
+    disk.catch_up(Time::ZERO, &memory());
     assert_eq!(disk.metrics.disk_writes_skipped.get(), u64::from(segments));
     offer(&disk, &file, 0..64);
 
@@ -345,7 +346,7 @@ fn a_cache_reads_writes_and_erases_at_once() {
     };
     let began = std::time::Instant::now();
     std::thread::scope(|scope| {
-        scope.spawn(|| disk.run(&Withdrawn(&[missed, heard])));
+        scope.spawn(|| disk.run(&Withdrawn(&[missed, heard]), &memory()));
         disk.retire(Time::now(), &[heard]);
         new.iter().for_each(|file| offer(&disk, file, 0..file.file.segments()));
         while !files.iter().all(is_settled) && began.elapsed() < Duration::from_secs(60) {
@@ -523,4 +524,24 @@ fn a_framed_piece_is_written_as_a_plain_one_is() {
     }
     finish(&disk, writer);
     assert!(files.iter().all(|file| holds(&disk, file)));
+}
+
+#[test]
+fn what_came_faster_than_the_disk_writes_is_written_later_unless_it_has_left_memory() {
+    let (folder, files) =
+        (tempdir().unwrap(), [(0, 44), (1, 2)].map(|(n, mib)| file(0, n, mib * MIB)));
+    let (disk, memory) = (open(folder.path(), 256 * MIB), memory());
+    let (mut writer, mut scratch) = (load(&disk), Scratch::new().unwrap());
+    for file in &files {
+        for indexes in Span::cover(0..file.file.segments()).map(Span::indexes) {
+            disk.offer(Time::ZERO, &file.fill(&memory, indexes.clone()), indexes);
+        }
+    }
+    memory.retire(&[files[1].file.name_id()].into());
+    while disk.queue.lock().bytes > 0 {
+        writer.write_queued(&mut scratch);
+        disk.catch_up(Time::ZERO, &memory);
+    }
+    assert!(holds(&disk, &files[0]) && !has(&disk, &files[1], 0));
+    assert_eq!(disk.metrics.disk_writes_skipped.get(), 2 * 64);
 }

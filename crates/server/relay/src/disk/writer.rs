@@ -11,6 +11,7 @@ use super::log_file::DIRECT;
 use super::purge::Eraser;
 use super::record::{Batch, Header, LogId, Scratch};
 use super::{Disk, Queue, Unwritten, list};
+use crate::Cache;
 use crate::limits::{
     GATHER_MAX, INDEX_SHARDS, LOG_BYTES_MAX, LOGS_PER_QUOTA, SWEPT_SHARDS, UPKEEP_EVERY,
     WRITE_BYTES_MAX, WRITE_BYTES_MIN,
@@ -62,13 +63,14 @@ impl<'a> Writer<'a> {
         disk.note_usage();
     }
 
-    pub fn run(mut self, mut scratch: Scratch) {
+    pub fn run(mut self, mut scratch: Scratch, memory: &Cache) {
         let mut next_upkeep = Time::ZERO;
         loop {
             if Time::now() >= next_upkeep {
                 next_upkeep = Time::now() + UPKEEP_EVERY;
                 self.keep_up(Time::now());
             }
+            self.disk.catch_up(Time::now(), memory);
             if self.write_queued(&mut scratch) {
                 self.keep_up(Time::now());
                 return self.current.into_values().for_each(|it| it.finish(self.disk));
