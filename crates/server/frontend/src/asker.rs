@@ -13,8 +13,8 @@ use ridgeline_wire::Priority;
 
 use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::local::Local;
-use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Standing, Terms};
 use crate::shares::LastServed;
+use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Refundable, Standing, Terms};
 use crate::suspicion::Suspicion;
 use crate::turns::Credit;
 
@@ -24,6 +24,7 @@ pub(crate) struct Asker {
     credit: Rc<Credit>,
     terms: Cell<Terms>,
     conduct: RefCell<Conduct>,
+    refundable: RefCell<Refundable>,
     suspicion: RefCell<Suspicion>,
     /// Whether the gauge of bots includes it.
     is_shown_as_bot: Cell<bool>,
@@ -53,6 +54,7 @@ impl Asker {
             credit,
             terms: terms.into(),
             conduct,
+            refundable: RefCell::default(),
             suspicion: RefCell::default(),
             is_shown_as_bot: Cell::default(),
             content,
@@ -267,7 +269,7 @@ impl Asker {
         let amount = self.conduct.borrow_mut().settle(now, judged);
         let has_amount = amount.total() != 0.0;
         if has_amount {
-            ledger().post(now, payer, amount);
+            ledger().post_refundable(now, payer, amount, &mut self.refundable.borrow_mut());
         }
         let has_run = self.has_run.take();
         let is_still = progress == Progress::Taken || !has_run && progress == self.settled.get().0;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
-use crate::limits::{DEBT_FORGIVEN_IN, LAP_TIME, QUIET_MAX, WASTE_ALLOWED};
+use crate::limits::{DEBT_FORGIVEN_IN, LAP_TIME, WASTE_ALLOWED};
 
 /// What an account says of its holder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,13 @@ impl Amount {
     }
 }
 
+/// What one connection's waste has taken from the accounts of its address and its network.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Refundable {
+    pub(super) address: f64,
+    pub(super) network: f64,
+}
+
 impl From<f64> for Amount {
     fn from(new: f64) -> Self {
         Self { new, refund: 0.0 }
@@ -45,10 +52,6 @@ pub(super) struct Account {
     balance: f64,
     /// What it has earned, fading as credit does.
     earned: f64,
-    /// Waste that no longer counts, since it lay past the most debt or has been forgiven. It is kept for as
-    /// long as a refund of it may come.
-    written_off: f64,
-    in_debt_at: Time,
     at: Time,
     /// The length of the edge's standstills that it has been spared.
     standstills: Duration,
@@ -61,19 +64,16 @@ impl Account {
         Self { is_network: true, ..Self::default() }
     }
 
-    /// Adds `amount`, and gives the part of it that counted. Debt stops at twice the allowance, and a
-    /// refund gives back only what still counts.
-    pub fn post(&mut self, now: Time, amount: Amount) -> Amount {
+    /// Adds `amount`, and gives the part of it that counted. Debt stops at twice the allowance, so
+    /// a connection is refunded only what has counted against it here. `refundable` keeps that.
+    pub fn post(&mut self, now: Time, amount: Amount, refundable: &mut f64) -> Amount {
         self.age(now);
-        let refund = (amount.refund - self.written_off).max(0.0);
+        let refund = amount.refund.min(*refundable);
         self.balance += refund;
         let new = amount.new.max(-2.0 * self.allowance() - self.balance);
         self.balance += new;
         self.earned += new.max(0.0);
-        self.written_off += (new - amount.new) - (amount.refund - refund);
-        if self.balance < 0.0 {
-            self.in_debt_at = self.at;
-        }
+        *refundable -= refund + new.min(0.0);
         Amount { new, refund }
     }
 
@@ -119,15 +119,9 @@ impl Account {
         let forgiven = WASTE_ALLOWED.as_secs_f64() * elapsed.div_duration_f64(DEBT_FORGIVEN_IN);
         self.at = self.at.max(now);
         self.earned *= kept;
-        if self.balance > 0.0 {
-            self.balance *= kept;
-        } else {
-            let forgiven = forgiven.min(-self.balance);
-            self.balance += forgiven;
-            self.written_off += forgiven;
-        }
-        if now - self.in_debt_at > QUIET_MAX {
-            self.written_off = 0.0;
-        }
+        self.balance = match self.balance {
+            credit if credit > 0.0 => credit * kept,
+            debt => (debt + forgiven).min(0.0),
+        };
     }
 }

@@ -44,6 +44,7 @@ pub struct Conduct {
     ahead: u64,
     /// What was counted as waste while it stalled, and is given back if it takes content.
     doubted: f64,
+    refundable: f64,
     /// All that it has earned.
     earned: f64,
     is_excused: bool,
@@ -68,6 +69,7 @@ impl Default for Conduct {
             unproven,
             ahead,
             doubted,
+            refundable: 0.0,
             earned,
             is_excused: false,
             has_looked_up: false,
@@ -183,7 +185,7 @@ impl Conduct {
         self.doubted = doubted;
         self.earned += earned;
         if amount.total() != 0.0 {
-            self.account.post(now, amount);
+            self.account.post(now, amount, &mut self.refundable);
         }
         amount
     }

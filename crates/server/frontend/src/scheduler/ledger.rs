@@ -7,7 +7,7 @@ use std::time::Duration;
 use quick_cache::unsync::Cache;
 use ridgeline_proof::Time;
 
-use super::account::{Account, Amount, Standing};
+use super::account::{Account, Amount, Refundable, Standing};
 use super::standstill::Standstills;
 use super::{Payer, Terms};
 use crate::limits::{
@@ -144,9 +144,19 @@ impl Default for Ledger {
 }
 
 impl Ledger {
-    /// Adds what [`Conduct::settle`](super::Conduct::settle) gave to a payer's accounts.
+    /// Adds an amount that is never refunded to a payer's accounts.
     pub fn post(&mut self, now: Time, payer: Payer, amount: impl Into<Amount>) {
-        let amount = amount.into();
+        self.post_refundable(now, payer, amount.into(), &mut Refundable::default());
+    }
+
+    /// Adds what [`Conduct::settle`](super::Conduct::settle) gave. Its connection keeps `refundable`.
+    pub fn post_refundable(
+        &mut self,
+        now: Time,
+        payer: Payer,
+        amount: Amount,
+        refundable: &mut Refundable,
+    ) {
         if amount.total() > 0.0 {
             self.standstills.note_earning(now);
         }
@@ -154,7 +164,7 @@ impl Ledger {
         let (counted, allowed) = self.with(payer, |entry| {
             entry.doubt.note(now, amount.total());
             entry.account.spare(standstills);
-            let counted = entry.account.post(now, amount);
+            let counted = entry.account.post(now, amount, &mut refundable.address);
             (counted, entry.account.within_allowance(counted))
         });
         if payer.network() == payer {
@@ -170,7 +180,11 @@ impl Ledger {
                 entry.lone_debtor = Some(payer);
             }
             entry.account.spare(standstills);
-            entry.account.post(now, if is_alone { allowed } else { counted })
+            entry.account.post(
+                now,
+                if is_alone { allowed } else { counted },
+                &mut refundable.network,
+            )
         });
     }
 

@@ -31,7 +31,7 @@ use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_wire::frame::IN_LINE_FOR;
 use slab::Slab;
 
-pub use self::account::{Amount, Standing};
+pub use self::account::{Amount, Refundable, Standing};
 pub use self::conduct::{Conduct, Progress};
 use self::debtors::{Debtors, Record};
 pub use self::ledger::{Admission, Ledger, Ration};

@@ -698,15 +698,16 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
 
 #[test]
 fn a_refund_gives_back_what_was_counted_and_lifts_nobody_out_of_another_debt() {
-    for (junk, stays_in_debt) in [(0, false), (100, true)] {
-        let (mut ledger, now) = (Ledger::default(), Time::ZERO);
+    for (junk, seconds_ago, stays_in_debt) in [(0, 0, false), (100, 0, true), (100, 45, false)] {
+        let mut ledger = Ledger::default();
+        let now = Time::ZERO + Duration::from_secs(seconds_ago);
         let hosts = [1, 2, 3].map(|host| at(0, host));
-        hosts.into_iter().for_each(|bot| waste(&mut ledger, now, bot, junk));
-        let mut stalled = hosts.map(|terms| (terms, Conduct::default()));
+        hosts.into_iter().for_each(|bot| waste(&mut ledger, Time::ZERO, bot, junk));
+        let mut stalled = hosts.map(|terms| (terms, Conduct::default(), Refundable::default()));
         for progress in [Progress::Stalled, Progress::Moving] {
-            for (terms, conduct) in &mut stalled {
+            for (terms, conduct, refundable) in &mut stalled {
                 conduct.note_cost(Duration::ZERO, 16 << 20);
-                ledger.post(now, terms.payer, conduct.settle(now, progress));
+                ledger.post_refundable(now, terms.payer, conduct.settle(now, progress), refundable);
             }
         }
         for terms in [hosts[0], at(0, 9)] {
