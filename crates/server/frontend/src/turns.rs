@@ -221,6 +221,8 @@ pub(crate) struct Turns {
     uplink_full_until: Cell<Time>,
     /// When it last took stock, and how long the uplink had been busy by then.
     ticked: Cell<(Time, Duration)>,
+    /// The share of the uplink that was used in the time before that.
+    uplink_use: Cell<f64>,
     /// Until when players are told that the edge is full.
     full_until: Cell<Time>,
     /// Tells the dealer that someone waits.
@@ -238,6 +240,7 @@ impl Turns {
             load: Load::Idle.into(),
             uplink_full_until: Cell::default(),
             ticked: Cell::new((Time::now(), Duration::ZERO)),
+            uplink_use: Cell::default(),
             full_until: Cell::default(),
             stirred: Notify::new(),
             shares: Shares::new(Time::now()).into(),
@@ -288,6 +291,7 @@ impl Turns {
         scheduler.tick(now, has_backlog);
         let busy = Duration::from_nanos(self.uplink.busy.load(Relaxed));
         let (since, before) = self.ticked.replace((now, busy));
+        self.uplink_use.set((busy - before).div_duration_f64(now - since).min(1.0));
         let is_full =
             scheduler.has_stood() || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100;
         if is_full {
@@ -299,6 +303,11 @@ impl Turns {
     /// Whether the worker or the uplink has been the limit within about a lap.
     pub fn is_full(&self) -> bool {
         self.ticked.get().0 < self.full_until.get()
+    }
+
+    /// The bytes a second of the uplink that have lately been unused, if its rate is known.
+    pub fn spare_uplink(&self) -> Option<f64> {
+        Some(self.uplink.bytes_per_second()? * (1.0 - self.uplink_use.get()))
     }
 
     /// Whether turns have lately had to wait for the uplink.

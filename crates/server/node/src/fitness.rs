@@ -63,6 +63,11 @@ impl Fitted {
             let cores = host.cores;
             return Some(format!("its {workers} workers now have only {cores} CPUs: restart it"));
         }
+        self.slow_cards(host).filter(|_| host.uplink_mbit < self.host.uplink_mbit)
+    }
+
+    /// What is amiss if its cards are slower than its file says. A virtual one may be wrong about that.
+    pub fn slow_cards(&self, host: &Host) -> Option<String> {
         let (chosen, cards) = self.chosen_uplink.zip(self.cards_mbit(host))?;
         (cards < chosen)
             .then(|| format!("its cards link at {cards} Mbit/s, and serve.uplink_mbit is {chosen}"))
@@ -98,7 +103,9 @@ mod tests {
                 .map(|fitted| fitted.uplink_mbit(&later).map(u32::from));
         assert_eq!(rates, [Some(25_100), Some(10_000), Some(10_000), None]);
         assert_eq!((EDGE.fault(&HOST), chosen.fault(&later)), (None, None));
-        assert!(chosen.fault(&HOST).unwrap().contains("link at 100 Mbit/s"));
+        assert!(chosen.slow_cards(&HOST).is_some() && chosen.fault(&HOST).is_none());
+        let fault = Fitted { host: later, ..chosen }.fault(&HOST);
+        assert!(fault.unwrap().contains("link at 100 Mbit/s"));
     }
 
     #[test]

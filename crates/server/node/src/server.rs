@@ -12,6 +12,7 @@ use ridgeline_filter::Filter;
 use ridgeline_follower::Follower;
 use ridgeline_frontend::Frontend;
 use ridgeline_metrics::endpoint::Health;
+use ridgeline_metrics::host::{has, lacks};
 use ridgeline_origin::Origin;
 use ridgeline_proof::{Member, Role, Standing, Time};
 use ridgeline_registry::copies::{self, Keeper};
@@ -25,6 +26,8 @@ use crate::limits::{READY_TIME_MAX, TAKE_OVER_POLL};
 use crate::links::{Ports, Switchboard};
 use crate::supply::{Counts, Supply};
 use crate::{NodeFile, receiving};
+
+const UPLINK: &str = "the uplink that its settings give";
 
 /// A running origin, core or edge.
 pub struct Server {
@@ -191,6 +194,10 @@ impl Job for Server {
     fn follow_host(&self, cores: usize) {
         receiving::check(&self.filter.interfaces(), self.fitted.workers);
         let host = self.fitted.probe_again(cores);
+        match self.fitted.slow_cards(&host) {
+            Some(why) => lacks(UPLINK, why),
+            None => has(UPLINK),
+        }
         let mut known = self.host.lock().expect("nothing panics while it is held");
         if std::mem::replace(&mut *known, host) == host {
             return;

@@ -285,7 +285,9 @@ impl Port {
         self.output.welcomes.fit(share);
         self.output.dismissals.fit(share);
         self.output.lost_percent = shared.filter.lost_percent();
-        shared.filter.limit_welcomes(uplink.map(|rate| rate / f64::from(REPLY_PARTS)));
+        // A player's hello looks like any other, so none is dropped while the uplink has room.
+        let room = |(rate, spare): (f64, f64)| (spare * 0.75).max(rate / f64::from(REPLY_PARTS));
+        shared.filter.limit_welcomes(uplink.zip(self.local.turns.spare_uplink()).map(room));
     }
 
     fn sweep(&mut self) {

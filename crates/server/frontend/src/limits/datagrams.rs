@@ -27,7 +27,8 @@ pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 /// What UDP, IPv4 and Ethernet add to a datagram's time on the wire.
 pub const WIRE_OVERHEAD_BYTES: usize = 8 + 20 + 38;
 
-/// Welcomes take one part in this many of the uplink at most, and so do [`DISMISSALS`].
+/// A worker's welcomes take one part in this many of the uplink at most, and so do its [`DISMISSALS`].
+/// With those of XDP, welcomes take no more of a full one.
 pub const REPLY_PARTS: u32 = 2 * super::SMALL_PART;
 
 /// The welcomes that a worker sends each second, and at once. Further hellos get none.
