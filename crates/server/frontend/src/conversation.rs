@@ -1,9 +1,11 @@
 //! A connection's life: perhaps TLS, then HTTP or asks, and an orderly close.
 
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use ridgeline_proof::Time;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::Connection;
@@ -11,7 +13,7 @@ use crate::limits::SWEEP_EVERY;
 use crate::metrics::Cut;
 use crate::protocol::Protocol;
 use crate::stream::Wire;
-use crate::{asks, http};
+use crate::{asks, door, http};
 
 pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {
     let (mut wire, connection) = (Wire(connection.clone()), &connection);
@@ -21,6 +23,8 @@ pub(crate) async fn serve(connection: Rc<Connection>, protocol: Protocol) {
         Protocol::Http => Box::pin(speak_http(connection, wire)).await,
         Protocol::Https(tls) => {
             let session = async {
+                poll_fn(|cx| connection.sender.poll_input(cx)).await;
+                door::admit_handshake(&connection.local, Time::now(), connection.asker.payer())?;
                 speak_http(connection, tls.accept(wire).await.or(Err(Cut::Handshake))?).await
             };
             Box::pin(session).await

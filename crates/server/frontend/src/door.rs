@@ -89,9 +89,7 @@ pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
     let (shared, payer) = (&local.shared, Payer::at(peer));
     if local.turns.scheduler().is_short(now) {
         let admission = shared.ledger.lock().admit(now, payer);
-        if let Some(Ration { network, prefix_len, per_second, lasts }) = admission.ration {
-            shared.filter.ration(network, prefix_len, per_second, lasts);
-        }
+        tell_filter(local, admission.ration);
         let finds_no_room = || {
             !local.turns.scheduler().has_room_for_debtor(payer)
                 && local.terms(now, payer, Standing::Unknown).is_debtor
@@ -105,4 +103,21 @@ pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {
         return Err(Cut::NotAdmitted);
     }
     Ok(())
+}
+
+/// Decides again just before a TLS handshake, which costs several connections. On a full worker a bot
+/// opens many before the first is judged.
+pub(crate) fn admit_handshake(local: &Local, now: Time, payer: Payer) -> Result<(), Cut> {
+    if !local.turns.scheduler().is_short(now) {
+        return Ok(());
+    }
+    let admission = local.shared.ledger.lock().admit_handshake(now, payer);
+    tell_filter(local, admission.ration);
+    if admission.is_admitted { Ok(()) } else { Err(Cut::Rationed) }
+}
+
+fn tell_filter(local: &Local, ration: Option<Ration>) {
+    if let Some(Ration { network, prefix_len, per_second, lasts }) = ration {
+        local.shared.filter.ration(network, prefix_len, per_second, lasts);
+    }
 }

@@ -283,6 +283,11 @@ impl Sender {
         self.undelivered.borrow_mut().judge(now, directory, || self.acknowledged())
     }
 
+    /// Ready once the peer has sent something, or has gone.
+    pub fn poll_input(&self, cx: &mut Context) -> Poll<()> {
+        self.stream.borrow().poll_read_ready(cx).map(drop)
+    }
+
     pub fn poll_read(&self, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
         Pin::new(&mut *self.stream.borrow_mut()).poll_read(cx, to)
     }

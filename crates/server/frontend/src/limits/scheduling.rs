@@ -50,6 +50,9 @@ pub const REQUEST_BYTES: usize = 512 * BYTES_PER_NANOSECOND;
 /// What opening and closing a connection costs, with the kernel's work.
 pub const CONNECTION_COST: Duration = Duration::from_micros(50);
 
+/// A TLS handshake costs as much as so many of those.
+pub const CONNECTIONS_PER_HANDSHAKE: u32 = 4;
+
 /// What a byte from a parent or a disk costs, with the memory that it takes.
 pub const FETCHED_BYTE_COST: Duration = Duration::from_nanos(1);
 

@@ -11,8 +11,8 @@ use super::account::{Account, Amount, Refundable, Standing};
 use super::standstill::Standstills;
 use super::{Payer, Terms};
 use crate::limits::{
-    ACCOUNTS_MAX, CONNECTION_COST, DEBT_FORGIVEN_IN, DOUBTED_FOR, EDGE_LOOK_UPS, LAP_TIME,
-    NETWORK_LOOK_UPS, QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
+    ACCOUNTS_MAX, CONNECTION_COST, CONNECTIONS_PER_HANDSHAKE, DEBT_FORGIVEN_IN, DOUBTED_FOR,
+    EDGE_LOOK_UPS, LAP_TIME, NETWORK_LOOK_UPS, QUIET_MAX, Quota, SMALL_PART, UNRATIONED_PARTS,
 };
 
 /// Data, HTTP and HTTPS.
@@ -225,7 +225,7 @@ impl Ledger {
     /// for, and one more, each second. All that it is denied is also denied to the players at its address.
     pub fn admit(&mut self, now: Time, payer: Payer) -> Admission {
         let Some(debtor @ Payer::Prefix(network, prefix_len)) = self.debtor(now, payer) else {
-            return self.decide_without_debt(now, payer);
+            return self.decide_without_debt(now, payer, 1);
         };
         let debtors = self.count_connecting(now, debtor);
         let is_spared = self.spares(now, debtor, debtors);
@@ -254,6 +254,14 @@ impl Ledger {
             let ration = is_news.then_some(Ration { network, prefix_len, per_second, lasts });
             Admission { is_admitted: is_spared || is_paid_for, ration }
         })
+    }
+
+    /// Decides on the TLS handshake of a connection that was let in. A debtor's is paid for by its turn.
+    pub fn admit_handshake(&mut self, now: Time, payer: Payer) -> Admission {
+        match self.debtor(now, payer) {
+            Some(_) => Admission { is_admitted: true, ration: None },
+            None => self.decide_without_debt(now, payer, CONNECTIONS_PER_HANDSHAKE),
+        }
     }
 
     /// Notes that `debtor` connects, and gives the number of debtors that have lately done so.
@@ -297,7 +305,7 @@ impl Ledger {
     /// Thousands of addresses can each waste too little to be in debt. So those who have lately done
     /// nothing but waste are in doubt, and their connections get a small part between them. Even
     /// closing one is dear, so one who finds that part used up has to wait before it tries again.
-    fn decide_without_debt(&mut self, now: Time, payer: Payer) -> Admission {
+    fn decide_without_debt(&mut self, now: Time, payer: Payer, connections: u32) -> Admission {
         let is_in_doubt = self.entries.get(&payer).is_some_and(|it| it.doubt.during.contains(&now))
             && self.standing(now, payer) != Standing::Good;
         if let Payer::Prefix(network, prefix_len) = payer
@@ -307,7 +315,7 @@ impl Ledger {
                 let ration = Ration { network, prefix_len, per_second: 0, lasts: DEBT_FORGIVEN_IN };
                 return Admission { is_admitted: false, ration: Some(ration) };
             }
-            self.doubted_due = self.doubted_due.max(now) + SMALL_PART_INTERVAL;
+            self.doubted_due = self.doubted_due.max(now) + SMALL_PART_INTERVAL * connections;
         }
         Admission { is_admitted: true, ration: None }
     }

@@ -673,6 +673,17 @@ fn addresses_that_each_waste_a_little_share_a_small_part_and_keep_no_stranger_ou
 }
 
 #[test]
+fn bots_that_got_in_before_they_were_judged_get_a_small_part_for_their_handshakes() {
+    let (mut ledger, now) = (Ledger::default(), Time::ZERO);
+    players(10_000).for_each(|bot| assert!(ledger.admit(now, bot.payer).is_admitted));
+    players(10_000).for_each(|bot| waste(&mut ledger, now, bot, 1));
+    let handshakes =
+        players(10_000).filter(|bot| ledger.admit_handshake(now, bot.payer).is_admitted);
+    assert_eq!(handshakes.count(), 313);
+    assert!(ledger.admit_handshake(now, at(20_000, 1).payer).is_admitted);
+}
+
+#[test]
 fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
     let fetched = || {
         let mut conduct = Conduct::default();
