@@ -129,7 +129,7 @@ impl Scale {
     }
 }
 
-/// Crowds that only lean players make possible, under the whole flood.
+/// Edges with six cores, and crowds that only lean players make possible, under the whole flood.
 fn large() -> Vec<Row> {
     let rig = "--rig nic --lean --wire-cores 5 --attack-cores 9 --copies 8";
     let slow_and_fast = |players: u32, fast: u32| {
@@ -150,6 +150,13 @@ fn large() -> Vec<Row> {
                 (PEACE_LINES, AtLeast(95.0)),
                 (PEACE_FIRST_BYTE, AtMost(1.0)),
             ],
+        ),
+        attacked(
+            "target/10000-http-six-cores",
+            &format!(
+                "--rig nic {SIX_CORES} --wire-cores 2 {FORGERS} {PATCH} {HTTP} --players 10000 --line-rate 1-5"
+            ),
+            &[(KEPT, AtLeast(70.0)), (PEACE_GBIT, AtLeast(20.0))],
         ),
         attacked(
             "target/2000",
