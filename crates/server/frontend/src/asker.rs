@@ -13,8 +13,8 @@ use ridgeline_wire::Priority;
 
 use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
 use crate::local::Local;
-use crate::shares::LastServed;
 use crate::scheduler::{Conduct, Cost, FlowId, Payer, Progress, Refundable, Standing, Terms};
+use crate::shares::LastServed;
 use crate::suspicion::Suspicion;
 use crate::turns::Credit;
 

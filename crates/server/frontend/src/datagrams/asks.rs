@@ -155,7 +155,14 @@ impl OpenAsks {
             let request = self.unread.remove(place).expect("it was just found");
             self.read_counted(cx, to, request);
         }
-        self.queue.make_contiguous().sort_by_key(|job| !job.is_repair);
+        // The player waits for the earliest frames, so a repair of later ones keeps its place.
+        let place = |job: &Job| (job.listed.file.name_id(), (job.run, job.frames.start));
+        let first = self.queue.iter().find(|job| !job.is_repair).map(place);
+        let is_urgent = |job: &Job| {
+            let (name, start) = place(job);
+            job.is_repair && first.is_none_or(|first| name != first.0 || start < first.1)
+        };
+        self.queue.make_contiguous().sort_by_key(|job| !is_urgent(job));
         while may_repair
             && self.repaired.0 < frames_max
             && let Some(job) = self.queue.front().filter(|job| job.is_repair)

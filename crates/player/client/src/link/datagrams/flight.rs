@@ -111,7 +111,7 @@ impl Sent {
     /// Why the edge may still have the rest of it. A turn or a fetched piece can end within a request.
     pub fn reason_for_pause(&self, now: Time) -> Option<State> {
         match self.state {
-            _ if self.is_record || !self.lacks(self.stretch.frames.end - 1) => None,
+            _ if self.is_record || !self.lacks_its_end() => None,
             State::OnTheWay | State::Passed(_)
                 if now < self.fetched_until && self.pacing.burst > 0 =>
             {
@@ -122,6 +122,10 @@ impl Sent {
             }
             _ => None,
         }
+    }
+
+    pub fn lacks_its_end(&self) -> bool {
+        self.lacks(self.stretch.frames.end - 1)
     }
 
     /// Stops waiting for the frames that later ones have passed, and gives them.

@@ -266,6 +266,14 @@ impl Session {
                     if !matches!(sent.state, State::Fetching(_)) {
                         sent.hold(State::InLine(at.now + IN_LINE_FOR));
                     }
+                    // Its turn has ended. Each such notice puts its deadline off, so none would show the gaps.
+                    if !sent.is_record && sent.lacks_its_end() {
+                        let wanted = self
+                            .wanted
+                            .get_mut(&sent.ask)
+                            .expect("its requests go when an ask does");
+                        wanted.note_lost(sent.take_passed_frames().into_iter());
+                    }
                 }
             }
             Notice::Unconfirmed => self.outbox.confirm(),
@@ -484,18 +492,18 @@ impl Session {
         }
     }
 
-    /// Keeps a segment's worth of repairs requested, whatever the window. Requests that are in line
-    /// can fill that for several turns.
+    /// Repeats what had no answer, and keeps a segment's worth of repairs requested, whatever the window.
+    /// Requests that are in line can fill that for several turns.
     fn request_repairs(&mut self, now: Time) {
-        // The edge would have named these too, and a repeat would wait for the window.
-        self.flight.requests.retain(|sent| {
-            let wanted = self.wanted.get_mut(&sent.ask);
-            let lost = wanted.filter(|_| sent.state == State::Unanswered);
-            lost.map(|wanted| wanted.note_lost(sent.gaps().into_iter())).is_none()
-        });
+        for sent in self.flight.requests.iter_mut().filter(|sent| sent.state == State::Unanswered) {
+            sent.repeat(now, self.last_number);
+            let ask = self.wanted[&sent.ask].ask;
+            self.outbox.push_again(&request(sent, ask, self.voucher_key.as_ref()));
+        }
         let repairs = self.flight.requests.iter().filter(|sent| sent.stretch.is_repair);
         let mut room = u32::from(SEGMENT_FRAMES).saturating_sub(repairs.map(Sent::missing).sum());
-        while room > 0
+        // Or each frame that came would make room for a request of one.
+        while room >= u32::from(SEGMENT_FRAMES / 2)
             && let Some(id) = self.next_wanted()
             && self.wanted[&id].next_repair().is_some()
             && let Some(sent) = self.request(now, id, room, Pacing::default())

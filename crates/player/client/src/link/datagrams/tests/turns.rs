@@ -31,7 +31,8 @@ fn in_line(queue: &VecDeque<FramesAsk>) -> Option<Vec<u8>> {
 }
 
 /// Downloads a run on a line that loses the frames sent at these places. Gives how many were sent.
-fn frames_sent(lost: &[usize]) -> usize {
+/// The edge says that the rest is in line each half second, and also after each turn if it `is_prompt`.
+fn frames_sent(lost: &[usize], is_prompt: bool) -> usize {
     let mut edge = Edge::new(RUN_BYTES as u64, Duration::ZERO, Duration::ZERO);
     let exchange = &mut Exchange::new(&[], Duration::MAX, Arc::default());
     let id = exchange.ask(Ask::Run { name: NameId([7; 32]), span: Span::starting(0..64) });
@@ -51,7 +52,8 @@ fn frames_sent(lost: &[usize]) -> usize {
             queue.extend(edge.receive(at.now, datagram).1.into_iter().map(|(_, ask)| ask));
         });
         let arrival = at.now + ROUND_TRIP;
-        if queue.len() > queued || millisecond % 500 == 0 {
+        let has_had_turn = is_prompt && millisecond % TURN_EVERY_MS == 1;
+        if queue.len() > queued || millisecond % 500 == 0 || has_had_turn {
             line.extend(in_line(&queue).map(|notice| (arrival, notice)));
             queue.make_contiguous().sort_by_key(|ask| !ask.is_repair);
         }
@@ -84,6 +86,8 @@ fn frames_sent(lost: &[usize]) -> usize {
 #[test]
 fn only_lost_frames_are_asked_for_again_when_turns_end_within_requests() {
     let frames = RunLayout::new(RUN_BYTES as u64, 0).unwrap().frames().len();
-    assert_eq!(frames_sent(&[]), frames);
-    assert_eq!(frames_sent(&[100, 205, 301, 395, 502, 610]), frames + 6);
+    for is_prompt in [false, true] {
+        assert_eq!(frames_sent(&[], is_prompt), frames);
+        assert_eq!(frames_sent(&[100, 205, 301, 395, 502, 610], is_prompt), frames + 6);
+    }
 }
