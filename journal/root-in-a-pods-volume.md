@@ -27,6 +27,9 @@ It goes from the top down, so that no folder is changed by a path that could be 
 
 A first version let a dry run pass with no change of mode. But a dry run makes a trial file and sets its mode, which a swap could have aimed at any file.
 
+A review then found two more, both by a `.ridgeline` that a neighbour makes after the check has passed: root changed a mode through their link, and made its trial file in their folder.
+A check says nothing of a step that was missing. So both now use only a path that one walk has found whole, with nothing on it that can be swapped.
+
 ## The cost
 
 The mode stays changed, since another update may rely on it. So the volume's other users can no longer delete each other's files in those folders.

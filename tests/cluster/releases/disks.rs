@@ -4,12 +4,15 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
+use ridgeline_client::Config;
 use ridgeline_install::Error;
 use ridgeline_proof::Hash;
 use serde_json::json;
 
 use super::player::{kept, update_meanwhile};
+use super::secret_files::{tap, use_taps};
 use super::{CHANNEL, MIB, Thing, downloaded, file, listing, make, small, versions};
 use crate::common::{BINARY, Mount, Outcome, Overlay, eventually, noise, run, text};
 
@@ -495,6 +498,28 @@ fn root_is_misdirected_by_nothing_that_a_neighbour_has_prepared_in_a_pods_volume
         }
         assert_eq!(fs::read(overlay.path("root's/pack")).unwrap(), b"1");
     }
+}
+
+#[test]
+fn roots_dry_run_writes_in_no_folder_that_a_neighbour_makes_meanwhile() {
+    let overlay = small();
+    let _volume = pods_volume(&overlay, "volume");
+    overlay.release("1", &[("a", file("1"))]);
+    // Its other mode makes the run try whether the disk holds modes.
+    make(&overlay.path("volume"), &[("a", Thing::Program("1".into()))]);
+    let own = overlay.path("volume/.ridgeline");
+    let plant = move |_: &[u8]| {
+        if fs::create_dir(&own).is_ok() {
+            std::os::unix::fs::chown(&own, Some(61001), None).unwrap();
+            fs::File::open(&own).unwrap().set_modified(UNIX_EPOCH).unwrap();
+        }
+    };
+    let mut config = Config::of(overlay.config()).unwrap();
+    config.edges[0].udp = tap(config.edges[0].udp, plant);
+    use_taps(&overlay, &config);
+    overlay.line("update /studio/stable game --dry-run --via tcp").succeeds();
+    let changed = overlay.path("volume/.ridgeline").metadata().unwrap().modified().unwrap();
+    assert_eq!(changed, UNIX_EPOCH);
 }
 
 #[test]

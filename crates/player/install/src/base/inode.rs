@@ -111,3 +111,20 @@ mod system {
         File::options().access_mode(FILE_READ_ATTRIBUTES).custom_flags(flags).open(path).ok()
     }
 }
+
+/// Differs between two paths if a rename cannot go from one to the other. A bind mount has its
+/// source's device, so Linux is asked for the mount too. Windows shows its mount points as links.
+#[cfg_attr(not(unix), expect(unused_variables))]
+pub(crate) fn mount_of(path: &Path) -> Option<(u64, u64)> {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
+        if let Ok(it) = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID) {
+            return Some((makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_mnt_id));
+        }
+    }
+    #[cfg(unix)]
+    return Some((std::os::unix::fs::MetadataExt::dev(&path.metadata().ok()?), 0));
+    #[cfg(not(unix))]
+    None
+}

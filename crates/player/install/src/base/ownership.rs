@@ -29,44 +29,66 @@ fn way_to(folder: &Path) -> Result<Way, Error> {
     Way::to(folder).map_err(at(folder))
 }
 
-/// Fails if another user could misdirect root on its way into `folder`. In a shared mount it prevents that,
-/// from the top down, since only a folder that cannot be swapped may have its mode changed by its path.
+/// Fails if another user could misdirect root on its way into `folder`, as far as that exists.
 pub(crate) fn check(folder: &Path) -> Result<(), Error> {
-    while let Some(open) = open_folders(folder)?.into_iter().next() {
-        if !shared_mounts::make_sticky(&open).unwrap_or(false) {
-            return Err(Error::OthersMayWrite(open));
-        }
-    }
-    Ok(())
+    secure(folder).map(drop)
 }
 
-/// The folders of shared mounts on the way, in which others may still rename. Fails for any other danger.
-fn open_folders(folder: &Path) -> Result<Vec<PathBuf>, Error> {
-    let Way { mut owners, open_folders, links, .. } = way_to(folder)?;
-    if let Some(PathOwner { user, path, .. }) = owners.pop() {
+/// A path to `folder` that no other user can change, or `None` if it does not exist. They may make a missing one
+/// at any moment, even in a sticky folder.
+pub(crate) fn settled(folder: &Path) -> Result<Option<PathBuf>, Error> {
+    if !is_root() {
+        return Ok(folder.is_dir().then(|| folder.to_owned()));
+    }
+    let Way { real, missing, .. } = secure(folder)?;
+    Ok((missing == 0 && real.is_dir()).then_some(real))
+}
+
+/// Gives a way that cannot be swapped. In a shared mount it sees to that from the top down, since only a
+/// folder that cannot be swapped may have its mode changed by its path.
+fn secure(folder: &Path) -> Result<Way, Error> {
+    loop {
+        let way = securable_way(folder)?;
+        let Some(open) = way.open_folders.first() else { return Ok(way) };
+        // It may have been found through a step that was missing a moment before.
+        let Way { real, missing, open_folders, .. } = securable_way(open)?;
+        let is_first = real == *open && missing == 0 && open_folders.iter().all(|it| it == open);
+        if !is_first || !shared_mounts::make_sticky(open).unwrap_or(false) {
+            return Err(Error::OthersMayWrite(open.clone()));
+        }
+        tracing::warn!(
+            "{} is now sticky, since other users could misdirect root there",
+            open.display()
+        );
+    }
+}
+
+/// Fails for any danger but open folders of shared mounts.
+fn securable_way(folder: &Path) -> Result<Way, Error> {
+    let mut way = way_to(folder)?;
+    if let Some(PathOwner { user, path, .. }) = way.owners.pop() {
         return Err(Error::OtherOwner { path, user });
     }
-    if let Some(link) = links.into_iter().find(|it| shared_mounts::is_of_a_group(folder_of(it))) {
-        return Err(Error::GroupsLink(link));
+    if let Some(link) = way.links.iter().find(|it| shared_mounts::is_of_a_group(folder_of(it))) {
+        return Err(Error::GroupsLink(link.clone()));
     }
-    match open_folders.iter().rfind(|open| !shared_mounts::has(open)) {
+    match way.open_folders.iter().rfind(|open| !shared_mounts::has(open)) {
         Some(open) => Err(Error::OthersMayWrite(open.clone())),
-        None => Ok(open_folders),
+        None => Ok(way),
     }
 }
 
 /// As [`check`], for one of our own folders. If a group has been given it, root takes back all that is in it.
 /// That leaves out what is in `displaced`, which may be anyone's.
 pub(crate) fn check_own(own: &Path) -> Result<(), Error> {
-    check(own)?;
-    if !is_root() || !own.canonicalize().is_ok_and(|real| shared_mounts::is_of_a_group(&real)) {
+    let Some(own) = settled(own)?.filter(|real| is_root() && shared_mounts::is_of_a_group(real))
+    else {
         return Ok(());
-    }
-    let mut paths = vec![own.to_owned()];
+    };
+    let mut paths = vec![own.clone()];
     while let Some(path) = paths.pop() {
-        let found = if path == own { path.metadata() } else { path.symlink_metadata() };
         // Another call may be at work.
-        let Some(found) = if_present(found).map_err(at(&path))? else { continue };
+        let Some(found) = if_present(path.symlink_metadata()).map_err(at(&path))? else { continue };
         if let Some(PathOwner { user, path, .. }) = owner_of(&path, &found) {
             return Err(Error::OtherOwner { path, user });
         }

@@ -9,7 +9,7 @@ use std::path::{Component, Path};
 
 use ridgeline_durable::other_users::{is_shared, owner_of};
 
-use crate::base::volume::mount_of;
+use crate::base::inode::mount_of;
 
 const STICKY: u32 = 0o1000;
 const SETGID: u32 = 0o2000;

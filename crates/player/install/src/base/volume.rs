@@ -15,6 +15,7 @@ use tempfile::{Builder, TempDir};
 use walkdir::WalkDir;
 
 use crate::base::names::DISPLACED;
+use crate::base::ownership;
 
 /// Ends the name of a new folder that is staged with all that it holds.
 pub(crate) const TREE_EXTENSION: &str = "tree";
@@ -129,10 +130,14 @@ impl Volume {
 
     /// An empty file, in a folder that goes when it is dropped. A dry run must leave nothing behind.
     fn trial_file(&self) -> io::Result<(TempDir, PathBuf)> {
-        let place = if self.own.is_dir() { &self.own } else { folder_of(&self.own) };
+        let settled = |folder| ownership::settled(folder).map_err(io::Error::other);
+        let place = match settled(&self.own)? {
+            Some(own) => own,
+            None => settled(folder_of(&self.own))?.ok_or(ErrorKind::NotFound)?,
+        };
         let folder = TempDir::with_prefix_in(".ridgeline-trial-", place)?;
         let file = folder.path().join("trial");
-        File::create(&file).map(|_| (folder, file))
+        File::create_new(&file).map(|_| (folder, file))
     }
 
     fn all_scratch(&self) -> PathBuf {
@@ -174,21 +179,4 @@ pub(crate) fn set_executable(path: &Path, run: bool) -> io::Result<()> {
 #[cfg(not(unix))]
 pub(crate) fn set_executable(_: &Path, _: bool) -> io::Result<()> {
     Ok(())
-}
-
-/// Differs between two paths if a rename cannot go from one to the other. A bind mount has its
-/// source's device, so Linux is asked for the mount too. Windows shows its mount points as links.
-#[cfg_attr(not(unix), expect(unused_variables))]
-pub(crate) fn mount_of(path: &Path) -> Option<(u64, u64)> {
-    #[cfg(target_os = "linux")]
-    {
-        use rustix::fs::{AtFlags, CWD, StatxFlags, makedev, statx};
-        if let Ok(it) = statx(CWD, path, AtFlags::empty(), StatxFlags::MNT_ID) {
-            return Some((makedev(it.stx_dev_major, it.stx_dev_minor), it.stx_mnt_id));
-        }
-    }
-    #[cfg(unix)]
-    return Some((std::os::unix::fs::MetadataExt::dev(&path.metadata().ok()?), 0));
-    #[cfg(not(unix))]
-    None
 }

@@ -16,11 +16,11 @@ use ridgeline_release::{
 
 use crate::base::error::{Error, at};
 use crate::base::files::digest;
+use crate::base::inode::mount_of;
 use crate::base::inode::{self, identity};
 use crate::base::limits::LONG_FILE_BYTES;
 use crate::base::progress::{Step, Watcher};
 use crate::base::sections;
-use crate::base::volume::mount_of;
 use crate::record::rows::{Record, Row, Shipped, Stamp};
 use crate::record::site::Site;
 use crate::record::sorted::{Cursor, paths_of_either};

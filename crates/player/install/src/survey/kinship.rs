@@ -95,7 +95,7 @@ impl Game {
     ) -> Result<Relation, Error> {
         let Some(theirs) = theirs else { return Ok(Relation::SameGame) };
         let ours = match self.id {
-            None => id_of(fetcher, installed, Absence::Harmless).await?,
+            None => id_of(fetcher, installed, Absence::Decisive).await?,
             recorded => recorded,
         };
         let is_same = ours.is_none_or(|ours| ours == theirs);
@@ -133,7 +133,7 @@ impl Game {
         let of_channel = async |channel| match optional(
             fetcher.client().channel(channel).await.map_err(Error::from),
         )? {
-            Some(release) => id_of(fetcher, &release, Absence::Harmless).await,
+            Some(release) => id_of(fetcher, &release, Absence::Decisive).await,
             None => Ok(None),
         };
         let ids = try_join_all(self.channels.iter().map(of_channel)).await?;

@@ -12,8 +12,8 @@ use walkdir::{DirEntry, WalkDir};
 
 use crate::base::error::{Error, at};
 use crate::base::files::digest;
+use crate::base::inode::mount_of;
 use crate::base::inode::{Identity, identity};
-use crate::base::volume::mount_of;
 use crate::record::marks::Marks;
 use crate::record::rows::{Row, Rows, Shipped};
 use crate::record::site::check_link;

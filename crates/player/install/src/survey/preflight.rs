@@ -9,8 +9,8 @@ use ridgeline_release::{Entry, Node};
 
 use crate::base::error::{Error, at, of_trial};
 use crate::base::files::make_link;
+use crate::base::inode::mount_of;
 use crate::base::ownership;
-use crate::base::volume::mount_of;
 use crate::record::rows::{Row, Shipped};
 use crate::survey::changes::{Changes, parent};
 use crate::survey::found::{Disk, Found};
