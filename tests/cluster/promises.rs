@@ -145,6 +145,19 @@ fn the_checker_catches_a_change_that_too_few_witnesses_hold() {
 }
 
 #[test]
+fn the_promises_hold_through_the_loss_of_every_replicas_disk() {
+    let _turn = turn();
+    let report = Outcome::of(&mut lab("check --seed 0 --runs 2 --aim lost-registry"));
+    assert!(count(&report.succeeds(), "faults", "empty-disk") >= 8);
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_change_that_no_copy_of_the_log_has() {
+    assert_caught("--plant ack-before-copy --aim lost-registry --faults pause", "Replay");
+}
+
+#[test]
 fn the_promises_hold_with_the_registry_down_or_the_witnesses_split() {
     let _turn = turn();
     let aims = "--aim dead-registry,two-replicas-down,split-witnesses";

@@ -75,6 +75,8 @@ pub enum Bug {
     FreeForAll,
     /// A change is acknowledged while enough witnesses for a lease lack it
     AckFewWitnesses,
+    /// An origin holds a change before its copy of the log has it
+    AckBeforeCopy,
     /// An heir that has copied nothing says that it has all that was handed over
     HeirCopiesNothing,
     /// An origin signs for a tree that a peer passed on, and keeps zeros

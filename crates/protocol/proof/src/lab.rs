@@ -12,6 +12,7 @@
 //! | `lease-never-lapses` | `--scenario cut-off` | P4 |
 //! | `count-forgotten-replies` | `--faults forgotten-ack --registries 5` | P2 |
 //! | `ack-few-witnesses` | `--aim split-witnesses` | P4, P6, Retire |
+//! | `ack-before-copy` | `--aim lost-registry` | Replay |
 //! | `never-ages`, `age-from-reply` | `sim --registry` | P4, P6 |
 //! | `one-seat-is-a-quorum` | `sim` | Seats |
 //! | `stale-not-found` | any run | P6 |

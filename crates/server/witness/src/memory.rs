@@ -6,7 +6,7 @@ use std::sync::Arc;
 use ridgeline_proof::limits::{KEYS_MAX, UNLOGGED_REVOCATIONS_MAX};
 use ridgeline_proof::{
     Bulletin, Hash, KeyId, KeyRow, Places, PublicKey, Rank, Seating, SecretKey, SignedSeating,
-    Tables, Word, codec,
+    Tables, Word, codec, lab,
 };
 
 use crate::head::{Head, Position, State};
@@ -85,7 +85,7 @@ impl Memory {
             waiting: BTreeMap::new(),
             entries: None,
             log: None,
-            is_excused_from_log: false,
+            is_excused_from_log: lab::planted("ack-before-copy"),
             unlogged: Vec::new(),
             revocations_digest: Hash::ZERO,
             first_seating: None,

@@ -58,6 +58,8 @@ pub enum Aim {
     Compaction,
     /// Every replica dies just after a move and a retire, and players must still be served
     DeadRegistry,
+    /// Every replica loses its disk just after a move and a retire, and the registry is recovered
+    LostRegistry,
     /// The key is revoked while two replicas are down
     TwoReplicasDown,
     /// Origins give an edge its leases while they are cut off from the replicas and the studio
@@ -93,6 +95,7 @@ impl Aim {
             Self::FullDisks => &disks::NODES,
             Self::StaleSeeds | Self::TwoReplicasDown => &["registry"],
             Self::DeadRegistry | Self::SplitWitnesses => &["registry", "origin", "core"],
+            Self::LostRegistry => &["registry", "origin"],
             Self::MissedPurges => &["origin"],
             Self::ReplayedRetires => &["registry", "core", "edge"],
             Self::LoneReplica | Self::LoneLeader | Self::PausedLeader => &["registry", "core-0"],
@@ -148,6 +151,7 @@ impl Aim {
             Self::Compaction => compaction::play(rig, load).await.map(|()| None)?,
             Self::LargeFiles => read_large(load, random).await.map(|()| None)?,
             Self::DeadRegistry => Some(outages::kill_the_registry(rig, load, random).await?),
+            Self::LostRegistry => Some(outages::lose_the_registry(rig, load, random).await?),
             Self::SplitWitnesses => Some(outages::split_the_witnesses(rig, load, random).await?),
             Self::TwoReplicasDown
             | Self::LoneReplica

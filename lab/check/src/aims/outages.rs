@@ -1,12 +1,13 @@
 //! The registry is gone, or its witnesses are split, and edges go on serving.
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use fastrand::Rng;
 use futures_util::future::join_all;
 use ridgeline_proof::{Label, Role};
 use ridgeline_registry_client::NameState;
 use tokio::time::{Instant, sleep};
 
+use crate::clients::command::{self, Exit};
 use crate::clients::load::Load;
 use crate::clients::player::{Pace, Reader};
 use crate::clients::publisher::Publisher;
@@ -41,6 +42,47 @@ pub async fn kill_the_registry(rig: &Rig, load: &Load, random: Rng) -> Result<Pu
         rig.scene.demand(goal, rig.scene.launcher_patience, &is_served).await;
     }
     rig.perform(&kills.after).await?;
+    Ok(game.studio)
+}
+
+/// Every replica loses its disk just after a channel's move and a retire, and one is recovered from the origins.
+/// Every other story's acknowledged changes must outlast that too.
+pub async fn lose_the_registry(rig: &Rig, load: &Load, random: Rng) -> Result<Publisher> {
+    let game = Game::publish(load, random).await?;
+    let replicas = rig.replicas().await?;
+    let to_all =
+        |fault: Fault| around(replicas.iter().map(|id| (fault.clone(), id.clone())).collect());
+    let goal = (Promise::Progress, "a channel can be moved, and a name retired".to_owned());
+    let change =
+        async || game.move_on().await && game.studio.retire(&game.doomed.name).await == Some(true);
+    rig.scene.demand(goal, WRITE_PATIENCE, &change).await;
+    rig.perform(&to_all(Fault::Kill).before).await?;
+    rig.perform(&to_all(Fault::EmptyDisk).before).await?;
+
+    let file = rig.scene.dir.join(format!("cluster/nodes/{}/node.toml", replicas[0]));
+    let recover = ["registry", "recover", &file.to_string_lossy(), "--force"];
+    let verdict =
+        match command::run(&rig.scene, rig.scene.config.path(), &recover, sleep(WRITE_PATIENCE))
+            .await
+        {
+            Exit::Done(json) => json["state"]["verdict"].clone(),
+            Exit::Failed(_, why) => bail!("the registry cannot be recovered: {why}"),
+            Exit::Killed => bail!("the recovery never ended"),
+        };
+    rig.scene.require(Promise::Replay, "the recovery calls itself whole", verdict == "whole");
+    rig.perform(&to_all(Fault::EmptyDisk).after).await?;
+
+    let registry = rig.scene.registry.clone().with_patience(WRITE_PATIENCE);
+    let target = registry.see_channel(&game.channel).await?.release;
+    rig.scene.require(
+        Promise::Replay,
+        "a move outlasts every disk",
+        target.as_ref() == Some(&game.next.name),
+    );
+    let states = registry.look_up(std::slice::from_ref(&game.doomed.name)).await?;
+    let is_retired = matches!(states[..], [NameState::Retired(_)]);
+    rig.scene.require(Promise::Replay, "a retire outlasts every disk", is_retired);
+    game.play(load).await;
     Ok(game.studio)
 }
 

@@ -37,6 +37,8 @@ pub enum Promise {
     Releases,
     /// What is retired goes away, and stays away.
     Retire,
+    /// Losing every replica's disk loses no acknowledged change.
+    Replay,
     /// No node stores a secret build's content in the clear.
     Secrets,
     /// A channel moves only from where its mover saw it.

@@ -5,13 +5,14 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::{blocking, is_out_of_room};
 use ridgeline_metrics::{Counter, Gauge, metrics};
-use ridgeline_proof::{PublicKey, Role};
+use ridgeline_proof::{PublicKey, Role, lab};
 use ridgeline_witness::Witness;
 
 use super::message::{Description, Heard, Holdings, Offer, Request};
@@ -212,6 +213,10 @@ impl Keeper {
         pending: &mut Pending,
     ) -> Result<(), LinkError> {
         let Some(batch) = pending.take_signed() else { return Ok(()) };
+        // The planted bug shows only if the copy is behind, which in a test lasts a millisecond.
+        if lab::planted("ack-before-copy") {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+        }
         let goal = batch.milestone.position();
         let outcome = self.change(witness, move |store| store.append(batch)).await;
         let holdings = self.conclude(witness, goal, outcome.map_err(LinkError::Io)).await?;
