@@ -1,11 +1,13 @@
 //! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back, but for
 //! the millions of files of `churn` and `volume`, of which a sample is.
 
+mod changes;
 mod churn;
 mod far;
 mod filling;
 mod live;
 mod neighbour;
+mod recovery;
 mod servers;
 mod tables;
 mod volume;
@@ -41,6 +43,10 @@ enum Case {
     Servers(servers::Args),
     /// The time from the end of a live piece until a viewer has its first byte. Needs root
     Live(live::Args),
+    /// How long a publish, a move and a revocation take to be acknowledged. Needs root
+    Changes(changes::Args),
+    /// Every replica loses its disk, and the registry is recovered while a player asks
+    Recovery(filling::Filling),
     /// What one publish fetches from the registry of a large overlay. Needs root
     Tables(tables::Args),
     /// A small publish, alone and beside another publisher's bulk
@@ -67,6 +73,8 @@ pub fn run(args: &Args, steps: Steps) -> Result<Report> {
     match &args.case {
         Case::Servers(args) => servers::run(args, &start(plan)?, &mut report)?,
         Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
+        Case::Changes(args) => changes::run(args, plan, &mut report)?,
+        Case::Recovery(args) => recovery::run(*args, plan, &mut report)?,
         Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
         Case::Churn(args) => churn::run(*args, [plan, plan_in("lasting")], &mut report)?,
         Case::Volume(args) => volume::run(args, plan, &mut report)?,
@@ -97,10 +105,19 @@ async fn read_back(
     replays: impl Iterator<Item = u64>,
     bytes: usize,
 ) -> Result<()> {
+    read_back_named(config, replays.map(|replay| (name(replay), replay)), bytes).await
+}
+
+/// The same for names, each with the seed of its content.
+async fn read_back_named(
+    config: &Config,
+    files: impl Iterator<Item = (Name, u64)>,
+    bytes: usize,
+) -> Result<()> {
     let client = &Client::new(ridgeline_client::Config::of(config)?)?;
-    let downloads = replays.map(|replay| async move {
-        let read = client.get(&name(replay)).await?.to_vec().await?;
-        ensure!(read == content(replay, bytes), "{} came back with other bytes", name(replay));
+    let downloads = files.map(|(name, seed)| async move {
+        let read = client.get(&name).await?.to_vec().await?;
+        ensure!(read == content(seed, bytes), "{name} came back with other bytes");
         Ok(())
     });
     stream::iter(downloads).buffer_unordered(16).try_collect().await

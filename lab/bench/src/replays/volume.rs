@@ -15,7 +15,7 @@ use super::filling::{Filling, PATIENCE};
 use super::{Report, content, name, read_back, start};
 
 const CALLS_AT_ONCE: usize = 8;
-const FILE_BYTES: usize = 8;
+pub(super) const FILE_BYTES: usize = 8;
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -39,7 +39,7 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     ])?;
     let runtime = Runtime::new()?;
     let began = Instant::now();
-    let names = runtime.block_on(fill(args, cluster.config()))?;
+    let names = runtime.block_on(fill(args.filling, args.separate_trees, cluster.config()))?;
     report.add("published", "names", [names as f64]);
     report.add("the same", "a second", [names as f64 / began.elapsed().as_secs_f64()]);
     report.add("the origin's peak memory", "MB", [peak_megabytes(&cluster)?]);
@@ -53,9 +53,9 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
 }
 
 /// Gives the number of names.
-async fn fill(args: &Args, config: &Config) -> Result<u64> {
+pub(super) async fn fill(filling: Filling, separate_trees: bool, config: &Config) -> Result<u64> {
     let mut publisher = Publisher::connect_within(config, &PUBLISHER.parse()?, PATIENCE).await?;
-    if args.separate_trees {
+    if separate_trees {
         publisher = publisher.with_separate_trees();
     }
     let call = |files: Range<u64>| {
@@ -64,7 +64,7 @@ async fn fill(args: &Args, config: &Config) -> Result<u64> {
         let publisher = publisher.clone();
         tokio::spawn(async move { publisher.publish(items.collect()).await.map(|_| count) })
     };
-    let calls = stream::iter(args.filling.calls()).map(call);
+    let calls = stream::iter(filling.calls()).map(call);
     let counts = calls.buffer_unordered(CALLS_AT_ONCE).map(|outcome| Ok(outcome??));
     counts.try_fold(0, async |sum, count| Ok(sum + count)).await
 }
