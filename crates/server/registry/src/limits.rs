@@ -149,6 +149,14 @@ pub const EXPIRY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Dura
 /// But it rests at least this many times as long as each of the last two took.
 pub const EXPIRY_REST_FACTOR: u32 = 10;
 
+/// A pass walks its folder instead of the catalogue if that has more entries to read than this for each of
+/// the publisher's names. An entry costs about a tenth of a name.
+pub const EXPIRY_ENTRIES_PER_NAME: u64 = 8;
+
+/// The old names that a pass remembers for the next, such as the files of a channel's release. With more,
+/// the next begins anew.
+pub const EXPIRY_LEFT_NAMES_MAX: usize = 1 << 17;
+
 /// How often a replica saves the ages of entries. A restart puts expiries off by up to this.
 pub const AGES_SAVE_PAUSE: Duration = Duration::from_secs(10);
 

@@ -79,6 +79,8 @@ metrics! {
         served_bytes: Family<[(&'static str, String); 2], Gauge>,
         /// Downloads in the last day, likewise.
         served_downloads: Family<[(&'static str, String); 2], Gauge>,
+        /// Entries and names that expiries have read while this replica led.
+        expiry_reads: Counter,
         /// Entries in the catalogue.
         catalogue_entries: Gauge,
         /// Publishers that have live names, and whose group has no origin left.

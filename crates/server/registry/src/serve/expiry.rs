@@ -19,6 +19,7 @@ use ridgeline_registry_client::{Ages as Older, ChangeId, Expiry};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::expiry_search::Search;
 use crate::limits::{AGES_SAVE_PAUSE, EXPIRY_CHECKS, EXPIRY_PAUSE, EXPIRY_REST_FACTOR};
 use crate::node::Node;
 use crate::raft::ahead::{Holders, make_way};
@@ -194,10 +195,11 @@ impl Schedule {
 }
 
 async fn expire_all(node: &Arc<Node>) -> io::Result<()> {
-    let mut due = HashMap::<(Name, Expiry), Schedule>::new();
+    let mut due = HashMap::<(Name, Expiry), (Schedule, Search)>::new();
     loop {
         sleep(*EXPIRY_PAUSE.start()).await;
-        let (ledger, earlier) = (node.state.ledger(), std::mem::take(&mut due));
+        let ledger = node.state.ledger();
+        let mut earlier = std::mem::take(&mut due);
         let leads = node.joined().is_some_and(|it| it.report().state.is_leader());
         if !leads || node.health().is_err() || node.ages.lock().era != ledger.era {
             continue;
@@ -207,22 +209,28 @@ async fn expire_all(node: &Arc<Node>) -> io::Result<()> {
                 continue;
             }
             let (of, began) = ((folder.clone(), expiry), node.now());
-            let mut schedule = earlier.get(&of).copied().unwrap_or(Schedule::AT_ONCE);
+            let fresh = || (Schedule::AT_ONCE, Search::default());
+            let (mut schedule, mut search) = earlier.remove(&of).unwrap_or_else(fresh);
             if schedule.next <= began {
                 let age = Duration::from_secs(expiry.seconds);
                 let before = older_than(node, &ledger, age).position;
-                let waited = expire(node, &of, before).await?;
+                let waited = expire(node, &of, before, &mut search).await?;
                 let worked = (node.now() - began).saturating_sub(waited);
                 schedule = schedule.after(node.now(), age, worked);
             }
-            due.insert(of, schedule);
+            due.insert(of, (schedule, search));
         }
     }
 }
 
-/// Goes through a folder once. Only what is due goes into the log. Says how long it waited for other
+/// Goes through the names that `search` finds. Only what is due goes into the log. Says how long it waited for other
 /// replicas and changes, which is no work to rest from.
-async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Result<Duration> {
+async fn expire(
+    node: &Arc<Node>,
+    of: &(Name, Expiry),
+    before: u64,
+    search: &mut Search,
+) -> io::Result<Duration> {
     let mut old = Due { before, words: None };
     let change = |names, old: &Due| {
         let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
@@ -247,12 +255,9 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
             io::Result::Ok(Vec::from_iter(entries.iter().filter_map(|it| it.name().cloned())))
         })
     };
-    let (mut after, mut waited) = (None, Duration::ZERO);
-    loop {
-        let (state, folder, last) = (node.state.clone(), of.0.clone(), after.take());
-        let page = blocking(move || state.read(|_, it| it.under(&folder, last.as_ref())));
-        let names;
-        (names, after) = page.await?;
+    let mut pass = std::mem::take(search).begin(&node.state.ledger(), &of.0, before);
+    let mut waited = Duration::ZERO;
+    while let Some(names) = pass.next(&node.state).await? {
         for batch in name_batches(&names) {
             let mut names = due(batch.to_vec(), &old).await?;
             if !names.is_empty() && old.words.is_none() {
@@ -282,10 +287,11 @@ async fn expire(node: &Arc<Node>, of: &(Name, Expiry), before: u64) -> io::Resul
                 return Ok(waited);
             }
         }
-        if after.is_none() {
-            return Ok(waited);
-        }
+        pass.note_left(&node.state, names).await?;
     }
+    node.metrics.expiry_reads.inc_by(pass.reads);
+    *search = pass.end();
+    Ok(waited)
 }
 
 #[cfg(test)]

@@ -7,6 +7,7 @@ mod checks;
 mod compactions;
 mod detour;
 mod expiry;
+mod expiry_search;
 mod followers;
 mod intake;
 mod lines;

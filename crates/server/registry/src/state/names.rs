@@ -214,7 +214,7 @@ impl<'a> Names<'a> {
     }
 
     /// Where a live name was published or last brought back. Signing it again does not count.
-    pub(super) fn live_since(&self, name: &Name) -> io::Result<Option<u64>> {
+    pub(crate) fn live_since(&self, name: &Name) -> io::Result<Option<u64>> {
         let history = self.rows.history(name, u64::MAX, |it| !is_binding(&it))?;
         Ok(history.into_iter().take_while(is_binding).last().map(|it| it.position))
     }

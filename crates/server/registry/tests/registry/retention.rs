@@ -7,7 +7,7 @@ use ridgeline_proof::{Binding, Kind};
 use ridgeline_registry_client::{AddOnlyGrant, Event, Fact, Refusal, Span, Topic};
 use ridgeline_release::delta_name;
 
-use crate::group::{Group, UPLOAD, eventually, file, refusal};
+use crate::group::{Group, UPLOAD, eventually, file, files, refusal};
 
 const DAY: Duration = Duration::from_hours(24);
 
@@ -179,4 +179,35 @@ async fn a_commit_with_no_statement_brings_back_only_the_files_of_a_new_release(
     let manifest = Binding { kind: Kind::Release, ..file(&group.key, "/studio/2", b"manifest") };
     group.commit(&group.key, &[expired, manifest]).await.unwrap();
     group.revive(&group.key, &[loose]).await;
+}
+
+#[tokio::test]
+async fn an_expiry_reads_what_comes_of_age_once_and_still_takes_what_it_had_to_leave() {
+    const KEPT: usize = 3000;
+    let group = Group::start(1).await;
+    let operator = group.operator();
+    let is_live = async |text: &str| {
+        matches!(
+            operator.look_up(&[name(text)]).await.unwrap()[0],
+            ridgeline_registry_client::NameState::Bound(_)
+        )
+    };
+    group.commit(&group.key, &files(&group.key, "/studio/replays/finals", KEPT)).await.unwrap();
+    let target = group.publish("/studio/replays/target").await;
+    operator.move_channel(name("/studio/latest"), target.name.clone()).await.unwrap();
+    operator.set_expiry(name("/studio/replays/finals"), Some(DAY)).await.unwrap();
+    operator.set_expiry(name("/studio/replays"), Some(Duration::from_secs(1))).await.unwrap();
+    let mut reads = Vec::new();
+    for text in ["/studio/replays/a", "/studio/replays/b", "/studio/replays/c"] {
+        group.publish(text).await;
+        eventually(async || (!is_live(text).await).then_some(())).await;
+        reads.push(group.metric(0, "expiry_reads_total"));
+    }
+    assert!(reads[2] - reads[1] < 50, "{reads:?}");
+    assert!(is_live(target.name.as_str()).await);
+
+    operator.delete_channels(&[name("/studio/latest")]).await.unwrap();
+    eventually(async || (!is_live(target.name.as_str()).await).then_some(())).await;
+    operator.set_expiry(name("/studio/replays/finals"), None).await.unwrap();
+    eventually(async || (!is_live("/studio/replays/finals/002999").await).then_some(())).await;
 }
