@@ -84,50 +84,72 @@ fn an_interrupted_release_does_not_appear_and_leaves_no_temporary_file() {
     assert_eq!(overlay.get("/studio/1.0/a", &[]).unwrap(), b"a");
 }
 
-#[test]
-#[should_panic(expected = "known issue: a part of a release is served")]
-fn a_large_publish_that_is_killed_leaves_none_of_its_files_served() {
-    let overlay = start(&[]);
-    (0..20_000).for_each(|number| write(&overlay, &format!("build/{number:05}"), "x"));
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    let watcher = runtime.block_on(studio(&overlay));
-    let has_committed = || {
-        let states = runtime.block_on(watcher.registry().look_up(&[name("/studio/game/00000")]));
-        matches!(states.unwrap()[0], NameState::Bound(_))
-    };
-
+/// Kills a publish of five commits at the first moment that `has_got_far` holds. The registry is then frozen.
+fn kill_a_large_publish(overlay: &Overlay, has_got_far: impl Fn() -> bool) {
+    (0..20_000).for_each(|number| write(overlay, &format!("build/{number:05}"), "x"));
     let mut command = overlay.command();
     command.arg("publish").arg(overlay.path("build")).args(["/studio/game", "--timeout", "300"]);
     let mut publish = command.spawn().unwrap();
     let pid = Pid::from_child(&publish);
     let turn = Duration::from_millis(50);
-    // The command and the registry run in turn, so no turn has more than one of the five commits.
+    // The command and the registry run in turn, so no turn has more than one of the commits.
     loop {
         kill_process(pid, Signal::STOP).unwrap();
         overlay.resume("registry-0").unwrap();
         sleep(turn);
-        if has_committed() {
+        let is_time = has_got_far();
+        overlay.pause("registry-0").unwrap();
+        if is_time {
             break;
         }
         assert_eq!(publish.try_wait().unwrap(), None, "the publish has ended");
-        overlay.pause("registry-0").unwrap();
         kill_process(pid, Signal::CONT).unwrap();
         sleep(turn);
     }
     publish.kill().unwrap();
     publish.wait().unwrap();
+}
 
-    // The catalogue is one log, so an edge that serves a later name knows of that commit.
+/// The edge's statuses for that publish's first file, its last, and the release.
+fn statuses(overlay: &Overlay) -> [u16; 3] {
+    // The catalogue is one log, so an edge that serves a later name knows of every commit.
     overlay.publish("/studio/later", b"later");
     eventually("the edge has caught up", || overlay.curl("edge-0", "/studio/later", &[]).0 == 200);
-    let [file, release] = ["/studio/game/00000", "/studio/game"].map(|name| {
+    ["/studio/game/00000", "/studio/game/19999", "/studio/game"].map(|name| {
         let mut status = 0;
         eventually(&format!("the edge says whether it has {name}"), || {
             status = overlay.curl("edge-0", name, &[]).0;
             matches!(status, 200 | 404)
         });
         status
+    })
+}
+
+#[test]
+fn a_large_publish_that_is_killed_before_its_last_commit_leaves_none_of_its_files_served() {
+    let overlay = start(&[]);
+    kill_a_large_publish(&overlay, || {
+        overlay.metrics("registry-0").unwrap().sum_where("registry_requests_total", "kind", "stage")
+            >= 3.0
     });
-    assert_eq!(release, 404, "the kill came too late");
-    assert_eq!(file, 404, "known issue: a part of a release is served");
+    overlay.resume("registry-0").unwrap();
+    assert_eq!(statuses(&overlay), [404; 3]);
+    overlay.line("publish build /studio/game").succeeds();
+    assert_eq!(statuses(&overlay), [200; 3]);
+}
+
+#[test]
+fn a_large_publish_whose_first_file_is_bound_is_finished_though_it_and_the_leader_are_killed() {
+    let mut overlay = start(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let watcher = runtime.block_on(studio(&overlay));
+    let is_bound = |text: &str| {
+        let states = runtime.block_on(watcher.registry().look_up(&[name(text)]));
+        matches!(states.unwrap()[0], NameState::Bound(_))
+    };
+    kill_a_large_publish(&overlay, || is_bound("/studio/game/00000"));
+    overlay.kill("registry-0").unwrap();
+    overlay.revive("registry-0");
+    eventually("the registry has bound the rest", || is_bound("/studio/game"));
+    assert_eq!(statuses(&overlay), [200; 3]);
 }

@@ -17,7 +17,7 @@ use crate::{
 /// One line of the log of facts.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fact {
-    /// The size of the catalogue just before the change that it is about.
+    /// The size of the catalogue just before the change that it is about, or that part of the change.
     pub catalogue_size: u64,
     /// Who made that change, and when.
     pub by: Act,
@@ -53,6 +53,8 @@ pub enum Event {
     /// The operator's order to purge or free names, which origins ask for before they delete. It is the
     /// last fact of its change.
     PurgeOrdered(SignedOrder),
+    /// Some of the bytes of a commit that is staged.
+    Staged(bytes::Bytes),
 }
 
 /// One commit of a publish.
@@ -95,7 +97,9 @@ impl Event {
             Self::ExpiryChanged { folder, .. } => vec![(Topic::Expiries, folder)],
             Self::Purged { delta, .. } => vec![(Topic::PurgedBases, delta)],
             Self::Begun(name, _) => vec![(Topic::Starts, name)],
-            Self::Committed(_) | Self::HoldsEnded(_) | Self::PurgeOrdered(_) => Vec::new(),
+            Self::Committed(_) | Self::HoldsEnded(_) | Self::PurgeOrdered(_) | Self::Staged(_) => {
+                Vec::new()
+            }
         }
     }
 

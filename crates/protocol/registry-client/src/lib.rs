@@ -38,7 +38,7 @@ pub use fence::Fenced;
 pub use limits::commit_batches;
 pub use message::{
     Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,
-    Query, Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
+    Part, Query, Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
 pub use order::{Moment, Order, SignedOrder};
 pub use outlook::Outlook;

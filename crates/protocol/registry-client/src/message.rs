@@ -79,6 +79,17 @@ impl Change {
         )
     }
 
+    /// The names that it publishes, and their receipts.
+    pub fn commit(&self) -> Option<&Commit> {
+        match self {
+            Self::Commit(commit)
+            | Self::Publish(commit, _)
+            | Self::Stage(commit, ..)
+            | Self::PublishVersion(commit, _) => Some(commit),
+            _ => None,
+        }
+    }
+
     /// The names that it retires or purges.
     pub fn withdrawn(&self) -> &[Name] {
         match self {
@@ -91,6 +102,7 @@ impl Change {
     pub(crate) fn level(&self) -> u8 {
         match self {
             Self::Ordered(order) => order.level().max(3),
+            _ if ChangeKind::from(self) > ChangeKind::Replace => 5,
             _ if ChangeKind::from(self) > ChangeKind::GrantFull => 4,
             _ if ChangeKind::from(self) >= ChangeKind::Publish => 3,
             _ => 2,
@@ -205,6 +217,21 @@ pub enum Change {
     /// Says that the author is about to sign the names of these earlier keys again. They lose no right,
     /// but a running publisher that holds a later key moves on to that.
     Replace(#[serde(deserialize_with = "batch")] Vec<KeyId>),
+    /// One of the commits of an upload that has a claim. It binds nothing yet. Once the last is staged, the
+    /// registry binds them all by itself, and then replies.
+    Stage(Commit, Terms, Part),
+    /// Binds the new file that the statement names and any loose files beside it, and moves the statement's
+    /// channel to that file. The channel must be at the file that the statement says.
+    PublishVersion(Commit, Terms),
+}
+
+/// Which of an upload's commits one is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Part {
+    /// From 0. They come in order.
+    pub number: u32,
+    /// How many there are.
+    pub count: u32,
 }
 
 /// A deletion of channels that is refused if one channel's log has grown.

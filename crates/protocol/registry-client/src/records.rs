@@ -197,6 +197,22 @@ impl RegistryClient {
         self.change(Change::Publish(commit, terms)).await
     }
 
+    /// Stages one commit of an upload that has a [claim](Self::claim). After the last, either the registry
+    /// has bound them all, or it has met a refusal that committing them one by one will show.
+    pub async fn stage(
+        &self,
+        commit: Commit,
+        terms: Terms,
+        part: crate::Part,
+    ) -> Result<(), Error> {
+        self.change(Change::Stage(commit, terms, part)).await
+    }
+
+    /// See [`Change::PublishVersion`].
+    pub async fn publish_version(&self, commit: Commit, terms: Terms) -> Result<(), Error> {
+        self.change(Change::PublishVersion(commit, terms)).await
+    }
+
     /// Records that a release needs these names, which are bound already. It must come before the
     /// commit that binds the release, in the same upload.
     pub async fn list_files(

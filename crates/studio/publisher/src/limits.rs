@@ -92,6 +92,9 @@ pub const EAGER_BYTES_MAX: u64 = 64 << 20;
 /// How often a live playlist is read. It is published once two readings agree.
 pub const PLAYLIST_PAUSE: Duration = Duration::from_millis(15);
 
+/// How long a playlist goes on in single steps once the registry has refused one commit for them all, as during an upgrade.
+pub const ONE_COMMIT_RETRY_PAUSE: Duration = Duration::from_secs(60);
+
 /// How deep a stream's folder is searched for playlists at the start. A deeper one must change after it is first listed.
 pub const LEFTOVER_DEPTH_MAX: usize = 3;
 

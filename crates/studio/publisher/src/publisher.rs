@@ -21,6 +21,7 @@ use crate::item::Source;
 use crate::ledger::{Ledger, machine_mark};
 use crate::limits::{ATTEMPTS_MAX, PATIENCE, UPLOADS_MAX};
 use crate::line::Lines;
+use crate::live::NextVersion;
 use crate::outlook::Heard;
 use crate::plan::{self, Packing, Plan, roots_of};
 use crate::progress::Listener;
@@ -76,6 +77,8 @@ pub struct Publisher {
     pub(crate) batcher: Arc<Batcher>,
     uploads: Arc<Semaphore>,
     pub(crate) succession: Option<Arc<Succession>>,
+    /// Set for the publish of a live playlist's version that also moves its channel.
+    pub(crate) next_version: Option<Arc<NextVersion>>,
 }
 
 impl Publisher {
@@ -146,6 +149,7 @@ impl Publisher {
             batcher: Arc::default(),
             uploads: Arc::new(Semaphore::new(UPLOADS_MAX)),
             succession: None,
+            next_version: None,
         })
     }
 
@@ -219,8 +223,8 @@ impl Publisher {
     /// Publishes the items. `Ok` is the acknowledgement: a majority of origins has every byte on
     /// disk, and the registry has committed every name.
     ///
-    /// No name is committed until all are known to be free and all bytes are stored. They are then
-    /// committed in order, a few thousand at a time, so the last name implies the rest. If the items are
+    /// No name is committed until all are known to be free and all bytes are stored. The registry then
+    /// binds them all, in order, even if this process dies. So the last name implies the rest. If the items are
     /// spread over several origin groups, that holds for those of each group.
     pub async fn publish(&self, items: Vec<Item>) -> Result<Published, Error> {
         let (sources, mut attempts) = (self.open(items).await?, 1);
@@ -487,6 +491,8 @@ impl Publisher {
         drop(upload);
         let is_hopeless = matches!(error, Error::Changed(_) | Error::Withdrawn(_) | Error::BecamePaid(_))
             || matches!(error, Error::Replaced(_))
+            // Its names are published again, in other trees.
+            || self.next_version.is_some() && error.refusal().is_some()
             // It has lost a race for the last room, and would keep the quota overfull.
             || error.refusal().is_some_and(Refusal::is_over_bytes)
             || matches!(

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ridgeline_proof::{Binding, Label, Member, Name, Tables, UploadId, lab, random_bytes};
 use ridgeline_registry_client::{
-    self as registry, Commit, NameState, Refusal, Terms, commit_batches,
+    self as registry, Commit, NameState, Part, Refusal, Terms, commit_batches,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -43,6 +43,15 @@ impl Standing {
     fn receipt_for(&self, job: &Job) -> Option<&Vouch> {
         self.receipt.as_ref().filter(|vouch| vouch.job == *job)
     }
+}
+
+/// How the batches of an upload go to the registry.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sending {
+    /// Each is bound as it arrives.
+    Commits,
+    /// None is bound until the last has arrived.
+    Staged,
 }
 
 /// An upload under way. Dropping it stops all sending.
@@ -146,8 +155,9 @@ impl Upload {
 
     /// Commits the plan's bindings in order.
     pub(crate) async fn commit(&mut self) -> Result<(), Error> {
-        let (plan, mut start) = (self.plan.clone(), 0);
-        if commit_batches(&plan.bindings).nth(1).is_some() && !plan.signs_again() {
+        let plan = self.plan.clone();
+        let is_large = commit_batches(&plan.bindings).nth(1).is_some() && !plan.signs_again();
+        if is_large {
             while let Err(error) = self
                 .publisher
                 .registry()
@@ -158,12 +168,36 @@ impl Upload {
             }
         }
         self.list_standing_files().await?;
+        if is_large && self.stage().await? {
+            return Ok(());
+        }
+        self.send_batches(Sending::Commits).await
+    }
+
+    /// Has the registry bind all the names or none, whatever becomes of this process. False if it has yet to be
+    /// upgraded, or has stopped at a refusal. Committing the names will then bind them, or tell why not.
+    async fn stage(&mut self) -> Result<bool, Error> {
+        match self.send_batches(Sending::Staged).await {
+            Err(error) if error.refusal() == Some(&Refusal::NotUpgraded) => return Ok(false),
+            staged => staged?,
+        }
+        let lasts = commit_batches(&self.plan.bindings).filter_map(|batch| batch.last());
+        let lasts = Vec::from_iter(lasts.map(|binding| binding.name.clone()));
+        let is_ours = |state: &NameState| matches!(state, NameState::Bound(it) if it.key == self.publisher.key());
+        Ok(self.publisher.registry().look_up_to_bind(&lasts).await?.iter().all(is_ours))
+    }
+
+    async fn send_batches(&mut self, sending: Sending) -> Result<(), Error> {
+        let plan = self.plan.clone();
+        let count = commit_batches(&plan.bindings).count() as u32;
+        let mut start = 0;
         let bytes_of = |bindings: &[Binding]| bindings.iter().map(|it| it.length).sum::<u64>();
         let mut progress =
             Progress { stage: Stage::Committing, done: 0, total: bytes_of(&plan.bindings) };
         (self.publisher.listener)(progress);
-        for batch in commit_batches(&plan.bindings) {
-            self.commit_batch(start..start + batch.len()).await?;
+        for (number, batch) in (0..).zip(commit_batches(&plan.bindings)) {
+            let part = (sending == Sending::Staged).then_some(Part { number, count });
+            self.commit_batch(start..start + batch.len(), part).await?;
             start += batch.len();
             progress.done += bytes_of(batch);
             (self.publisher.listener)(progress);
@@ -178,7 +212,11 @@ impl Upload {
         let _ = tokio::time::timeout(time, all).await;
     }
 
-    async fn commit_batch(&mut self, bindings: Range<usize>) -> Result<(), Error> {
+    async fn commit_batch(
+        &mut self,
+        bindings: Range<usize>,
+        part: Option<Part>,
+    ) -> Result<(), Error> {
         let mut job = Job { bindings, refused: None };
         let mut stale = 1;
         loop {
@@ -188,11 +226,11 @@ impl Upload {
             let receipts = receipts.map(|vouch| vouch.receipt.clone());
             let bindings = self.plan.bindings[job.bindings.clone()].to_vec();
             tokio::try_join!(
-                self.check_files_live(&job.bindings),
+                self.check_files_live(&job.bindings, part.is_some()),
                 self.publisher.check_premises(&bindings)
             )?;
             let commit = Commit { upload: self.id, bindings, receipts: receipts.collect() };
-            match self.send_commit(commit).await.map_err(Error::from) {
+            match self.send_commit(commit, part).await.map_err(Error::from) {
                 Err(error) if error.is_stale() && stale < ATTEMPTS_MAX => {
                     stale += 1;
                 }
@@ -218,10 +256,23 @@ impl Upload {
         Ok(())
     }
 
-    async fn send_commit(&mut self, commit: Commit) -> Result<(), registry::Error> {
+    async fn send_commit(
+        &mut self,
+        commit: Commit,
+        part: Option<Part>,
+    ) -> Result<(), registry::Error> {
         let client = self.publisher.registry();
         if self.plan.signs_again() {
             return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
+        }
+        if let Some(part) = part {
+            return client
+                .stage(commit, self.terms.clone().ok_or(Refusal::NotUpgraded)?, part)
+                .await;
+        }
+        if let Some(next) = self.publisher.next_version.as_ref().filter(|next| next.is_in(&commit))
+        {
+            return next.commit(&self.publisher, commit, self.plan.standing.len()).await;
         }
         if let Some(terms) = self.terms.clone() {
             match client.publish(commit.clone(), terms).await {
@@ -253,7 +304,7 @@ impl Upload {
     /// The registry guards a release's files only from the moment that the release is bound. Until
     /// then a retire or an expiry can take those that are not in the same commit. The leader
     /// refuses the receipts if one comes after them, so this look must follow them.
-    async fn check_files_live(&self, commit: &Range<usize>) -> Result<(), Error> {
+    async fn check_files_live(&self, commit: &Range<usize>, is_staged: bool) -> Result<(), Error> {
         let Plan { bindings, standing, .. } = &*self.plan;
         if self.plan.signs_again() {
             return Ok(());
@@ -262,7 +313,8 @@ impl Upload {
         // that follows the commit.
         let leader = self.publisher.registry().clone().with_seating(None);
         for release in releases_among(&bindings[commit.clone()]) {
-            let earlier = bindings[..commit.start].iter().map(|it| &it.name).chain(standing);
+            let bound = if is_staged { 0 } else { commit.start };
+            let earlier = bindings[..bound].iter().map(|it| &it.name).chain(standing);
             let files: Vec<_> = earlier.filter(|it| it.is_under(release)).cloned().collect();
             let states = leader.look_up(&files).await?;
             let is_absent = |(_, state): &(Name, NameState)| !matches!(state, NameState::Bound(_));

@@ -62,6 +62,7 @@ fn facts() -> Vec<Vec<u8>> {
         Event::Begun(name("/a/2"), start()),
         Event::HoldsEnded(2),
         Event::PurgeOrdered(order()),
+        Event::Staged(vec![1, 2, 3].into()),
         Event::ExpiryChanged {
             folder: name("/a/replays"),
             was: Some(Expiry { seconds: 9, key: Some(key) }),
@@ -90,6 +91,15 @@ fn requests() -> Vec<Vec<u8>> {
         history_bytes: 500,
     };
     let changes = [
+        Change::Stage(
+            commit.clone(),
+            Terms::default(),
+            ridgeline_registry_client::Part { number: 1, count: 3 },
+        ),
+        Change::PublishVersion(
+            commit.clone(),
+            Terms { statement: Some(statement()), ..Terms::default() },
+        ),
         Change::Publish(commit, Terms { statement: Some(statement()), ..Terms::default() }),
         Change::ListFiles { upload: UPLOAD, statement: statement(), names: vec![name("/a/2/b")] },
         Change::SettleEra(7),

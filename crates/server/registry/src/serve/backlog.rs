@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ridgeline_control::Peer;
 use ridgeline_proof::Label;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep_until};
@@ -72,11 +71,11 @@ impl Backlog {
     }
 
     /// Waits until a change of so many `names` may be logged. Keep the result until it is applied.
-    pub(super) async fn enter(&self, author: &Peer, names: usize) -> SemaphorePermit<'_> {
-        let publisher = match author {
-            Peer::Publisher(key) => Some(key.publisher().clone()),
-            _ => None,
-        };
+    pub(super) async fn enter(
+        &self,
+        publisher: Option<Label>,
+        names: usize,
+    ) -> SemaphorePermit<'_> {
         let _first = self.lines.alone(publisher).await;
         self.room.acquire_many(names as u32).await.expect("it is never closed")
     }
@@ -85,7 +84,6 @@ impl Backlog {
 #[cfg(test)]
 mod tests {
     use futures_util::FutureExt;
-    use ridgeline_proof::testing::TestKey;
 
     use super::*;
 
@@ -113,12 +111,12 @@ mod tests {
     #[test]
     fn a_publisher_waits_behind_one_change_of_another_however_many_that_has_sent() {
         let backlog = Backlog::default();
-        let [bulk, small] =
-            ["bulk", "small"].map(|name| Peer::Publisher(TestKey::new(name, 0).granted));
-        let logged = backlog.enter(&bulk, BACKLOG_NAMES_MAX).now_or_never();
-        let mut waiting =
-            Vec::from_iter((0..5).map(|_| Box::pin(backlog.enter(&bulk, BACKLOG_NAMES_MAX))));
-        waiting.push(Box::pin(backlog.enter(&small, 1)));
+        let [bulk, small] = ["bulk", "small"].map(|name| name.parse().ok());
+        let logged = backlog.enter(bulk.clone(), BACKLOG_NAMES_MAX).now_or_never();
+        let mut waiting = Vec::from_iter(
+            (0..5).map(|_| Box::pin(backlog.enter(bulk.clone(), BACKLOG_NAMES_MAX))),
+        );
+        waiting.push(Box::pin(backlog.enter(small, 1)));
         assert!(waiting.iter_mut().all(|change| change.now_or_never().is_none()));
         drop(logged);
         assert!(waiting.remove(0).now_or_never().is_some());

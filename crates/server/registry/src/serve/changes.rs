@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use ridgeline_control::Peer;
 use ridgeline_durable::blocking;
+use ridgeline_proof::limits::CHANNELS_MAX;
 use ridgeline_proof::{ChannelRow, Kind, Label, Name};
 use ridgeline_registry_client::limits::{BINDINGS_BYTES_MAX, FOLDERS_PER_NAME, NAMES_MAX, folders};
 use ridgeline_registry_client::{Change, ChangeId, Refusal, SignedOrder};
@@ -54,22 +55,24 @@ impl Desk {
                     .await??),
             };
         };
-        let receipts = match &change {
-            Change::Commit(commit) | Change::Publish(commit, _) => &commit.receipts[..],
-            _ => &[],
-        };
+        let receipts = change.commit().map_or(&[][..], |commit| &commit.receipts);
         let since = self.stopwatch.size_before(receipts);
         let issued_ms = Stopwatch::issued_ms(receipts);
-        if let Change::Commit(commit) | Change::Publish(commit, _) = &change
+        // A commit that is staged is paced when it is bound.
+        if let Some(commit) = change.commit().filter(|_| !matches!(change, Change::Stage(..)))
             && let Peer::Publisher(key) = &asker.peer
         {
             let count = commit.bindings.len();
             let work = self.node.state.time_to_apply(count);
             asker.wait(self.backlog.pace(key.publisher(), count, work)).await?;
         }
-        let kind = match change {
-            Change::Commit(_) | Change::Publish(..) | Change::SignAgain(_) => pace::Kind::Commit,
-            _ => pace::Kind::Other,
+        let is_commit = change.commit().is_some() || matches!(change, Change::SignAgain(_));
+        let kind = if is_commit { pace::Kind::Commit } else { pace::Kind::Other };
+        let names = match change {
+            Change::PublishVersion(..) => {
+                names + MOVE_COST_NAMES * ledger.tables.channels.rows().count() / CHANNELS_MAX
+            }
+            _ => names,
         };
         let (desk, asking, seen) = (self.clone(), asker.clone(), ledger.clone());
         let check = move || {
@@ -86,21 +89,32 @@ impl Desk {
         let turn =
             asker.wait(take_turn(&self.node, Flow { key: proposal.key, kind }, &early)).await?;
         drop(early);
-        let _in_line = self.vet(asker, &mut proposal, since).await?;
-        self.vet_secrecy(&proposal.action).await?;
-        self.vet_parts(&proposal).await?;
+        let _in_line = self.vet_all(asker, &mut proposal, since).await?;
         self.vet_deltas(&proposal.action, issued_ms).await?;
         let order = asker.order.clone();
         let change = blocking(move || for_log(&proposal, order.as_deref())).await;
         // A binding of many trees weighs as much as the names that would fill its bytes.
         let names = names.max(change.len() * NAMES_MAX / BINDINGS_BYTES_MAX);
         let cost = (CHANGE_COST_NAMES + names).min(NAMES_MAX);
-        let _in_log = asker.wait(self.backlog.enter(&asker.peer, cost)).await?;
+        let _in_log = asker.wait(self.backlog.enter(asker.publisher(), cost)).await?;
         let _room = match matches!(turn, Turn::SentAhead) && is_long(&change) {
             true => None,
             false => asker.wait(make_way(&self.node, &change, Holders::Majority)).await?,
         };
         Ok(self.node.propose(&ledger, change).await??)
+    }
+
+    /// Makes the refusals that only a leader makes, as [`Desk::vet`] does.
+    pub(super) async fn vet_all(
+        &self,
+        asker: &Asker,
+        proposal: &mut Proposal,
+        since: Option<u64>,
+    ) -> Result<Vec<Place>, Unanswered> {
+        let places = self.vet(asker, proposal, since).await?;
+        self.vet_secrecy(&proposal.action).await?;
+        self.vet_parts(proposal).await?;
+        Ok(places)
     }
 
     /// Makes the refusals of [`vetting`]. They hold for as long as the places that it returns. A
@@ -115,6 +129,10 @@ impl Desk {
         let (key, lines) = (*key, &self.node.publishers);
         let binds_secret = may_bind_secret(step);
         let sets_rollout = matches!(step, Step::SetChannelState(_));
+        let version = match step {
+            Step::PublishVersion(_, terms) => terms.statement.clone(),
+            _ => None,
+        };
         let (row, is_forced) = match step {
             Step::SetChannelState(it) => {
                 let release = it.state.target.clone();
@@ -125,7 +143,11 @@ impl Desk {
                 let row = ChannelRow { channel: it.channel.clone(), release: it.release.clone() };
                 (row, it.allow_kind_change)
             }
-            Step::Commit(stored) | Step::Publish(stored, _) | Step::SignAgain(stored) => {
+            Step::Commit(stored)
+            | Step::Publish(stored, _)
+            | Step::Stage(stored, ..)
+            | Step::PublishVersion(stored, _)
+            | Step::SignAgain(stored) => {
                 let mut stake = since.and_then(|since| Stake::of(stored, since));
                 if let Some(Stake::Files(releases, since)) = &mut stake {
                     *since = self.catch_up(releases, *since).await?;
@@ -143,7 +165,8 @@ impl Desk {
                 }
                 self.read(move |it, names| {
                     vetting::vet_signing(it, names, &wanted)?;
-                    vetting::vet_former_channels(it, names, &wanted)
+                    vetting::vet_former_channels(it, names, &wanted)?;
+                    version.iter().try_for_each(|next| vetting::vet_version(it, names, key, next))
                 })
                 .await?;
                 return Ok(vec![place]);
@@ -181,7 +204,7 @@ impl Desk {
             _ => return Ok(Vec::new()),
         };
         let search = self.search_under(&row).await?;
-        let place = asker.wait(lines.alone(row.channel.publisher())).await?;
+        let places = self.places_for_move(asker, &row, sets_rollout).await?;
         self.read(move |ledger, names| {
             if !sets_rollout {
                 vetting::vet_rollout(ledger, names, &row, is_forced)?;
@@ -189,7 +212,25 @@ impl Desk {
             vetting::vet_move(ledger, names, key, &row, &search)
         })
         .await?;
-        Ok(vec![place])
+        Ok(places)
+    }
+
+    async fn places_for_move(
+        &self,
+        asker: &Asker,
+        row: &ChannelRow,
+        sets_rollout: bool,
+    ) -> Result<Vec<Place>, Unanswered> {
+        let lines = &self.node.publishers;
+        if !sets_rollout {
+            let own = asker.wait(self.channels.alone(row.channel.clone())).await?;
+            let shared = asker.wait(lines.beside_others(row.channel.publisher())).await?;
+            let row = row.clone();
+            if self.read(move |it, names| Ok(vetting::is_between_files(it, names, &row)?)).await? {
+                return Ok(vec![own, shared]);
+            }
+        }
+        Ok(vec![asker.wait(lines.alone(row.channel.publisher())).await?])
     }
 
     /// If many entries have come `since`, vets the files of `releases` up to the present, which it
@@ -243,14 +284,16 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::SettleEra(_)
         | Change::Incarnate(_) => return None,
         // Like a move, it may need a search of a folder.
-        Change::Commit(commit) | Change::Publish(commit, _)
+        Change::Commit(commit) | Change::Publish(commit, _) | Change::Stage(commit, ..)
             if commit.bindings.iter().any(|it| it.kind == Kind::Release) =>
         {
             commit.bindings.len().max(MOVE_COST_NAMES)
         }
-        Change::Commit(commit) | Change::Publish(commit, _) | Change::SignAgain(commit) => {
-            commit.bindings.len()
-        }
+        Change::Commit(commit)
+        | Change::Publish(commit, _)
+        | Change::Stage(commit, ..)
+        | Change::PublishVersion(commit, _)
+        | Change::SignAgain(commit) => commit.bindings.len(),
         Change::Retire(names)
         | Change::Restore(names)
         | Change::Purge(names)

@@ -13,10 +13,11 @@ use ridgeline_proof::{
 };
 use ridgeline_registry_client::limits::{NAMES_MAX, RECEIPT_AGE_MAX, RECEIPTS_MAX, name_batches};
 use ridgeline_registry_client::{
-    Change, ChangeId, Commit, Query, Question, Refusal, Span, StateChange, StateSighting,
-    Statement, UploadClaim, commit_batches,
+    Change, ChangeId, Commit, Form, Query, Question, Refusal, Secrecy, Span, StateChange,
+    StateSighting, Statement, UploadClaim, commit_batches,
 };
 
+use crate::state::rules::vetting::is_of_rollout;
 use crate::state::{Action, Ledger, Proposal, Step, Stored};
 
 /// Issues challenges and tells their age. Only this process can read its own clock.
@@ -198,6 +199,20 @@ impl Checker<'_> {
                 }
                 Ok(Step::Publish(self.commit(commit)?, terms))
             }
+            Change::Stage(..) | Change::PublishVersion(..) if self.ledger.level() < 4 => {
+                Err(Refusal::NotUpgraded)
+            }
+            Change::Stage(commit, terms, part) => {
+                if let Some(statement) = &terms.statement {
+                    self.statement(statement, commit.bindings.iter().map(|binding| &binding.name))?;
+                }
+                let weight = weight_of(self.ledger, &commit);
+                Ok(Step::Stage(self.commit(commit)?, terms, part, weight))
+            }
+            Change::PublishVersion(commit, terms) => {
+                self.may_publish_version(terms.statement.as_ref().ok_or(Refusal::Malformed)?)?;
+                Ok(Step::PublishVersion(self.commit(commit)?, terms))
+            }
             Change::Begin(name, start) => {
                 // Logs of version 0.5 have the operator's too.
                 if *self.peer != Peer::Operator || self.ledger.level() < 3 {
@@ -317,6 +332,15 @@ impl Checker<'_> {
             return Err(Refusal::Malformed);
         }
         Ok(())
+    }
+
+    fn may_publish_version(&self, statement: &Statement) -> Result<(), Refusal> {
+        let channel = &statement.channel.as_ref().ok_or(Refusal::Malformed)?.channel;
+        let is_plain = (statement.form, statement.secrecy) == (Form::File, Secrecy::Public);
+        if !is_plain || is_of_rollout(channel) {
+            return Err(Refusal::Malformed);
+        }
+        self.may_point(channel, &statement.name)
     }
 
     fn claimant(&self, claim: &UploadClaim) -> Result<Label, Refusal> {
@@ -445,6 +469,13 @@ pub(super) fn receipts_for(ledger: &Ledger, commit: &Commit) -> impl Iterator<It
     let fits =
         move |receipt: &Receipt| receipt.upload == commit.upload && receipt.bindings == bindings;
     commit.receipts.iter().filter_map(open).filter(fits)
+}
+
+/// The most that a receipt says a commit adds to its origin, or else the lengths of its names.
+fn weight_of(ledger: &Ledger, commit: &Commit) -> u64 {
+    let weights = receipts_for(ledger, commit).filter_map(|receipt| receipt.weight);
+    let lengths = || commit.bindings.iter().map(|it| it.length).fold(0, u64::saturating_add);
+    weights.map(|(weight, _)| weight.added).max().unwrap_or_else(lengths)
 }
 
 fn batch<T>(items: &[T]) -> Result<&[T], Refusal> {

@@ -21,6 +21,7 @@ mod room;
 mod rounds;
 mod secrecy;
 mod served;
+mod staged;
 mod witnessing;
 
 use std::sync::Arc;
@@ -68,6 +69,7 @@ pub(crate) async fn control(node: Arc<Node>, listener: Listener) {
 
 pub(crate) async fn publish(node: Arc<Node>, listener: Listener) {
     let desk = Arc::new(Desk::new(node.clone()));
+    tokio::spawn(desk.clone().bind_staged());
     accept(node, listener, |node, mut link| {
         let desk = desk.clone();
         async move {

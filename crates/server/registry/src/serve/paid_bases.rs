@@ -57,9 +57,8 @@ impl Desk {
         action: &Action,
         issued_ms: Option<u64>,
     ) -> Result<(), Unanswered> {
-        let Action::Dated(_, Step::Commit(stored) | Step::Publish(stored, _)) = action else {
-            return Ok(());
-        };
+        let Action::Dated(_, step) = action else { return Ok(()) };
+        let Some(stored) = step.commit() else { return Ok(()) };
         let ledger = self.node.state.ledger();
         let Ok(account) = ledger.account(&stored.publisher) else { return Ok(()) };
         let Some(paywall) = account.paywall.clone().filter(|it| !it.folders.is_empty()) else {

@@ -17,12 +17,13 @@ impl Desk {
     pub(super) async fn vet_parts(&self, proposal: &Proposal) -> Result<(), Unanswered> {
         let Some(key) = proposal.key else { return Ok(()) };
         match &proposal.action {
-            Action::Dated(_, Step::Commit(stored) | Step::Publish(stored, _)) => {
+            Action::Dated(_, Step::Restore(wanted)) => self.vet_additions(key, wanted).await,
+            Action::Dated(_, step) => {
+                let Some(stored) = step.commit() else { return Ok(()) };
                 self.vet_additions(key, &names_of(stored)).await?;
                 self.vet_added_files(key, stored).await?;
                 self.vet_adoptions(key, stored).await
             }
-            Action::Dated(_, Step::Restore(wanted)) => self.vet_additions(key, wanted).await,
             _ => Ok(()),
         }
     }

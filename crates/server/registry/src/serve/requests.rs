@@ -7,11 +7,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_control::{Allowance, Link, LinkError, Peer, Purpose, Turns, within};
 use ridgeline_durable::blocking;
-use ridgeline_proof::{ChannelRow, Invalid, PublicKey, Tables, TablesHead, Time, codec};
+use ridgeline_proof::{
+    ChannelRow, Invalid, Label, Member, Name, PublicKey, Tables, TablesHead, Time, codec,
+};
 use ridgeline_registry_client::{
     Answer, Change, ChangeId, Fenced, Query, Refusal, Reply, Request, SignedOrder,
 };
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::sleep;
 
 use super::backlog::Backlog;
@@ -21,6 +23,7 @@ use super::intake::{self, Received};
 use super::paid_bases::AccountsSeen;
 use super::right_of_way::RightOfWay;
 use super::secrecy::UnmarkedSecrets;
+use super::staged::Awaited;
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
@@ -73,6 +76,25 @@ pub(super) struct Asker {
 }
 
 impl Asker {
+    /// For what the replica does by itself.
+    pub(super) fn of_replica(me: &Member) -> Self {
+        Self {
+            peer: Peer::Node(me.clone().into()),
+            allowance: Allowance::default(),
+            began: Time::now(),
+            order: None,
+            mark: None,
+            wants_confirmation: false,
+        }
+    }
+
+    pub(super) fn publisher(&self) -> Option<Label> {
+        match &self.peer {
+            Peer::Publisher(key) => Some(key.publisher().clone()),
+            _ => None,
+        }
+    }
+
     /// Waits in a queue, which the request leaves if a newer link displaces its own.
     pub(super) async fn wait<T>(&self, step: impl Future<Output = T>) -> Result<T, NotLeading> {
         self.allowance.wait(step).await.or(Err(NotLeading))
@@ -85,6 +107,11 @@ pub(super) struct Desk {
     pub(super) backlog: Backlog,
     /// The copies of one change, by its id.
     pub(super) copies: Lines<[u8; 16]>,
+    /// The moves of each channel that are vetted beside others.
+    pub(super) channels: Lines<Name>,
+    /// An upload has begun to bind its staged commits, or has ended that.
+    pub(super) has_staged: Notify,
+    pub(super) has_bound: Notify,
     pub(super) unmarked: UnmarkedSecrets,
     pub(super) accounts_seen: AccountsSeen,
     right_of_way: RightOfWay,
@@ -99,6 +126,9 @@ impl Desk {
             stopwatch: Stopwatch::new(),
             backlog: Backlog::default(),
             copies: Lines::default(),
+            channels: Lines::default(),
+            has_staged: Notify::new(),
+            has_bound: Notify::new(),
             unmarked: Mutex::default(),
             accounts_seen: Mutex::default(),
             right_of_way: RightOfWay::default(),
@@ -245,8 +275,13 @@ impl Desk {
                     asker.wait(self.right_of_way.respect(&name.publisher())).await?;
                 }
                 let withdraws_from = change.withdrawn().first().map(|name| name.publisher());
+                self.until_bound(asker, Awaited::before(&change, &asker.peer)).await?;
+                let awaited = Awaited::after(&change);
                 match self.change(asker, id, change).await {
-                    Ok(()) => self.acknowledge(asker, duty).await.map(encode),
+                    Ok(()) => {
+                        self.until_bound(asker, awaited).await?;
+                        self.acknowledge(asker, duty).await.map(encode)
+                    }
                     Err(Unanswered::Refused(refusal)) => {
                         if let (Refusal::Overtaken, Some(publisher)) = (&refusal, withdraws_from) {
                             self.right_of_way.give(publisher);

@@ -30,20 +30,27 @@ pub(crate) struct Demand {
 impl Demand {
     /// `None` for a change that adds no name.
     pub(crate) fn of(ledger: &Ledger, peer: &Peer, change: &Change) -> Option<Self> {
-        let (Change::Commit(commit) | Change::Publish(commit, _)) = change else { return None };
+        let commit = change.commit()?;
         let Peer::Publisher(key) = peer else { return None };
         let account = ledger.account(key.publisher()).ok().filter(|_| ledger.level() >= 2)?;
         let quota = match key.folder() {
             Some(_) => Quota::of_folder_key(account),
             None => Quota::of(account),
         };
-        let lengths =
-            commit.bindings.iter().map(|binding| binding.length).fold(0, u64::saturating_add);
+        // A staged commit counts together with the earlier ones of its upload.
+        let staged = ledger.staging(commit.upload).filter(|_| matches!(change, Change::Stage(..)));
+        let (staged_lengths, staged_weight) =
+            staged.map_or((0, 0), |it| (it.added.bytes, it.weight));
+        let lengths = commit.bindings.iter().map(|binding| binding.length);
+        let lengths = lengths.fold(staged_lengths, u64::saturating_add);
         let mut weights = None;
         let taken = counted(ledger, &quota).saturating_add(ledger.claimed_bytes(&account.name));
         if taken.saturating_add(lengths) > quota.live.bytes {
-            weights =
-                Some(receipts_for(ledger, commit).filter_map(|receipt| receipt.weight).collect());
+            let with_staged = |(weight, since): (Weight, u64)| {
+                (Weight { added: weight.added.saturating_add(staged_weight), ..weight }, since)
+            };
+            let given = receipts_for(ledger, commit).filter_map(|receipt| receipt.weight);
+            weights = Some(given.map(with_staged).collect());
         }
         Some(Self { quota, lengths, weights })
     }

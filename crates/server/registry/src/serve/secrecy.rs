@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use ridgeline_proof::{Kind, Label, Name};
 use ridgeline_registry_client::limits::name_batches;
-use ridgeline_registry_client::{Declaration, Secrecy, Terms};
+use ridgeline_registry_client::{Declaration, Secrecy, Statement};
 use ridgeline_release::secret_mark_name;
 
 use super::requests::{Desk, Unanswered};
@@ -20,18 +20,19 @@ pub(super) type UnmarkedSecrets = Mutex<HashMap<Label, Arc<Unmarked>>>;
 /// Whether a step may bind a secret release's manifest. No other commit of its publisher may be vetted
 /// beside that one, since it could put a name under the release.
 pub(super) fn may_bind_secret(step: &Step) -> bool {
-    match step {
-        Step::Commit(stored) | Step::Publish(stored, Terms { statement: None, .. }) => {
-            stored.bindings.iter().any(|binding| binding.kind == Kind::Release)
-        }
+    match (step.commit(), statement_of(step)) {
+        (Some(stored), None) => stored.bindings.iter().any(|binding| binding.kind == Kind::Release),
         _ => secret_bound_by(step).is_some(),
     }
 }
 
+fn statement_of(step: &Step) -> Option<&Statement> {
+    step.commit_with_terms()?.1.statement.as_ref()
+}
+
 /// The release whose manifest a step binds, if it states that this is secret.
 fn secret_bound_by(step: &Step) -> Option<&Name> {
-    let Step::Publish(stored, terms) = step else { return None };
-    let statement = terms.statement.as_ref()?;
+    let (stored, statement) = step.commit().zip(statement_of(step))?;
     let binds_it = stored.bindings.iter().any(|binding| binding.name == statement.name);
     if binds_it && statement.secrecy == Secrecy::Secret { Some(&statement.name) } else { None }
 }
@@ -40,15 +41,17 @@ impl Desk {
     /// The change must have its place in its publisher's line.
     pub(super) async fn vet_secrecy(&self, action: &Action) -> Result<(), Unanswered> {
         let Action::Dated(_, step) = action else { return Ok(()) };
-        match step {
-            Step::Publish(stored, Terms { statement: Some(statement), .. }) => {
-                self.vet_names(names_of(stored)).await?;
-                if let Some(release) = secret_bound_by(step) {
-                    self.vet_folder(release, Arrival::New).await?;
-                }
-                self.vet_disclosure(statement.into()).await
+        if let Some(stored) = step.commit() {
+            let Some(statement) = statement_of(step) else {
+                return self.vet_unstated(stored).await;
+            };
+            self.vet_names(names_of(stored)).await?;
+            if let Some(release) = secret_bound_by(step) {
+                self.vet_folder(release, Arrival::New).await?;
             }
-            Step::Commit(stored) | Step::Publish(stored, _) => self.vet_unstated(stored).await,
+            return self.vet_disclosure(statement.into()).await;
+        }
+        match step {
             Step::Restore(wanted) => self.vet_restore(wanted).await,
             Step::MoveChannel { row, allow_kind_change: false } => {
                 self.vet_kind(row.channel.clone(), row.release.clone()).await

@@ -41,6 +41,9 @@ impl Duty {
                 Err(_) => Self::StateIfPossible,
             },
             Change::Fence(..) => Self::Nothing,
+            Change::Stage(_, _, part) if part.number.saturating_add(1) < part.count => {
+                Self::Nothing
+            }
             _ => Self::State,
         }
     }

@@ -64,8 +64,14 @@ impl Ledger {
             | Change::Restore(wanted)
             | Change::Purge(wanted)
             | Change::Free(wanted) => wanted.iter().any(is_fenced),
-            Change::Commit(commit) | Change::Publish(commit, _) => {
+            Change::Commit(commit) | Change::Publish(commit, _) | Change::Stage(commit, ..) => {
                 commit.bindings.iter().any(|binding| is_fenced(&binding.name))
+            }
+            Change::PublishVersion(commit, terms) => {
+                let names = commit.bindings.iter().map(|binding| &binding.name);
+                let start =
+                    terms.statement.as_ref().and_then(|statement| statement.channel.as_ref());
+                names.chain(start.map(|start| &start.channel)).any(is_fenced)
             }
             Change::SetExpiry(folder, _) => is_fenced(folder),
             Change::MoveChannel { channel, .. } | Change::RepurposeChannel { channel, .. } => {
@@ -91,10 +97,16 @@ impl Ledger {
 
 fn concerns(orders: Fenced, change: &Change) -> bool {
     match (orders, change) {
+        (Fenced::Channel, Change::PublishVersion(..)) => true,
         (Fenced::Channel, _) => change.moves_channels(),
         (Fenced::Withdrawals, _) => !change.withdrawn().is_empty(),
         (Fenced::Retention, Change::Commit(_)) => false,
-        (Fenced::Retention, Change::Publish(_, terms)) => terms.may_revive_purged,
+        (
+            Fenced::Retention,
+            Change::Publish(_, terms)
+            | Change::Stage(_, terms, _)
+            | Change::PublishVersion(_, terms),
+        ) => terms.may_revive_purged,
         (Fenced::Names | Fenced::Retention, _) => !change.moves_channels(),
     }
 }

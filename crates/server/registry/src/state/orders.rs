@@ -215,6 +215,8 @@ impl Ledger {
             | Action::SetSignedPublisher(_)
             | Action::OfferSeating(_)
             | Action::Raise(_) => true,
+            // Their rules go on only with what the publisher has ordered.
+            Action::Dated(_, Step::BindStaged(..) | Step::DropStaged(_)) => true,
             Action::Aged(_, Step::Expire { of: (folder, expiry), before, names }, words) => {
                 let seating = self.seats().in_force.as_ref();
                 let agreed =

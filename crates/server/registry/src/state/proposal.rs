@@ -9,8 +9,8 @@ use ridgeline_proof::{
     SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
-    ChangeId, ChannelStart, Deletion, Expiry, Move, SignedOrder, StateChange, Statement, Terms,
-    UploadClaim,
+    ChangeId, ChannelStart, Deletion, Expiry, Move, Part, SignedOrder, StateChange, Statement,
+    Terms, UploadClaim,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,27 +74,68 @@ pub(crate) enum Step {
     Purge(Vec<Name>),
     Free(Vec<Name>),
     EndHolds(Vec<u64>),
-    MoveChannel { row: ChannelRow, allow_kind_change: bool },
+    MoveChannel {
+        row: ChannelRow,
+        allow_kind_change: bool,
+    },
     DeleteChannels(Vec<Name>),
     MoveChannelFrom(Move),
     KeepChannel(Name),
     SetExpiry(Name, Option<u64>),
-    Expire { of: (Name, Expiry), before: u64, names: Vec<Name> },
+    Expire {
+        of: (Name, Expiry),
+        before: u64,
+        names: Vec<Name>,
+    },
     Publish(Stored, Terms),
-    ListFiles { upload: UploadId, statement: Statement, names: Vec<Name> },
+    ListFiles {
+        upload: UploadId,
+        statement: Statement,
+        names: Vec<Name>,
+    },
     Begin(Name, ChannelStart),
     ClaimWithin(Label, UploadClaim, u64),
-    SettleEra { era: u64, origin: Option<Label> },
+    SettleEra {
+        era: u64,
+        origin: Option<Label>,
+    },
     DeleteChannelsIf(Deletion),
     SetChannelState(StateChange),
     Fence(Name, ridgeline_registry_client::Fenced),
     Bar(Vec<Name>),
     Replace(Label, Vec<KeyId>),
+    /// With the bytes that its receipts say it adds.
+    Stage(Stored, Terms, Part, u64),
+    /// The leader's, for the commit with this number.
+    BindStaged(UploadId, u32),
+    /// The leader's, after a commit that cannot be bound.
+    DropStaged(UploadId),
+    PublishVersion(Stored, Terms),
+}
+
+impl Step {
+    /// The names that it publishes or stages.
+    pub(crate) fn commit(&self) -> Option<&Stored> {
+        match self {
+            Self::Commit(stored) => Some(stored),
+            _ => self.commit_with_terms().map(|(stored, _)| stored),
+        }
+    }
+
+    /// The same, unless it comes with no terms.
+    pub(crate) fn commit_with_terms(&self) -> Option<(&Stored, &Terms)> {
+        match self {
+            Self::Publish(stored, terms)
+            | Self::Stage(stored, terms, ..)
+            | Self::PublishVersion(stored, terms) => Some((stored, terms)),
+            _ => None,
+        }
+    }
 }
 
 /// Distinct names of one publisher, and the origins that gave good receipts for them, each with
 /// its incarnation.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stored<Origin = (Label, u64)> {
     pub(crate) publisher: Label,
     pub(crate) upload: UploadId,

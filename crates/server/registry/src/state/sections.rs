@@ -8,11 +8,12 @@ use std::sync::Arc;
 
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
-use ridgeline_proof::{Hash, KeyId, Label, Name, NameId, Seats};
+use ridgeline_proof::{Hash, KeyId, Label, Name, NameId, Seats, UploadId};
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
 use super::fences::Fence;
+use super::rules::staging::Staging;
 
 /// Each entry of the log clones this, so put what is large behind an `Arc`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,6 +44,8 @@ pub(crate) struct Sections {
     pub(crate) frees_kept_from: Option<u64>,
     /// Of every entry since the rules of level 4 came into force.
     pub(super) log_hash: Hash,
+    /// The uploads whose commits are staged, and not all bound.
+    pub(super) stagings: Arc<BTreeMap<UploadId, Staging>>,
 }
 
 /// New variants go at the end.
@@ -61,6 +64,7 @@ enum Section {
     ReplacedKeys(Arc<BTreeSet<(KeyId, KeyId)>>),
     FreesKeptFrom(u64),
     LogHash(Hash),
+    Stagings(Arc<BTreeMap<UploadId, Staging>>),
 }
 
 impl Default for Sections {
@@ -79,6 +83,7 @@ impl Default for Sections {
             barred: Arc::default(),
             frees_kept_from: None,
             log_hash: Hash::ZERO,
+            stagings: Arc::default(),
         }
     }
 }
@@ -98,6 +103,7 @@ impl From<Vec<Section>> for Sections {
                 Section::Barred(names) => sections.barred = names,
                 Section::FreesKeptFrom(size) => sections.frees_kept_from = Some(size),
                 Section::LogHash(hash) => sections.log_hash = hash,
+                Section::Stagings(stagings) => sections.stagings = stagings,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -145,6 +151,9 @@ impl From<Sections> for Vec<Section> {
         stored.extend(sections.frees_kept_from.map(Section::FreesKeptFrom));
         if sections.log_hash != Hash::ZERO {
             stored.push(Section::LogHash(sections.log_hash));
+        }
+        if !sections.stagings.is_empty() {
+            stored.push(Section::Stagings(sections.stagings));
         }
         stored
     }

@@ -264,6 +264,20 @@ impl Group {
         client.commit(UPLOAD, bindings.to_vec(), receipts.into()).await
     }
 
+    /// A commit of `upload` with receipts from two of the three origins.
+    pub async fn receipted(&self, upload: UploadId, bindings: &[Binding]) -> Commit {
+        let challenge = self.operator().challenge().await.unwrap();
+        let sign = |origin| {
+            let unsigned = receipt(origin, challenge, bindings).peek_unverified().unwrap();
+            secret(origin).sign(&Receipt { upload, ..unsigned })
+        };
+        Commit {
+            upload,
+            bindings: bindings.to_vec(),
+            receipts: ["origin-0", "origin-2"].map(sign).into(),
+        }
+    }
+
     /// Commits names again that the operator has purged.
     pub async fn revive(&self, key: &TestKey, bindings: &[Binding]) {
         let client = self.publisher(key);

@@ -21,6 +21,8 @@ mod retention;
 mod rot;
 mod rounds;
 mod secrecy;
+mod staging;
 #[cfg(feature = "testing")]
 mod stolen_leader;
+mod versions;
 mod vetting;

@@ -2,10 +2,12 @@
 //!
 //! A piece is published once a playlist lists it, since it is then whole. Each version of a playlist gets
 //! a name of its own, and the playlist's name is a channel. That moves only when the version and all of
-//! its pieces are acknowledged.
+//! its pieces are acknowledged, or in the same commit. That takes a third of the round trips, so every version but the
+//! first goes that way if it can.
 
 mod leftover;
 mod location;
+mod next_version;
 mod playlist;
 mod revival;
 
@@ -19,19 +21,22 @@ use std::time::Instant;
 use futures_util::future::try_join_all;
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Hash, Name};
-use ridgeline_registry_client::{Form, Sighting, Statement};
+use ridgeline_registry_client::{ChannelStart, Form, Sighting, Statement};
 use ridgeline_release::Stamp;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use self::leftover::Leftovers;
 use self::location::Location;
+pub(crate) use self::next_version::NextVersion;
 use self::playlist::Playlist;
 pub use self::playlist::Unfit;
 pub use self::revival::restore_channels;
 use crate::channel::{MoveError, move_channel_seen, start_of};
 use crate::item::unreadable;
-use crate::limits::{OPEN_PIECES_MAX, PLAYLIST_BYTES_MAX, PLAYLIST_PAUSE, RETRY_PAUSE};
+use crate::limits::{
+    ONE_COMMIT_RETRY_PAUSE, OPEN_PIECES_MAX, PLAYLIST_BYTES_MAX, PLAYLIST_PAUSE, RETRY_PAUSE,
+};
 use crate::{Error, Item, KeySearch, Publisher};
 
 /// Why a stream is no longer followed.
@@ -186,6 +191,10 @@ struct Stream {
     /// The channel as it was before the playlist was read. It is moved only from there, since another
     /// follower may have published a later version.
     seen: Option<Sighting>,
+    /// Where this follower has left the channel, if the next version is to go in one commit.
+    left_at: Option<Name>,
+    /// When the registry last refused such a commit.
+    refused_at: Option<Instant>,
     /// The version that the channel points to.
     last: Option<(Vec<u8>, Playlist)>,
     /// Those of that version's pieces.
@@ -206,6 +215,8 @@ impl Stream {
             channel,
             found: None,
             seen: None,
+            left_at: None,
+            refused_at: None,
             last: None,
             stamps: Stamps::new(),
             pass: pass.clone(),
@@ -229,7 +240,9 @@ impl Stream {
 
     /// Looks at the channel while the encoder works on the next piece.
     async fn look_ahead(&mut self) {
-        if self.last.as_ref().is_some_and(|(_, playlist)| playlist.variants.is_empty()) {
+        let has_pieces =
+            self.last.as_ref().is_some_and(|(_, playlist)| playlist.variants.is_empty());
+        if has_pieces && self.left_at.is_none() {
             self.seen = self.publisher.registry().see_channel(&self.channel).await.ok();
         }
     }
@@ -372,6 +385,14 @@ impl Stream {
 
     /// Says whether the channel now points to it. If not, it may be outdated.
     async fn publish(&mut self, bytes: &[u8], playlist: &Playlist) -> Result<bool, LiveError> {
+        let prefix = format!("{}-", self.channel.as_str().trim_end_matches(".m3u8"));
+        let version = parse(&format!("{prefix}{}.m3u8", hex::encode(&Hash::of(bytes).0[..8])))?;
+        if let Some(from) = self.left_at.take()
+            && self.publish_at_once(from, &version, bytes, playlist).await?
+        {
+            self.left_at = Some(version);
+            return Ok(true);
+        }
         let registry = self.publisher.registry();
         let seen = match self.seen.take() {
             Some(seen) => seen,
@@ -384,19 +405,11 @@ impl Stream {
                 seen
             }
         };
-        let prefix = format!("{}-", self.channel.as_str().trim_end_matches(".m3u8"));
-        let version = parse(&format!("{prefix}{}.m3u8", hex::encode(&Hash::of(bytes).0[..8])))?;
         if seen.release.as_ref().is_some_and(|other| !other.as_str().starts_with(&prefix)) {
             return Err(MoveError::Diverted(seen.into()).into());
         }
 
-        let given = self.publisher.terms.statement.as_ref();
-        let statement = Statement {
-            channel: Some(start_of(&seen)),
-            is_live: true,
-            is_confirmed_public: given.is_some_and(|given| given.is_confirmed_public),
-            ..Statement::new(version.clone(), Form::File)
-        };
+        let statement = self.statement(&version, start_of(&seen));
         if self.last.is_none() {
             self.check_addresses(playlist).await?;
             registry.check_secrecy(&(&statement).into(), false).await.map_err(Error::from)?;
@@ -440,7 +453,52 @@ impl Stream {
             return Err(error.into());
         }
         self.stamps = stamps;
+        if self.refused_at.is_none_or(|at| at.elapsed() >= ONE_COMMIT_RETRY_PAUSE) {
+            self.left_at = Some(version);
+        }
         Ok(true)
+    }
+
+    /// Says whether one commit has done it all. If not, the single steps will, or will tell why they cannot.
+    async fn publish_at_once(
+        &mut self,
+        from: Name,
+        version: &Name,
+        bytes: &[u8],
+        playlist: &Playlist,
+    ) -> Result<bool, LiveError> {
+        let (mut items, stamps) = self.new_pieces(playlist).await?;
+        if items.len() >= OPEN_PIECES_MAX {
+            return Ok(false);
+        }
+        items.push(Item::bytes(version.clone(), bytes.to_vec()));
+        let start =
+            ChannelStart { channel: self.channel.clone(), target: Some(from), last_move: None };
+        let pieces =
+            match self.publisher.publish_version(self.statement(version, start), items).await {
+                Ok(Some(pieces)) => pieces,
+                Ok(None) => return Ok(false),
+                Err(error) if error.refusal().is_some() => {
+                    tracing::debug!(%error, "{} goes on in single steps", self.channel);
+                    self.refused_at = Some(Instant::now());
+                    return Ok(false);
+                }
+                Err(error) => return Err(error.into()),
+            };
+        self.pass.pieces.fetch_add(pieces, Ordering::Relaxed);
+        self.check_era()?;
+        self.stamps = stamps;
+        Ok(true)
+    }
+
+    fn statement(&self, version: &Name, start: ChannelStart) -> Statement {
+        let given = self.publisher.terms.statement.as_ref();
+        Statement {
+            channel: Some(start),
+            is_live: true,
+            is_confirmed_public: given.is_some_and(|given| given.is_confirmed_public),
+            ..Statement::new(version.clone(), Form::File)
+        }
     }
 
     fn check_era(&self) -> Result<(), LiveError> {

@@ -17,6 +17,8 @@ impl Draft<'_> {
         let Some(key) = self.by.key.filter(is_add_only) else { return Ok(()) };
         let stored = match step {
             Step::Commit(stored) | Step::Publish(stored, _) => stored,
+            // Each commit comes here as a step of its own.
+            Step::Stage(..) | Step::BindStaged(..) => return Ok(()),
             Step::Claim(..) | Step::ClaimWithin(..) | Step::ListFiles { .. } | Step::Abort(..) => {
                 return Ok(());
             }

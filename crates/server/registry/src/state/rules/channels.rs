@@ -65,6 +65,17 @@ impl Draft<'_> {
             return Err(Refusal::UnknownName(row.release).into());
         };
         self.ledger.check_unrevoked(target.key)?;
+        self.move_channel_to(row, target.kind, allow_kind_change, exemption)
+    }
+
+    /// The target is a `kind`, and is live under a valid key once this change is made.
+    pub(super) fn move_channel_to(
+        &mut self,
+        row: ChannelRow,
+        kind: Kind,
+        allow_kind_change: bool,
+        exemption: Exemption,
+    ) -> Result<(), Failure> {
         let from = self.target_of(&row.channel);
         match &from {
             Some(from) if *from == row.release => return Ok(()),
@@ -76,7 +87,7 @@ impl Draft<'_> {
                 }
             }
         }
-        check_channel(&self.ledger, self.names, &row, target.kind, allow_kind_change)?;
+        check_channel(&self.ledger, self.names, &row, kind, allow_kind_change)?;
         // A channel that a thief has left on a dead release can be rescued whatever the allowance.
         let old = from.as_ref().map(|from| self.names.live(from)).transpose()?.flatten();
         if old.is_none_or(|old| !self.ledger.tables.is_revoked(old.key))

@@ -40,9 +40,13 @@ impl Draft<'_> {
         claim: UploadClaim,
         lengths_max: Option<u64>,
     ) -> Result<(), Failure> {
+        if self.ledger.is_binding(claim.upload) {
+            return Err(Refusal::Claimed(claim.folder).into());
+        }
         let others = self.claims().filter(|it| it.claim.upload != claim.upload);
         let standing = others.map(|it| (it.claim.upload, it.clone())).collect();
         self.ledger.claims = Arc::new(standing);
+        self.end_unclaimed_stagings();
         let own = || self.claims().filter(|it| it.publisher == publisher);
         // A rerun, or a second machine with the same build, is no rival.
         let is_rival =
@@ -68,6 +72,15 @@ impl Draft<'_> {
         let reservation = Reservation { publisher, claim, last: self.by };
         Arc::make_mut(&mut self.ledger.claims).insert(reservation.claim.upload, reservation);
         Ok(())
+    }
+
+    /// Keeps this key's claim from lapsing. Gives its folder, and whether it had lapsed already.
+    pub(super) fn renew_claim(&mut self, upload: UploadId) -> Option<(String, bool)> {
+        let has_lapsed = self.claims().all(|it| it.claim.upload != upload);
+        let own = Arc::make_mut(&mut self.ledger.claims).get_mut(&upload);
+        let own = own.filter(|own| own.last.key == self.by.key)?;
+        own.last = self.by;
+        Some((own.claim.folder.clone(), has_lapsed))
     }
 
     /// Refuses a new name in a claimed folder, or a new channel above one, to any upload but those
@@ -128,14 +141,15 @@ impl Draft<'_> {
     /// A claim lapses when its publisher has died. The leader's clock tells: if that is wrong, the
     /// commits are still checked one by one.
     fn claims(&self) -> impl Iterator<Item = &Reservation> {
-        self.ledger.claims.values().filter(|Reservation { last, .. }| {
-            last.unix_seconds.abs_diff(self.by.unix_seconds) <= CLAIM_IDLE_SECONDS
+        self.ledger.claims.values().filter(|Reservation { last, claim, .. }| {
+            (last.unix_seconds.abs_diff(self.by.unix_seconds) <= CLAIM_IDLE_SECONDS
+                || self.ledger.is_binding(claim.upload))
                 && last.key.is_some_and(|key| !self.ledger.tables.is_revoked(key))
         })
     }
 }
 
-fn overlap(one: &str, other: &str) -> bool {
+pub(super) fn overlap(one: &str, other: &str) -> bool {
     let (one, other) = (format!("{one}/"), format!("{other}/"));
     one.starts_with(&other) || other.starts_with(&one)
 }

@@ -101,7 +101,7 @@ impl Draft<'_> {
     }
 
     /// An origin that has started again since it gave its receipt may have another disk.
-    fn check_receipts(
+    pub(super) fn check_receipts(
         &self,
         group: &Label,
         upload: UploadId,
@@ -151,6 +151,11 @@ impl Draft<'_> {
             if self.names.rows.is_aborted(upload)? || !seen.insert(upload) {
                 continue;
             }
+            // It is too late for one whose names are being bound.
+            if self.ledger.is_binding(upload) {
+                continue;
+            }
+            self.end_staging(upload);
             Arc::make_mut(&mut self.ledger.claims).remove(&upload);
             match &publisher {
                 Some(publisher) => _ = self.append(publisher, Entry::Abort(upload)),

@@ -23,6 +23,8 @@ pub(crate) mod parts;
 mod publishes;
 mod purged_bases;
 pub(crate) mod secrecy;
+pub(crate) mod staging;
+mod versions;
 pub(crate) mod vetting;
 
 use std::io;
@@ -207,6 +209,12 @@ impl<'a> Draft<'a> {
             Step::DeleteChannels(channels) => self.delete_channels(channels),
             Step::DeleteChannelsIf(deletion) => self.delete_channels_if(deletion),
             Step::SetChannelState(change) => self.set_channel_state(change),
+            Step::Stage(stored, terms, part, weight) => {
+                self.stage_commit(stored, terms, part, weight)
+            }
+            Step::BindStaged(upload, number) => self.bind_staged(upload, number),
+            Step::DropStaged(upload) => Ok(self.drop_staged(upload)?),
+            Step::PublishVersion(stored, terms) => self.publish_version(stored, terms),
             Step::Replace(publisher, keys) => {
                 Ok(self.ledger.begin_replacing(self.by.key, &publisher, keys)?)
             }
@@ -223,7 +231,13 @@ impl<'a> Draft<'a> {
 
     /// Lists a fact, and returns its length. Only the rules of level 2 may call this.
     pub(super) fn note(&mut self, event: Event) -> u64 {
-        let fact = Fact { catalogue_size: self.names.catalogue.size(), by: self.by, event };
+        self.note_from(0, event)
+    }
+
+    /// The same, for what this change does after its first `entries`.
+    fn note_from(&mut self, entries: usize, event: Event) -> u64 {
+        let catalogue_size = self.names.catalogue.size() + entries as u64;
+        let fact = Fact { catalogue_size, by: self.by, event };
         let length = codec::encode(&fact).len() as u64;
         self.facts.push(fact);
         length

@@ -20,6 +20,7 @@ impl Draft<'_> {
         if self.ledger.level() < 2 {
             return self.commit(stored, Intent::Publish);
         }
+        let start = self.entries.len();
         let mut known = Vec::new();
         for Binding { name, .. } in &stored.bindings {
             // Nearly every name is new, and then costs only this look-up.
@@ -51,7 +52,7 @@ impl Draft<'_> {
                 if has_claim { balance } else { self.with_claims(&publisher, balance, None) };
             balance.check_lengths(&self.quota(&publisher)?, lengths_max)?;
         }
-        self.record(upload, terms, listed)
+        self.record(upload, terms, listed, start)
     }
 
     pub(super) fn begin(&mut self, name: Name, start: ChannelStart) -> Result<(), Failure> {
@@ -74,7 +75,7 @@ impl Draft<'_> {
             let unknown = || Refusal::UnknownName(name.clone());
             listed.push(self.first_binding(name)?.ok_or_else(unknown)?);
         }
-        self.record(upload, Terms { statement: Some(statement), ..Terms::default() }, listed)
+        self.record(upload, Terms { statement: Some(statement), ..Terms::default() }, listed, 0)
     }
 
     /// A job that is run again must undo no retire. `known` are the names that were bound before.
@@ -132,13 +133,15 @@ impl Draft<'_> {
         Ok(Some(first..first + 1))
     }
 
+    /// The commit has made the entries from `start` on.
     fn record(
         &mut self,
         upload: UploadId,
         terms: Terms,
         listed: Vec<Range<u64>>,
+        start: usize,
     ) -> Result<(), Failure> {
-        let entries = self.entries.len() as u64;
+        let entries = (self.entries.len() - start) as u64;
         if entries == 0 && listed.is_empty() {
             return Ok(());
         }
@@ -149,7 +152,7 @@ impl Draft<'_> {
         }
         let publisher = statement.as_ref().map(|statement| statement.name.publisher());
         let commit = Committed { publish, statement, machine, entries, listed: merged(listed) };
-        let length = self.note(Event::Committed(commit));
+        let length = self.note_from(start, Event::Committed(commit));
         // A fact with no statement is shorter than any binding, and those are counted.
         if let Some(publisher) = publisher {
             if entries == 0 {

@@ -1,14 +1,14 @@
 //! Refusals that only the leader makes, before a change goes into the log.
 //!
 //! The rules of the log are frozen, and these are not. Their verdict holds only if no other change
-//! of the publisher comes in between, so a move of a channel is vetted and logged alone.
+//! of the publisher comes in between, so a move that concerns a release is vetted and logged alone.
 
 use std::io;
 
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{ChannelRow, KeyId, Kind, Label, Name};
 use ridgeline_registry_client::limits::FOLDER_KEY_ROLLBACK_EIGHTHS;
-use ridgeline_registry_client::{Life, Quota, Refusal};
+use ridgeline_registry_client::{Life, Quota, Refusal, Statement};
 use ridgeline_release::rollout::Channels;
 
 use super::channels::{check_name, has_files};
@@ -115,6 +115,48 @@ pub(crate) fn vet_move(
     search: &Search,
 ) -> Result<(), Failure> {
     let Some(target) = names.live(&row.release)? else { return Ok(()) };
+    vet_ceiling(ledger, names, key, row)?;
+    vet_shadows(ledger, names, row, target.kind, search)
+}
+
+/// Whether a move only takes a channel from one file to another, or makes one for a file. Its verdicts
+/// then depend on no commit and on no other such channel, so they may be vetted side by side.
+pub(crate) fn is_between_files(
+    ledger: &Ledger,
+    names: &Names,
+    row: &ChannelRow,
+) -> io::Result<bool> {
+    let is_file = |name| io::Result::Ok(names.live(name)?.is_some_and(|it| it.kind == Kind::File));
+    let old = ledger.tables.channels.get(&row.channel.id());
+    Ok(!is_of_rollout(&row.channel)
+        && is_file(&row.release)?
+        && old.map_or(Ok(true), |old| is_file(&old.release))?)
+}
+
+/// Whether a channel may be one of the rows that a rollout keeps under another.
+pub(crate) fn is_of_rollout(channel: &Name) -> bool {
+    channel.as_str().contains(Name::PARTS_FOLDER)
+}
+
+/// What [`vet_move`] and [`vet_rollout`] would say of a live playlist's next version, once that is bound.
+pub(crate) fn vet_version(
+    ledger: &Ledger,
+    names: &Names,
+    key: Option<KeyId>,
+    statement: &Statement,
+) -> Result<(), Failure> {
+    let row = super::versions::move_of(ledger, statement)?;
+    vet_rollout(ledger, names, &row, false)?;
+    vet_ceiling(ledger, names, key, &row)?;
+    super::secrecy::foresee_move(ledger, names, &statement.into())
+}
+
+fn vet_ceiling(
+    ledger: &Ledger,
+    names: &Names,
+    key: Option<KeyId>,
+    row: &ChannelRow,
+) -> Result<(), Failure> {
     let old = ledger.tables.channels.get(&row.channel.id());
     if is_folder_key(ledger, key) && old.is_none_or(|old| old != row) {
         let publisher = row.channel.publisher();
@@ -125,7 +167,7 @@ pub(crate) fn vet_move(
             ledger.balance(&publisher).check_history(&ceiling)?;
         }
     }
-    vet_shadows(ledger, names, row, target.kind, search)
+    Ok(())
 }
 
 /// Refuses to move a channel past its rollout, since the players in that would miss the move. With

@@ -1,0 +1,165 @@
+//! Binds the commits that publishers have [staged](crate::state::rules::staging), while this replica leads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use ridgeline_control::Peer;
+use ridgeline_proof::{KeyId, Label, Name, Role, UploadId, random_bytes};
+use ridgeline_registry_client::{Change, ChangeId, Fenced};
+use tokio::time::{sleep, timeout};
+
+use super::requests::{Asker, Desk, Unanswered};
+use crate::limits::HEARTBEAT;
+use crate::node::NotLeading;
+use crate::state::rules::staging::Staging;
+use crate::state::{Action, Encoded, Ledger, Proposal, Step};
+
+/// The uploads that a change waits for, if they are binding.
+pub(super) enum Awaited {
+    Upload(UploadId),
+    Under(Name),
+    OfPublisher(Label),
+    WithReceiptOf(Label),
+    All,
+}
+
+impl Awaited {
+    /// Those whose later commits `change` would have refused. Nothing that shuts out a thief waits.
+    pub(super) fn before(change: &Change, author: &Peer) -> Option<Self> {
+        match change {
+            Change::Incarnate(_) => Some(Self::WithReceiptOf(author.member()?.id.clone())),
+            Change::SetPublisher(signed) => {
+                Some(Self::OfPublisher(signed.peek_unverified().ok()?.name))
+            }
+            Change::SetMember(signed) if !change.is_urgent() => {
+                (signed.peek_unverified().ok()?.role == Role::Origin).then_some(Self::All)
+            }
+            _ => None,
+        }
+    }
+
+    /// Those whose names the author of `change` expects to find when it has the reply.
+    pub(super) fn after(change: &Change) -> Option<Self> {
+        match change {
+            Change::Stage(commit, ..) => Some(Self::Upload(commit.upload)),
+            Change::Fence(name, orders) if *orders != Fenced::Channel => {
+                Some(Self::Under(name.clone()))
+            }
+            _ => None,
+        }
+    }
+
+    fn includes(&self, upload: UploadId, staging: &Staging) -> bool {
+        match self {
+            Self::Upload(own) => *own == upload,
+            Self::Under(name) => staging.touches(name),
+            Self::OfPublisher(publisher) => staging.publisher == *publisher,
+            Self::WithReceiptOf(origin) => staging.relies_on(origin),
+            Self::All => true,
+        }
+    }
+}
+
+impl Desk {
+    /// Later ones are not waited for, so no publisher can put a change off for ever.
+    pub(super) async fn until_bound(
+        &self,
+        asker: &Asker,
+        awaited: Option<Awaited>,
+    ) -> Result<(), NotLeading> {
+        let Some(awaited) = awaited else { return Ok(()) };
+        let uploads = {
+            let ledger = self.node.state.ledger();
+            let found = ledger.binding().filter(|(upload, it)| awaited.includes(*upload, it));
+            Vec::from_iter(found.map(|(upload, _)| upload))
+        };
+        for upload in uploads {
+            self.has_staged.notify_one();
+            loop {
+                let ended = self.has_bound.notified();
+                if !self.node.state.ledger().is_binding(upload) {
+                    break;
+                }
+                self.node.leads().then_some(()).ok_or(NotLeading)?;
+                let _ = asker.wait(timeout(HEARTBEAT, ended)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) async fn bind_staged(self: Arc<Self>) {
+        let asker = Asker::of_replica(&self.node.me);
+        let mut under_way = FuturesUnordered::new();
+        let mut uploads = BTreeSet::new();
+        loop {
+            if self.node.leads() {
+                let ledger = self.node.state.ledger();
+                let new = ledger.binding().filter(|(upload, _)| uploads.insert(*upload));
+                under_way.extend(new.map(|(upload, _)| self.bind_all(&asker, upload)));
+            }
+            tokio::select! {
+                biased;
+                Some(upload) = under_way.next() => {
+                    uploads.remove(&upload);
+                    self.has_bound.notify_waiters();
+                }
+                _ = timeout(HEARTBEAT, self.has_staged.notified()) => {}
+            }
+        }
+    }
+
+    /// Ends when they are bound or dropped, or this replica has lost the lead.
+    async fn bind_all(&self, asker: &Asker, upload: UploadId) -> UploadId {
+        loop {
+            let ledger = self.node.state.ledger();
+            let Some((_, staging)) = ledger.binding().find(|(other, _)| *other == upload) else {
+                return upload;
+            };
+            let has_gone_on = match self.bind_next(asker, &ledger, upload, staging).await {
+                Ok(()) => true,
+                Err(Unanswered::Refused(refusal)) => {
+                    tracing::warn!(
+                        "a publish of {} is left unfinished: {refusal}",
+                        staging.publisher
+                    );
+                    let dropping = Encoded::new(&proposal(None, Step::DropStaged(upload)));
+                    matches!(self.node.propose(&ledger, dropping).await, Ok(Ok(())))
+                }
+                Err(Unanswered::NotLeading | Unanswered::Unwitnessed) => false,
+            };
+            if !has_gone_on {
+                sleep(HEARTBEAT).await;
+                return upload;
+            }
+        }
+    }
+
+    async fn bind_next(
+        &self,
+        asker: &Asker,
+        ledger: &Ledger,
+        upload: UploadId,
+        staging: &Staging,
+    ) -> Result<(), Unanswered> {
+        let reading = staging.clone();
+        let (stored, terms, since) =
+            self.read(move |_, names| Ok(reading.next_commit(names)?)).await?;
+        let names = stored.bindings.len();
+        let work = self.node.state.time_to_apply(names);
+        self.backlog.pace(&staging.publisher, names, work).await;
+        let mut commit = proposal(Some(staging.key), Step::Publish(stored, terms));
+        let _in_line = self.vet_all(asker, &mut commit, Some(since)).await?;
+        let _in_log = self.backlog.enter(Some(staging.publisher.clone()), names).await;
+        let binding = proposal(Some(staging.key), Step::BindStaged(upload, staging.bound));
+        Ok(self.node.propose(ledger, Encoded::new(&binding)).await??)
+    }
+}
+
+fn proposal(key: Option<KeyId>, step: Step) -> Proposal {
+    let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    let action = Action::Dated(unix_seconds, step);
+    Proposal { id: ChangeId(random_bytes()), key, action, lengths_max: None }
+}
