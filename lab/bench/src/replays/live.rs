@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use ridgeline_overlay::local::{Cluster, Plan};
 use ridgeline_traffic::library::PUBLISHER;
+use ridgeline_watch::in_parallel;
 use tokio::runtime::Runtime;
 
 use super::{Report, content, read_back_named, spread, start};
@@ -95,9 +96,7 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
     );
 
     let (playlists, _followers) = begin_streams(args, &cluster, scratch)?;
-    for playlist in &playlists {
-        playlist.await_piece(edge, 0)?;
-    }
+    await_all(&playlists, edge, 0)?;
     let began = Instant::now();
     let viewed = playlists.iter().step_by(playlists.len().div_ceil(VIEWERS_MAX));
     let times = std::thread::scope(|scope| {
@@ -116,9 +115,9 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
     report.add("until the viewer has the playlist: median, p99, longest", "ms", spread(listed));
     report.add("and the piece's first byte", "ms", spread(served));
 
+    await_all(&playlists, edge, args.pieces)?;
     let mut pieces = Vec::new();
     for playlist in &playlists {
-        playlist.await_piece(edge, args.pieces)?;
         for piece in 0..=args.pieces {
             pieces.push((format!("{}/{piece}.ts", playlist.name).parse()?, playlist.seed(piece)));
         }
@@ -161,6 +160,10 @@ fn begin_streams(
         sleep(PIECE_TIME / 40);
     }
     Ok((playlists, followers))
+}
+
+fn await_all(playlists: &[Playlist], edge: SocketAddr, piece: u64) -> Result<()> {
+    in_parallel(playlists, |playlist| playlist.await_piece(edge, piece)).into_iter().collect()
 }
 
 impl Playlist {
