@@ -35,6 +35,9 @@ pub const BINDINGS_BYTES: u64 = 256 << 20;
 /// They take no more than one part in this many of the host's memory.
 pub const BINDINGS_PARTS: u64 = 8;
 
+/// The part of them that has one lock. The largest binding must fit in it.
+pub const BINDINGS_SHARD_BYTES: u64 = 16 << 20;
+
 /// The memory for content, unless its owner says otherwise or that is over half of the host's.
 pub const MEMORY_MIB: u64 = 1024;
 

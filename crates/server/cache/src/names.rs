@@ -18,8 +18,8 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use crate::leases::Leases;
 use crate::limits::{
-    ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, BINDINGS_PARTS, CONFIRM_AFTER, ENDED_NAMES_MAX,
-    NAMES_IN_ALL, NAMES_PER_ASKER,
+    ASKERS_MAX, BINDING_BYTES_MIN, BINDINGS_BYTES, BINDINGS_PARTS, BINDINGS_SHARD_BYTES,
+    CONFIRM_AFTER, ENDED_NAMES_MAX, NAMES_IN_ALL, NAMES_PER_ASKER,
 };
 use crate::metrics::Metrics;
 use crate::purging::Purge;
@@ -88,7 +88,7 @@ impl Names {
         let options = quick_cache::OptionsBuilder::new()
             .estimated_items_capacity(bytes as usize / BINDING_BYTES_MIN)
             .weight_capacity(bytes)
-            .shards(16)
+            .shards(1 << (bytes / BINDINGS_SHARD_BYTES).max(1).ilog2())
             .build()
             .expect("both capacities are given");
         Self {

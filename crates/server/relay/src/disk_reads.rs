@@ -2,7 +2,7 @@
 //! its [`Ring`], other threads wait for the rest, and if either takes long the parents are asked instead.
 
 use std::rc::Rc;
-use std::sync::{Arc, Once};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
@@ -53,8 +53,8 @@ impl Worker {
             &self.relay.metrics,
         ) {
             self.go_on(now, claim, roots);
-        } else if let Some(pages) = self.pages_for(&mut claim)
-            && let Some(ring) = self.ring()
+        } else if let Some(ring) = self.ring.clone()
+            && let Some(pages) = self.pages_for(&mut claim)
         {
             spawn_local(self.clone().read_by_ring((ring, pages), store.clone(), claim, roots));
         } else {
@@ -66,14 +66,6 @@ impl Worker {
         let is_aligned = claim.room().as_ptr().addr().is_multiple_of(PAGE_BYTES);
         let is_ready = is_aligned && claim.run().proof().is_some() && !claim.is_in_place();
         self.relay.disk.as_ref().filter(|_| is_ready)?.pages(claim.run().file(), &claim.rest())
-    }
-
-    fn ring(&self) -> Option<Rc<Ring>> {
-        static NOTICE: Once = Once::new();
-        let note = |error: &_| {
-            NOTICE.call_once(|| tracing::info!("without io_uring, threads read the disk: {error}"));
-        };
-        self.ring.get_or_init(|| Ring::start().inspect_err(note).ok()).clone()
     }
 
     async fn read_by_ring(

@@ -11,7 +11,7 @@ use std::future::poll_fn;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 use std::task::{Context, Poll, Waker};
 
 use io_uring::{IoUring, opcode, types};
@@ -57,9 +57,19 @@ pub(crate) struct Ring {
 
 impl Ring {
     /// Starts one on this thread's `LocalSet`. Linux before 5.19 refuses, and so do most containers.
-    pub fn start() -> io::Result<Rc<Self>> {
+    pub fn start() -> Option<Rc<Self>> {
+        static NOTICE: Once = Once::new();
+        let note = |error: &_| {
+            NOTICE.call_once(|| tracing::info!("without io_uring, threads read the disk: {error}"));
+        };
+        Self::try_start().inspect_err(note).ok()
+    }
+
+    fn try_start() -> io::Result<Rc<Self>> {
         // A worker that is running comes by soon enough, and need not be interrupted.
         let uring = IoUring::builder().setup_coop_taskrun().build(RING_READS_MAX as u32)?;
+        // A policy may allow a ring to be made, and not to be used.
+        uring.submit()?;
         // SAFETY: the descriptor is `uring`'s, which is dropped after this.
         let readiness =
             unsafe { AsyncFd::register_with_interest(uring.as_raw_fd(), Interest::READABLE)? };

@@ -1,6 +1,6 @@
 //! One thread's part of the relay. A miss stays on the thread that met it, from ask to answer.
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -37,8 +37,8 @@ pub struct Worker {
     short_of_memory_since: Cell<Option<Time>>,
     /// Reads of the disk cache that were given up, and have not ended.
     pub(crate) hung_reads: Cell<usize>,
-    /// Made for its first direct read. `None` if the kernel refused.
-    pub(crate) ring: OnceCell<Option<Rc<Ring>>>,
+    /// `None` if there is no disk cache, or the kernel refused.
+    pub(crate) ring: Option<Rc<Ring>>,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Whether it stays connected to its parents however many they are, so that the node's health
@@ -57,13 +57,13 @@ impl Worker {
             fetcher: Fetcher::new(relay.me.clone(), relay.metrics.clone()).into(),
             watches_parents: !relay.has_watcher.swap(true, Relaxed),
             watches_foreign: Cell::default(),
+            ring: relay.disk.as_ref().and_then(|_| Ring::start()),
             relay,
             links: RefCell::default(),
             memory_lines: Default::default(),
             signature_line: Mutex::default(),
             short_of_memory_since: Cell::default(),
             hung_reads: Cell::default(),
-            ring: OnceCell::new(),
             stirred: Notify::new(),
             counted: Cell::default(),
         });

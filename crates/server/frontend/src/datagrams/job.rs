@@ -115,13 +115,15 @@ impl Job {
         let Self { label, layout, .. } = *self;
         let proof = if self.wants_proof() { Some(cursor.proof_here()?) } else { None };
         let mut segments = layout.segments_of(frames.clone());
-        let mut pieces = Vec::new();
+        let mut pieces = Vec::<(_, Range<u32>)>::new();
         while !segments.is_empty()
             && let Some((piece, taken)) =
                 cursor.find(&self.listed, segments.clone(), self.is_repair)
         {
             segments.start = taken.end;
-            pieces.push((piece, taken));
+            // Another worker may have verified more of a piece since it was first found.
+            let earlier = pieces.pop_if(|(last, _)| Arc::ptr_eq(last, &piece));
+            pieces.push((piece, earlier.map_or(taken.start, |(_, it)| it.start)..taken.end));
         }
         frames.end = frames.end.min(layout.frames_of(segments).start);
         if frames.start >= frames.end {

@@ -219,6 +219,7 @@ impl Blocks {
         {
             self.discard(search.index, run);
             self.list(search.index, id, run.move_to(extent));
+            run.discard();
         }
     }
 
@@ -428,7 +429,7 @@ impl Blocks {
         while self.pool.in_use() >= self.limit() && search.now >= self.full_until {
             let new = self.len(Queue::Probation);
             let is_long = new * PROBATION_PARTS > self.queued.len();
-            let is_spent = |queued: &Queued| queued.is_spent(search.now);
+            let is_spent = |_: &Queued, is_spent| is_spent;
             let evicted = (is_long
                 && self.evict_if(search, Queue::Probation, new.min(OWED_TRIES), is_spent))
                 || (self.newcomers_may_grow() && self.evict_least_read(search))
@@ -444,8 +445,8 @@ impl Blocks {
     fn spare_a_touch(&mut self, search: Search) {
         let new = self.len(Queue::Probation);
         if new >= EARLY_EVICTION_BLOCKS_MIN && self.pool.should_not_grow() {
-            let is_stored = |queued: &Queued| {
-                queued.is_spent(search.now) && queued.runs.iter().all(|run| run.is_on_disk())
+            let is_stored = |queued: &Queued, is_spent| {
+                is_spent && queued.runs.iter().all(|run| run.is_on_disk())
             };
             self.evict_if(search, Queue::Probation, new.min(EARLY_EVICTION_TRIES), is_stored);
         }
@@ -493,16 +494,17 @@ impl Blocks {
     }
 
     fn evict(&mut self, search: Search, queue: Queue) -> bool {
-        self.evict_if(search, queue, self.len(queue), |_| true)
+        self.evict_if(search, queue, self.len(queue), |_, _| true)
     }
 
-    /// Looks at up to `tries` of the oldest blocks of a queue, and says whether one went.
+    /// Looks at up to `tries` of the oldest blocks of a queue, and says whether one went. `may_go` is
+    /// told whether a block [is spent](Queued::is_spent).
     fn evict_if(
         &mut self,
         search: Search,
         queue: Queue,
         tries: usize,
-        may_go: impl Fn(&Queued) -> bool,
+        may_go: impl Fn(&Queued, bool) -> bool,
     ) -> bool {
         for _ in 0..tries {
             let Some(number) = self.queues[queue as usize].pop_front() else { break };
@@ -519,8 +521,8 @@ impl Blocks {
             if (!is_in_use || oldest.block.is_on_loan()) && is_mostly(&|run| run.is_popular()) {
                 self.queues[Queue::Main as usize].push_back(number);
             } else if is_in_use
+                || !may_go(oldest, is_spent)
                 || is_mostly(&|run| search.place_for(run, is_spent).is_some())
-                || !may_go(oldest)
             {
                 self.queues[queue as usize].push_back(number);
             } else {

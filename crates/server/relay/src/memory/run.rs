@@ -42,6 +42,8 @@ pub struct Run {
     file: Arc<BoundFile>,
     /// The segments that it has room for.
     room: Range<u32>,
+    /// Their length. A search for room looks at thousands of runs, and should not visit their files too.
+    length: usize,
     /// Names the whole run's bytes, if it is large.
     pub(super) content: Option<u64>,
     /// `None` if it is in no cache.
@@ -113,6 +115,7 @@ impl Run {
         extent: Option<Extent>,
     ) -> Self {
         Self {
+            length: payload_bytes(file.length, room.start, room.len() as u32),
             file,
             room,
             content,
@@ -370,7 +373,7 @@ impl Run {
     }
 
     pub(super) fn length(&self) -> usize {
-        payload_bytes(self.file.length, self.room.start, self.room.len() as u32)
+        self.length
     }
 
     /// The memory that it has for itself.
