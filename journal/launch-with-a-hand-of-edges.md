@@ -47,3 +47,29 @@ Such a player needs two thirds of its line throughout, so it cannot make up for 
 | The slowest | 28-69% | 82.6% | 25-50% | 97.4% |
 
 We had guessed that three processors in place of two would end the slow machines. They did not: even idle machines lost 7 to 17% of their time.
+
+## The second runs
+
+These are of `71c606c1`. By then edges told players their share, about half of the players went first, moved asks cost no bytes, and an edge that was held up kept a queue for its uplink.
+There were 81 machines with eight processors: the steadiest of 100, by the time that their host took in a probe of 10 s before any launch. No download failed.
+**Only the run with faults is valid.** Slow machines touched 15% of our players in the calm one, and 55% of nginx's.
+
+| Seconds: half; 90%; the last | Ours | nginx | Ours, with faults and a flood |
+|---|--:|--:|--:|
+| The channel's move reaches relays | 2.2; 2.5; 2.8 | | 2.4; 2.6; 2.8 |
+| Cores are filled | 34; 42; 56 | 7; 12; 13 | 37; 55; 60 |
+| Edges are filled | 53; 57; 63 | 15; 20; 32 | 56; 61; 66 |
+| Downloads have begun | 4.4; 7.5; 15 | 5.3; 7.3; 11 | 4.2; 7.1; 13 |
+| **Players have finished** | **61.0; 69.4; 82.2** | **67.1; 70.3; 77.5** | **65.4; 74.2; 79.4** |
+| 99% of them | 72.5 | 73.7 | 77.2 |
+| Those whom no slow machine touched | 61.0; 69.3; 79.7 | 67.1; 69.8; 73.8 | 65.3; 74.2; 79.4 |
+| The last, over the limit | 1.30 | 1.23 | 1.16 |
+
+| Until 90% had finished | Ours | nginx | With faults |
+|---|--:|--:|--:|
+| Sending: edges' uplinks in use | 92% | 89% | 86% |
+| Computing: the machines of edges; of players; of cores | 29; 28; 8% | 31; 28; 5% | 34; 26; 7% |
+| A player's time: beginning; receiving; waiting for edges; installing | 3.5; 46; 50; 0.5% | 3.8; 42; 54; 0% | 2.9; 43; 54; 0.5% |
+| Bytes from abroad; beyond the need | 2.8; 2.2% | 0; 0 | 2.7; 2.0% |
+
+Uplinks were now 97 to 98% used in every region. The slowest 33 mostly waited for others. The last five had lines of 10 Mbit/s and got under 4.5 for 30 to 40 s, and one of them took everything from abroad.
