@@ -112,7 +112,7 @@ pub const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 pub const READS_AT_ONCE: usize = 16;
 
 /// The further calls that empty the socket after a doze. Past them, the session has its turn first.
-pub const READS_AFTER_DOZE_MAX: usize = 16;
+pub const READS_AFTER_DOZE_MAX: usize = 32;
 
 /// How often in a row a socket may seem ready and have nothing, before it counts as broken. A datagram with
 /// a bad checksum has that effect once.

@@ -364,13 +364,14 @@ impl Carrier<'_> {
             let now = Time::now();
             let exchange = &mut *self.exchange.lock();
             let at = &mut Surroundings { now, exchange, pace: &mut self.pace.lock() };
-            // On a fast line the socket is the queue that matters, and so the wait in it counts.
-            let today = SystemTime::UNIX_EPOCH.elapsed().ok().filter(|_| !at.pace.is_fast());
+            let today = SystemTime::UNIX_EPOCH.elapsed().ok();
+            let excused = at.pace.wait_excused();
             for Received { bytes, date } in datagrams {
                 self.has_dates = date.is_some();
                 if let Some((date, today)) = date.zip(today) {
                     // The bounds allow for a step of the wall clock.
-                    let came = now.checked_sub(today.saturating_sub(date)).unwrap_or_default();
+                    let wait = today.saturating_sub(date).min(excused);
+                    let came = now.checked_sub(wait).unwrap_or_default();
                     at.now = came.max(self.polled);
                 }
                 at.exchange.count_wire_bytes(bytes.len());

@@ -86,7 +86,8 @@ impl Link {
 
     pub fn receive(&mut self, now: Time, came: Time, datagram: &[u8]) {
         // On a fast line the wait for the player's attention counts, as it does in a socket.
-        let now = if self.pace.is_fast() { now } else { came.max(self.polled) };
+        let earliest = now.checked_sub(self.pace.wait_excused()).unwrap_or_default();
+        let now = came.max(earliest).max(self.polled);
         let at = &mut Surroundings { now, exchange: &mut self.exchange, pace: &mut self.pace };
         match &mut self.way {
             Way::Open(session) => {

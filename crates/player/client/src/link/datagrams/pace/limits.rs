@@ -115,6 +115,7 @@ pub const HOLDING_STEP: f64 = 0.06;
 pub const TIMER_LATENESS_MAX: Duration = Duration::from_millis(20);
 
 /// The frames that may gather before they are read. The smallest usual receive buffer holds twice as many.
+/// A fast line brings more within a timer's step, and is used only if the buffer holds ten steps.
 pub const DOZE_FRAMES: f64 = 48.0;
 
 /// The longest that they wait for that. The link wakes as often anyway.

@@ -216,7 +216,7 @@ impl Pace {
     /// How long frames may wait to be read, if the download is so steady that they can.
     pub(super) fn doze(&self) -> Option<Duration> {
         let time = self.control.path.time_for(DOZE_FRAMES).min(DOZE_MAX);
-        Some(time).filter(|_| self.control.is_steady && !self.is_fast())
+        Some(time).filter(|_| self.control.is_steady)
     }
 
     pub(super) fn bytes_per_second(&self) -> f64 {
@@ -249,9 +249,11 @@ impl Pace {
         }
     }
 
-    /// Whether frames come too fast to wait for a timer.
-    pub(super) fn is_fast(&self) -> bool {
-        self.control.path.frames_in(TURN_KEPT_FOR) > DOZE_FRAMES
+    /// How much of a frame's wait in the socket is taken off its round trip. On a fast line the socket is the
+    /// queue that matters, so that is only what a timer's step explains.
+    pub(super) fn wait_excused(&self) -> Duration {
+        let is_fast = self.control.path.frames_in(TURN_KEPT_FOR) > DOZE_FRAMES;
+        if is_fast { TURN_KEPT_FOR } else { LINE_KNOWN_FOR }
     }
 
     /// For the burst that is about to be requested.
