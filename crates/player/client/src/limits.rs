@@ -244,6 +244,13 @@ pub const RATE_PERIOD: Duration = Duration::from_millis(300);
 /// The same in round trips, since TCP starts slowly.
 pub const RATE_ROUND_TRIPS: u32 = 10;
 
+/// The same in bytes, since they come a segment at a time.
+pub const SAMPLE_BYTES: f64 = 49_152.0;
+
+/// The most time that is allowed for those, which is what they take at 100 kbit/s. On so slow a line, an edge
+/// that shows signs of life has not stalled before twice their time.
+pub const SLOWNESS_MAX: Duration = Duration::from_secs(4);
+
 /// The share of its capacity from which a line counts as full, and no edge is added.
 pub const LINE_FULL: f64 = 0.75;
 

@@ -60,7 +60,11 @@ impl Timesheet {
 
     /// Notes that an answer has come, and ends any stall.
     pub fn note_answer(&mut self, now: Time) {
+        let stalled = self.totals.stalled;
         self.totals = self.read(now);
+        if self.totals.stalled > stalled {
+            tracing::debug!("a stall of {:?} is over", self.totals.stalled - stalled);
+        }
         self.network_at_progress = self.totals.network_time;
     }
 

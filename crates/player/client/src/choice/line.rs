@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::limits::{
     LINE_FULL, LINE_FULL_IN_A_CROWD, LINE_GUESS, RATE_PERIOD, RATE_ROUND_TRIPS, READ_AHEAD_FIRST,
-    READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME, TRIAL_PAUSE_FIRST,
-    TRIAL_PAUSE_MAX, WARY_FOR, WARY_READ_AHEAD,
+    READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME, SAMPLE_BYTES,
+    SLOWNESS_MAX, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WARY_FOR, WARY_READ_AHEAD,
 };
 
 /// The most bytes a second that the line carries.
@@ -105,6 +105,12 @@ impl Line {
         self.known_capacity().unwrap_or(LINE_GUESS)
     }
 
+    /// How long a few segments take at its capacity. No rate shows sooner, and no answer is overdue.
+    pub fn slowness(&self) -> Duration {
+        let time = self.known_capacity().map_or(0.0, |capacity| SAMPLE_BYTES / capacity);
+        Duration::from_secs_f64(time.min(SLOWNESS_MAX.as_secs_f64()))
+    }
+
     /// Whether it is known to have room. An edge that says it `is_full` makes a small gap credible.
     pub fn is_short(&self, is_full: bool) -> bool {
         let share = if is_full { LINE_FULL_IN_A_CROWD } else { LINE_FULL };
@@ -163,7 +169,12 @@ impl Line {
             return false;
         };
         self.sample.add(arrived);
-        if self.sample.time < RATE_PERIOD.max(RATE_ROUND_TRIPS * self.round_trip) {
+        let Sample { time, bytes } = self.sample;
+        let is_telling = match self.capacity {
+            Capacity::Unknown => bytes > 0.0 || time >= SLOWNESS_MAX,
+            _ => bytes >= SAMPLE_BYTES || time >= self.slowness(),
+        };
+        if !is_telling || time < RATE_PERIOD.max(RATE_ROUND_TRIPS * self.round_trip) {
             return false;
         }
         let sample = std::mem::take(&mut self.sample);

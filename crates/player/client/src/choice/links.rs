@@ -228,7 +228,7 @@ impl Choice {
         let wait = |least| self.patience(now, least + SILENCE_ROUND_TRIPS * round_trip);
         if link.silent >= wait(SILENCE) {
             Condition::Silent
-        } else if link.stalled >= wait(STALL) {
+        } else if link.stalled >= wait(STALL.max(2 * self.line.slowness())) {
             Condition::Stalled
         } else if !link.is_greeted && link.silent >= wait(GREETING + round_trip) {
             Condition::Late

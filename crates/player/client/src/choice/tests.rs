@@ -175,6 +175,18 @@ fn a_player_comes_home_once_an_edge_there_fills_its_line() {
 }
 
 #[test]
+fn on_a_line_that_takes_seconds_for_a_segment_an_edge_may_be_slow_but_not_silent() {
+    let wait = Duration::from_secs(3);
+    let stalled = Traffic { is_greeted: true, stalled: wait, ..Traffic::default() };
+    let condition = |line, link| player(1, Capacity::Seen(line)).condition(Time::ZERO, 0, &link);
+    assert_eq!(
+        [condition(8e3, stalled), condition(1e6, stalled)],
+        [Condition::Fine, Condition::Stalled]
+    );
+    assert_eq!(condition(8e3, Traffic { silent: wait, ..stalled }), Condition::Silent);
+}
+
+#[test]
 fn busy_edges_are_waited_for_as_long_as_they_ask_and_left_in_the_end() {
     let mut choice = player(1, Capacity::Unknown);
     let wait = Duration::from_secs(3);
