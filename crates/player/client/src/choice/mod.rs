@@ -21,7 +21,9 @@ mod hand;
 pub(crate) mod line;
 mod links;
 mod order;
+mod races;
 mod regions;
+mod rests;
 mod scouts;
 mod trial;
 mod witnesses;
@@ -31,25 +33,24 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::{RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_proof::limits::RUN_BYTES;
 
-use self::crowd::Shortfall;
 pub use self::line::Capacity;
 use self::line::Line;
 use self::links::Watched;
 pub use self::links::{Condition, Traffic};
 pub use self::order::{Candidate, Stripe};
+pub use self::races::{Piece, Winner};
 use self::regions::Regions;
 pub use self::regions::{FIRST_REGION, FORMER, HOSTS};
+use self::rests::Edge;
+pub use self::rests::Setback;
 use self::scouts::Scouting;
 use self::trial::Sharing;
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
-    ALARMS_FADE_EVERY, ALARMS_FREE, ALARMS_PER_STALL, BUSY_REST, BUSY_REST_MAX, BUSY_SEAT_REFUSALS,
-    EDGES_AT_ONCE_MAX, HAND_EDGES, HELPER_QUEUE_MAX, LIE_STRIKES, LINKS_MAX, OUTRUN_GAIN,
-    OUTRUN_GAIN_IN_A_CROWD, PATIENCE_DOUBLINGS_MAX, RACE_SEGMENTS, REDIAL_PAUSE,
-    REST_DOUBLINGS_MAX, REST_FIRST, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY,
-    STRIKES_FORGOTTEN, SURVEYED_EDGES, TWICE_FREE_BYTES, TWICE_SHARE_MAX,
+    ALARMS_FADE_EVERY, ALARMS_FREE, EDGES_AT_ONCE_MAX, HAND_EDGES, LINKS_MAX,
+    PATIENCE_DOUBLINGS_MAX, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY, SURVEYED_EDGES,
 };
 
 /// What an edge is needed for.
@@ -85,30 +86,6 @@ pub(crate) enum Herd {
     AtOnce,
 }
 
-/// What an edge did in place of answering.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Setback {
-    /// It said that it is busy, and perhaps for how long.
-    Busy(Duration),
-    /// It refused or withheld an answer.
-    Unhelpful,
-    /// It cannot be reached, or its link broke.
-    Failed,
-    /// It sent something false.
-    Lied,
-}
-
-/// Segments that one edge is sending, or has in its queue.
-#[derive(Clone, Copy, Debug)]
-pub struct Piece {
-    /// The edge.
-    pub edge: usize,
-    /// Their bytes that have yet to come.
-    pub left: u64,
-    /// The bytes that the edge sends first.
-    pub behind: u64,
-}
-
 /// How much to keep asked for.
 #[derive(Clone, Copy, Debug)]
 pub struct ReadAhead {
@@ -121,82 +98,6 @@ pub struct ReadAhead {
     /// Whether to take back what was asked far beyond it. Edges that share a slow download then
     /// bring the bytes that are needed next, and finish together.
     pub is_strict: bool,
-}
-
-/// Which of two edges keeps an ask that both have.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Winner {
-    /// The one that had it first.
-    First,
-    /// The other.
-    Rival,
-}
-
-impl Winner {
-    /// Takes the segment that each has reached, of those from `began` to `end`.
-    pub fn of(first: u32, rival: u32, (began, end): (u32, u32)) -> Option<Self> {
-        if rival > first {
-            return Some(Self::Rival);
-        }
-        (first >= end || first >= began + RACE_SEGMENTS).then_some(Self::First)
-    }
-}
-
-#[derive(Clone, Debug)]
-struct Edge {
-    candidate: Candidate,
-    /// Its recent setbacks, and when the latest was.
-    strikes: u32,
-    struck: Time,
-    /// Until then it is asked only if every edge rests.
-    rests_until: Time,
-    /// Until then the next edge has its seat in the hand.
-    unseated_until: Time,
-    /// How often in a row it has been busy after a rest.
-    refusals: u32,
-    /// When it last lost a trial.
-    lost: Time,
-    /// Until then other edges are preferred for records.
-    tardy_until: Time,
-    /// It has asked not to be dialled before then.
-    closed_until: Time,
-    shortfall: Shortfall,
-}
-
-impl Edge {
-    fn new(candidate: Candidate) -> Self {
-        Self {
-            candidate,
-            strikes: 0,
-            struck: Time::ZERO,
-            rests_until: Time::ZERO,
-            unseated_until: Time::ZERO,
-            refusals: 0,
-            lost: Time::ZERO,
-            tardy_until: Time::ZERO,
-            closed_until: Time::ZERO,
-            shortfall: Shortfall::default(),
-        }
-    }
-
-    fn end_rest(&mut self, now: Time) {
-        (self.rests_until, self.unseated_until) = (now, now);
-    }
-
-    /// Rests it for as long as it asks, and longer each time. One that stays busy loses its seat, or
-    /// six liars could keep a player from all other edges.
-    fn note_busy(&mut self, now: Time, wait: Duration) {
-        // Many asks meet the same refusal at once.
-        if now >= self.rests_until {
-            self.refusals += 1;
-        }
-        let rest = doubled(BUSY_REST, self.refusals.saturating_sub(1), REST_DOUBLINGS_MAX);
-        self.rests_until = self.rests_until.max(now + rest.max(wait).min(BUSY_REST_MAX));
-        self.closed_until = now + wait.min(BUSY_REST_MAX);
-        if self.refusals > BUSY_SEAT_REFUSALS {
-            self.unseated_until = self.rests_until;
-        }
-    }
 }
 
 /// A region and a cold stripe, and the edges that all players ask first.
@@ -306,19 +207,6 @@ impl Choice {
         self.regions.round_trip(self.region(edge))
     }
 
-    /// How long a new link to the edge should wait. Unless it has asked for more it is short, because anyone who can inject a
-    /// TCP segment can make an honest edge seem to fail or lie.
-    pub fn redial_pause(&self, now: Time, edge: usize) -> Duration {
-        let Edge { strikes, struck, closed_until, .. } = self.edges[edge];
-        // Up to half as long again, so that a crowd does not return at once.
-        let spread = 1.0 + order::fraction(self.salt ^ now.as_nanos()) / 2.0;
-        let advised = (closed_until - now).mul_f64(spread);
-        if strikes == 0 {
-            return advised;
-        }
-        advised.max(struck + doubled(REDIAL_PAUSE, strikes - 1, REST_DOUBLINGS_MAX) - now)
-    }
-
     /// The edges to open links to in order to measure the regions, if that is due. They are the ones
     /// that would be asked next, so a first start loses no time.
     pub fn survey(&mut self, now: Time, want: Want) -> Vec<usize> {
@@ -363,93 +251,6 @@ impl Choice {
             .or_else(|| self.least_rested(now, want, &[]))
             .expect("there is an edge");
         self.engage(now, want, edge)
-    }
-
-    /// Another edge to ask as well, if all that are `trying` are late.
-    pub fn relieve(&mut self, now: Time, want: Want, trying: &[(usize, Traffic)]) -> Option<usize> {
-        let conditions = trying.iter().map(|(edge, link)| self.condition(now, *edge, link));
-        let (best, worst) = (conditions.clone().min()?, conditions.max()?);
-        if best == Condition::Fine {
-            return None;
-        }
-        let first = trying[0].0;
-        let tried = Vec::from_iter(trying.iter().map(|(edge, _)| *edge));
-        let edge = match self.choose(now, want, &tried) {
-            Some(edge) if self.region(edge) == self.region(first) => edge,
-            Some(edge) => (worst > Condition::Late).then_some(edge)?,
-            None if best == Condition::Late => return None,
-            None => self.least_rested(now, want, &tried).filter(|&edge| !self.falters(edge))?,
-        };
-        if self.link(edge).is_none() {
-            let alarms = if best == Condition::Stalled { ALARMS_PER_STALL } else { 1 };
-            self.alarms_fade = self.alarms_fade.max(now) + alarms * ALARMS_FADE_EVERY;
-        }
-        Some(self.engage(now, want, edge))
-    }
-
-    /// An edge that is about to be idle and would bring the piece much sooner, if the line has room
-    /// for it and the budget for bytes that come twice is not spent. A piece that is `behind` others
-    /// moves there, and one that has begun is raced.
-    pub fn outrun(&mut self, now: Time, want: Want, piece: Piece) -> Option<usize> {
-        let Want::Content(stripe, _) = want else { return None };
-        let link = self.link(piece.edge).filter(|_| self.has_room())?;
-        // A slow edge's segments come so seldom that it always seems to have paused.
-        if piece.behind == 0 && !self.has_lost(link) && (link.has_paused() || !self.has_budget()) {
-            return None;
-        }
-        let rate = link.rate()?;
-        // What a race brings twice from a full edge, its other players go without.
-        let is_dear = piece.behind == 0 && link.is_full();
-        let gain = if is_dear { OUTRUN_GAIN_IN_A_CROWD } else { OUTRUN_GAIN };
-        // An untried edge starts with what is queued, which can be moved at no cost.
-        let has_queue = link.queued() > piece.left + SEGMENT_BYTES as u64;
-        let needs_proof = is_dear || (piece.behind == 0 && has_queue);
-        let due = (piece.behind + piece.left) as f64 / rate;
-        let helps = |&edge: &usize| {
-            let (queued, rate) = self.prospect(edge, rate);
-            let round_trips = if self.link(edge).is_some() { 1.0 } else { 4.0 };
-            let delay = round_trips * self.round_trip_or_guess(edge).as_secs_f64();
-            (!needs_proof || self.link(edge).and_then(Watched::rate).is_some())
-                && queued / rate < HELPER_QUEUE_MAX.as_secs_f64() + delay
-                && gain * (delay + (queued + piece.left as f64) / rate) < due
-        };
-        let sharing = self.candidates(now, stripe, &[]).into_iter().take(self.sharing.width);
-        let mut sharing =
-            sharing.filter(|&edge| edge != piece.edge && self.may_use(edge, LINKS_MAX));
-        let edge = sharing.find(helps)?;
-        self.engage(now, want, edge);
-        self.link_mut(edge)?.promised += piece.left;
-        Some(edge)
-    }
-
-    /// Whether [`Choice::outrun`] can give anything.
-    pub fn has_room(&self) -> bool {
-        self.sharing.width > 1
-            || self.links.iter().any(|link| link.queued() > 0 && self.has_lost(link))
-    }
-
-    /// Counts the segments that both edges of a race sent.
-    pub fn count_twice(&mut self, segments: u32) {
-        self.received_twice += u64::from(segments) * SEGMENT_BYTES as u64;
-    }
-
-    /// Rests an edge. After [`Setback::Failed`] and [`Setback::Lied`] its link is closed.
-    pub fn blame(&mut self, now: Time, edge: usize, setback: Setback) {
-        if setback == Setback::Failed {
-            self.regions.note_silence(now, self.region(edge));
-        }
-        let it = &mut self.edges[edge];
-        let strikes = match setback {
-            Setback::Busy(wait) => return it.note_busy(now, wait),
-            // Many asks meet the same refusal at once.
-            Setback::Unhelpful if now < it.rests_until && it.strikes > 0 => return,
-            Setback::Unhelpful | Setback::Failed => 1,
-            Setback::Lied => LIE_STRIKES,
-        };
-        let earlier = if now < it.rests_until + STRIKES_FORGOTTEN { it.strikes } else { 0 };
-        (it.strikes, it.struck) = (earlier.saturating_add(strikes), now);
-        it.rests_until = now + doubled(REST_FIRST, it.strikes - 1, REST_DOUBLINGS_MAX);
-        it.unseated_until = it.rests_until;
     }
 
     /// Takes note that the edge's link is closed.
@@ -557,36 +358,13 @@ impl Choice {
         edge
     }
 
-    /// The bytes that the edge has queued, and its rate. One that is untried is taken to be as fast
-    /// as `usual`, or to fill the line.
-    fn prospect(&self, edge: usize, usual: f64) -> (f64, f64) {
-        let link = self.link(edge);
-        let rate = link
-            .and_then(Watched::rate)
-            .unwrap_or(usual.max(self.line.spare(self.sharing.is_on_trial())));
-        (link.map_or(0, Watched::queued) as f64, rate)
-    }
-
-    /// Whether it has lost a trial since it was last picked for content.
-    fn has_lost(&self, link: &Watched) -> bool {
-        link.served.is_some_and(|served| served <= self.edges[link.edge].lost)
-    }
-
     fn is_starved_on_several(&self) -> bool {
         self.sharing.width > 1 && self.line.is_starved()
-    }
-
-    fn has_budget(&self) -> bool {
-        self.received_twice <= TWICE_FREE_BYTES + (TWICE_SHARE_MAX * self.received as f64) as u64
     }
 
     fn may_use(&self, edge: usize, links_max: usize) -> bool {
         let in_use = self.links.iter().filter(|link| link.is_in_use()).count();
         self.link(edge).is_some() || in_use < links_max
-    }
-
-    fn is_available(&self, now: Time, edge: usize) -> bool {
-        now >= self.edges[edge].rests_until && !self.falters(edge)
     }
 
     /// It doubles with each recent alarm, so a crowd that finds every edge overloaded settles down.
