@@ -145,24 +145,28 @@ impl OpenAsks {
     /// few at once. It takes asks that are passed for lost, unless it was told that they are [in line](Self::in_line).
     pub fn put_repairs_first(&mut self, cx: &mut Context, to: &mut Answering) {
         let (frames_max, requests_max) = REPAIRS_OUT_OF_TURN;
-        let may_repair = !to.session.asker.is_debtor() && self.has_begun;
+        let may_repair =
+            !to.session.asker.is_debtor() && self.has_begun && to.challenges.has_room();
         let is_repair = |it: &Numbered| matches!(it, Numbered::Frames(ask) if ask.is_repair);
         while may_repair
             && self.repaired.1 < requests_max
+            && self.records.len() + self.files.len() < LOOKUPS_OPEN_MAX
             && let Some(place) = self.unread.iter().position(is_repair)
         {
             self.repaired.1 += 1;
             let request = self.unread.remove(place).expect("it was just found");
             self.read_counted(cx, to, request);
         }
-        // The player waits for the earliest frames, so a repair of later ones keeps its place.
+        // The player waits for the earliest frames, so a repair of later ones keeps its place. And an ask
+        // that came only when it was repeated takes the place that its number gives it.
         let place = |job: &Job| (job.listed.file.name_id(), (job.run, job.frames.start));
-        let first = self.queue.iter().find(|job| !job.is_repair).map(place);
+        let first =
+            self.queue.iter().filter(|job| !job.is_repair).min_by_key(|job| job.number).map(place);
         let is_urgent = |job: &Job| {
             let (name, start) = place(job);
             job.is_repair && first.is_none_or(|first| name != first.0 || start < first.1)
         };
-        self.queue.make_contiguous().sort_by_key(|job| !is_urgent(job));
+        self.queue.make_contiguous().sort_by_key(|job| (!is_urgent(job), job.number));
         while may_repair
             && self.repaired.0 < frames_max
             && let Some(job) = self.queue.front().filter(|job| job.is_repair)
