@@ -113,6 +113,10 @@ impl Uplink {
     /// How far sending may get ahead of the uplink by making up for lost time. That much then stands in the
     /// kernel's queue, and keeps the uplink busy while the workers are next held up.
     fn lead(&self, now: Time, rate: f64) -> Duration {
+        // A rate that is learned would be lowered for that queue.
+        if self.is_learned() {
+            return Duration::ZERO;
+        }
         let most = Duration::from_secs_f64(UPLINK_LEAD_BYTES_MAX as f64 / rate);
         (2 * self.held_up(now)).min(UPLINK_LEAD_MAX).min(most)
     }
