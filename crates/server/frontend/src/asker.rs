@@ -150,11 +150,6 @@ impl Asker {
         &self.credit
     }
 
-    /// How many it has made.
-    pub fn requests(&self) -> u32 {
-        self.requests.get()
-    }
-
     pub fn note_request(&self) {
         self.spend(REQUEST_BYTES);
         self.requests.update(|requests| requests.saturating_add(1));

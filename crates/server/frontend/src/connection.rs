@@ -49,8 +49,8 @@ pub(crate) struct Connection {
     silent_since: Cell<Option<Time>>,
     /// Whether its task may run without a turn.
     may_start: Cell<bool>,
-    /// It comes after `sender`, so that a cut is counted only once the socket is closed.
     usual_time: UsualTime,
+    /// It comes after `sender`, so that a cut is counted only once the socket is closed.
     tally: Tally,
 }
 
@@ -126,14 +126,14 @@ impl Connection {
             ready!(self.poll_credit(cx, started));
             self.may_start.set(true);
         }
-        let requests = self.asker.requests();
+        let read = self.sender.read();
         let polled = task(cx);
         if self.asker.is_debtor() {
             self.asker.spend(REQUEST_BYTES);
         }
         let now = Time::now();
         let only_downloads =
-            self.is_established() && !self.asker.is_debtor() && self.asker.requests() == requests;
+            self.is_established() && !self.asker.is_debtor() && self.sender.read() == read;
         let time =
             if only_downloads { self.usual_time.temper(now - started) } else { now - started };
         if time < now - started {

@@ -48,6 +48,7 @@ pub(crate) struct Sender {
     pace: RefCell<Pace>,
     last_write: Cell<Time>,
     written: Cell<u64>,
+    read: Cell<u64>,
     /// What the peer was last seen to have acknowledged while nothing was written, and when.
     drained: Cell<(u64, Time)>,
     /// What had been written when it was last seen to have room. Only a write takes that away.
@@ -78,6 +79,7 @@ impl Sender {
             pace: Pace::NEW.into(),
             last_write: now.into(),
             written: Cell::new(0),
+            read: Cell::new(0),
             drained: (0, now).into(),
             had_room_at: Cell::new(None),
             undelivered: RefCell::default(),
@@ -91,6 +93,11 @@ impl Sender {
 
     pub fn written(&self) -> u64 {
         self.written.get()
+    }
+
+    /// The bytes that have been read from the peer.
+    pub fn read(&self) -> u64 {
+        self.read.get()
     }
 
     pub fn last_write(&self) -> Time {
@@ -289,7 +296,10 @@ impl Sender {
     }
 
     pub fn poll_read(&self, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.borrow_mut()).poll_read(cx, to)
+        let before = to.filled().len();
+        let polled = Pin::new(&mut *self.stream.borrow_mut()).poll_read(cx, to);
+        self.read.update(|read| read + (to.filled().len() - before) as u64);
+        polled
     }
 
     /// Ready once the lease and the undelivered content allow a write, or never will.

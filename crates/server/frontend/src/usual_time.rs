@@ -2,7 +2,8 @@
 //!
 //! A download's time is read off the wall, since the thread's own clock costs a system call. But the
 //! kernel's receiving takes a worker's core for milliseconds at once. Whoever was being served just then
-//! would pay for twenty turns, and wait for seconds.
+//! would pay for twenty turns, and wait for seconds. It is only for work that read nothing, which a peer cannot
+//! make dear.
 
 use std::cell::Cell;
 use std::time::Duration;
