@@ -159,7 +159,7 @@ fn the_sample_layout_gives_nodes_whose_mistakes_name_their_line() {
         |arguments: &[&str]| Outcome::of(Command::new(BINARY).current_dir(&folder).args(arguments));
     let create =
         ["overlay", "create", concat!(env!("CARGO_MANIFEST_DIR"), "/packaging/layout.toml"), "net"];
-    assert_eq!(run(&create).succeeds()["nodes"], 14);
+    assert_eq!(run(&create).succeeds()["nodes"], 15);
     assert!(run(&create).fails_with(1).contains("already holds an overlay"));
     let check = ["node", "net/nodes/edge-0/node.toml", "--check"];
     assert_eq!(run(&check).succeeds()["addresses"]["http"], Value::from("192.0.2.30:7403"));
