@@ -98,7 +98,8 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
     let (playlists, _followers) = begin_streams(args, &cluster, scratch)?;
     await_all(&playlists, edge, 0)?;
     let began = Instant::now();
-    let viewed = playlists.iter().step_by(playlists.len().div_ceil(VIEWERS_MAX));
+    let viewer_step = playlists.len().div_ceil(VIEWERS_MAX);
+    let viewed = playlists.iter().step_by(viewer_step);
     let times = std::thread::scope(|scope| {
         let viewers = viewed.map(|playlist| scope.spawn(move || playlist.view(args, edge, began)));
         let viewers = Vec::from_iter(viewers);
@@ -117,8 +118,9 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
 
     await_all(&playlists, edge, args.pieces)?;
     let mut pieces = Vec::new();
-    for playlist in &playlists {
-        for piece in 0..=args.pieces {
+    for (number, playlist) in playlists.iter().enumerate() {
+        let first = if number % viewer_step == 0 { 0 } else { args.pieces };
+        for piece in first..=args.pieces {
             pieces.push((format!("{}/{piece}.ts", playlist.name).parse()?, playlist.seed(piece)));
         }
     }

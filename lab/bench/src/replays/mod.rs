@@ -1,5 +1,5 @@
 //! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back, but for
-//! the millions of files of `churn` and `volume`, of which a sample is.
+//! the millions of files of `churn`, `recovery` and `volume` and the playlists with no viewer, of which a sample is.
 
 mod changes;
 mod churn;
@@ -120,7 +120,7 @@ async fn read_back_named(
         ensure!(read == content(seed, bytes), "{name} came back with other bytes");
         Ok(())
     });
-    stream::iter(downloads).buffer_unordered(16).try_collect().await
+    stream::iter(downloads).buffer_unordered(64).try_collect().await
 }
 
 /// The median, the 99th percentile and the longest, in milliseconds.
