@@ -374,10 +374,14 @@ fn report(summary: &Summary, done: bool) -> Report {
 
 #[cfg(unix)]
 fn describe_losses(again: &ServedAgain) -> String {
-    let ServedAgain { names, channels, paywalls, is_whole } = again;
+    let ServedAgain { names, forgotten, channels, paywalls, is_whole } = again;
     let mut text = excerpt(
         "These names had been withdrawn, and would be served again:",
         &Vec::from_iter(names),
+    );
+    text += &excerpt(
+        "These had been published and withdrawn. Nothing keeps a job that is run again from publishing them:",
+        &Vec::from_iter(forgotten),
     );
     text += &excerpt("These channels had moved on or been deleted:", &Vec::from_iter(channels));
     text += &excerpt(

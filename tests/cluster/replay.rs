@@ -196,6 +196,42 @@ fn a_copy_that_is_damaged_or_altered_gives_way_to_another() {
 }
 
 #[test]
+fn a_recovery_that_never_came_into_force_does_not_outrank_the_changes_since() {
+    let mut overlay = start(3);
+    overlay.publish("/studio/a", b"a");
+    REPLICAS.iter().for_each(|id| overlay.kill(id).unwrap());
+    overlay.line(RECOVER).succeeds();
+    REPLICAS[1..].iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("the others go on", || overlay.line("retire /studio/a").code == 0);
+    REPLICAS[1..].iter().for_each(|id| overlay.wipe(id));
+    assert!(overlay.line(RECOVER).fails_with(1).contains("no origin has followed"));
+
+    overlay.wipe("registry-0");
+    // Repeating it loses nothing.
+    for _ in 0..2 {
+        assert_eq!(overlay.line(RECOVER).succeeds()["state"]["verdict"], "whole");
+    }
+    start_replicas(&mut overlay);
+    assert_eq!(names(&overlay, "/studio --held"), ["/studio/a"]);
+}
+
+#[test]
+fn origins_that_remember_nothing_do_not_resume_delivery() {
+    let mut overlay = start(3);
+    lose_every_disk(&mut overlay);
+    ORIGINS.iter().for_each(|id| overlay.wipe(id));
+    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
+    eventually("they answer", || {
+        overlay.line(RESTORE).fails_with(1).matches("it has no copy").count() == 3
+    });
+    let without = ORIGINS.map(|id| format!("--without {id}")).join(" ");
+    assert_eq!(
+        overlay.line(&format!("{RESTORE} {without}")).succeeds()["state"]["verdict"],
+        "rewound"
+    );
+}
+
+#[test]
 fn with_no_copy_a_restore_loses_nothing_unless_it_is_told_to() {
     let mut overlay = Overlay::start_with(|plan| {
         (plan.registries, plan.origins, plan.cores, plan.edges) = (1, 1, 1, 1);

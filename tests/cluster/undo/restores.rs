@@ -2,6 +2,7 @@
 
 mod followers;
 mod new_hosts;
+mod open;
 
 use std::time::{Duration, Instant};
 
@@ -247,6 +248,8 @@ fn a_rewind_says_what_it_would_serve_again_and_serves_none_of_it_until_it_is_tol
         "retire /studio/2",
         "retire /studio/back",
         "retire /studio/back --undo",
+        "publish bad/game /studio/leak",
+        "retire /studio/leak --now",
         "publisher set studio --ticket-keys login.pub --require-ticket /studio/dlc",
     ] {
         overlay.line(step).succeeds();
@@ -259,6 +262,7 @@ fn a_rewind_says_what_it_would_serve_again_and_serves_none_of_it_until_it_is_tol
     let names = again["names"].as_array().unwrap();
     assert!(names.contains(&"/studio/2/game".into()), "{again}");
     assert!(names.iter().all(|name| name.as_str().unwrap().starts_with("/studio/2")), "{again}");
+    assert_eq!(again["forgotten"], serde_json::json!(["/studio/leak"]));
     assert_eq!(again["channels"], serde_json::json!(["/studio/stable"]));
     assert_eq!(again["paywalls"], serde_json::json!(["studio"]));
     assert_eq!((&again["is_whole"], &state["verdict"]), (&true.into(), &"rewound".into()));
@@ -276,6 +280,26 @@ fn a_rewind_says_what_it_would_serve_again_and_serves_none_of_it_until_it_is_tol
     assert_eq!(overlay.line("registry resume").succeeds()["resumed"], true);
     eventually("the backup is served", || overlay.get("/studio/2/game", &[]).is_ok());
     assert_eq!(overlay.installed("/studio/stable"), "good");
+}
+
+#[test]
+fn no_hold_ends_while_a_rewind_waits() {
+    const HOLD: Duration = Duration::from_secs(5);
+    let mut overlay = Overlay::start_with(|plan| {
+        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
+        let hold = format!("origin.hold_seconds = {}", HOLD.as_secs());
+        plan.tweaks = vec![Tweak::settings("origin", &hold)];
+    });
+    overlay.publish("/studio/a", b"a");
+    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
+    overlay.line("retire /studio/a").succeeds();
+    overlay.line("registry backup backup").succeeds();
+    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+    rewind(&mut overlay, "backup");
+    std::thread::sleep(3 * HOLD);
+    assert_eq!(overlay.names("--held"), ["/studio/a"]);
+    overlay.line("registry resume").succeeds();
+    eventually("the hold ends", || overlay.names("--held").is_empty());
 }
 
 #[test]

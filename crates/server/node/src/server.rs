@@ -73,13 +73,13 @@ impl Server {
         if let Some(seating) = file.node.seating()? {
             follower.require(&seating);
         }
+        let open_copy = |witness| {
+            let metrics = copies::Metrics::register(metrics.sub_registry_with_prefix("log_copy"));
+            Keeper::open(*identity.anchor(), data_dir, witness, metrics).map(Arc::new)
+        };
+        let keeper = follower.witness().map(open_copy).transpose()?;
         let open_store = || Origin::open(follower.clone(), data_dir, file.origin.clone(), metrics);
         let origin = (member.role == Role::Origin).then(open_store).transpose()?;
-        let open_copy = || {
-            let metrics = copies::Metrics::register(metrics.sub_registry_with_prefix("log_copy"));
-            Keeper::open(*identity.anchor(), data_dir, metrics).map(Arc::new)
-        };
-        let keeper = origin.is_some().then(open_copy).transpose()?;
         let parts = ridgeline_relay::Parts {
             identity,
             data_dir,

@@ -27,6 +27,9 @@ pub(crate) const FORMAT: u8 = 1;
 /// That of a `head` in which rows follow the [`HeadFile`]. Version 0.4 wrote none.
 const FORMAT_WITH_ROWS: u8 = 2;
 
+/// How stamps begin since version 0.6. An earlier one still reads the file, and draws all of each stamp.
+const STAMP_START: &[u8; 6] = b"logged";
+
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeadFile {
     /// Of the write before, and of this one.
@@ -54,6 +57,8 @@ pub(crate) struct Store {
     revocations: (Revocations, Hash),
     /// The era and the head of what `tables` holds, if this process has written it.
     tables: Option<(u64, TablesHead)>,
+    /// Whether the folder was last written by a version that waits for no copy of the log.
+    pub was_of_older_version: bool,
 }
 
 impl Store {
@@ -67,11 +72,13 @@ impl Store {
             folder,
             seal: None,
             tables: None,
+            was_of_older_version: false,
             revocations: (revocations, digest(&kept.revocations)),
         };
         let Some((file, later_rows)) = read_head(&store.folder.join("head"))? else {
             return Ok((store, kept, None));
         };
+        store.was_of_older_version = !file.stamps[1].starts_with(STAMP_START);
         let (seal, found) = Seal::open(&store.folder, file.stamps)?;
         if found.is_some() && file.revocations == store.revocations.1 {
             kept.counted_under = file.counted_under;
@@ -97,7 +104,8 @@ impl Store {
             self.spare.replace(&self.folder.join("revocations"), &bytes)?;
             self.revocations = (kept.revocations.clone(), digest(&kept.revocations));
         }
-        let stamp = random_bytes();
+        let mut stamp: Stamp = random_bytes();
+        stamp[..STAMP_START.len()].copy_from_slice(STAMP_START);
         let before = self.seal.as_ref().map_or(stamp, |(_, sealed)| *sealed);
         let file = HeadFile::of(kept, [before, stamp], self.revocations.1);
         let rows = match kept.head.as_ref().zip(tables) {
@@ -196,5 +204,10 @@ mod tests {
         state_file::write(&folder.path().join("head"), 1, &head).unwrap();
         state_file::write(&folder.path().join("tables"), 1, &tables.all_rows()).unwrap();
         assert_eq!(tables_in(folder.path()), Some(tables.head()));
+
+        let open = || Store::open(folder.path().to_owned()).unwrap().0;
+        assert!(open().was_of_older_version);
+        open().write(&kept_with(&tables), Some(&tables)).unwrap();
+        assert!(!open().was_of_older_version);
     }
 }

@@ -90,6 +90,11 @@ impl Witness {
         self.update(|memory| memory.log = end);
     }
 
+    /// Whether a version that waits for no copy of the log has run on its folder last.
+    pub fn follows_older_version(&self) -> bool {
+        self.store.lock().was_of_older_version
+    }
+
     /// Lets it hold states that its origin's copy of the log lacks, or ends that.
     pub fn excuse_from_log(&self, is_excused: bool) {
         self.update(|memory| memory.is_excused_from_log = is_excused);

@@ -1,6 +1,6 @@
 //! What an origin knows apart from its copy, as any follower does.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -21,6 +21,12 @@ pub struct Followed {
     pub tables: Option<Tables>,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Withdrawal {
+    Hold,
+    End,
+}
+
 impl Followed {
     /// Reads the entries after `earlier`, or all of them if that is of another history. Blocks.
     pub(super) fn later_than(&self, earlier: Head) -> io::Result<Later> {
@@ -28,15 +34,21 @@ impl Followed {
         let shares_it = catalogue.frontier(earlier.size).is_ok_and(|it| Head::of(&it) == earlier);
         let first = if shares_it { earlier.size } else { 0 };
         let mut is_whole = catalogue.compacted_size() <= first;
-        let mut withdrawn = BTreeSet::new();
+        let mut withdrawn = BTreeMap::new();
         let mut position = catalogue.next_kept(first);
         while position < catalogue.size() {
             let entry = catalogue.entry(position)?;
             if let Entry::Bind(binding) = &entry {
-                withdrawn.remove(&binding.name);
+                // What comes back from a purge has other trees, or even other content.
+                if withdrawn.get(&binding.name) == Some(&Withdrawal::Hold) {
+                    withdrawn.remove(&binding.name);
+                }
             } else if let Some(name) = entry.withdrawn() {
                 if withdrawn.len() < LATER_NAMES_MAX {
-                    withdrawn.insert(name.clone());
+                    let is_hold = matches!(entry, Entry::Hold { .. });
+                    let how = if is_hold { Withdrawal::Hold } else { Withdrawal::End };
+                    let worst = withdrawn.entry(name.clone()).or_insert(how);
+                    *worst = how.max(*worst);
                 } else {
                     is_whole = false;
                 }
@@ -44,6 +56,6 @@ impl Followed {
             position = catalogue.next_kept(position + 1);
         }
         let tables = self.tables.as_ref().map(Tables::all_rows);
-        Ok(Later { withdrawn: withdrawn.into_iter().collect(), is_whole, tables })
+        Ok(Later { withdrawn: withdrawn.into_keys().collect(), is_whole, tables })
     }
 }

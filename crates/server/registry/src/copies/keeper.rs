@@ -98,12 +98,18 @@ impl Keeper {
     /// The name of its folder inside an origin's.
     pub const FOLDER: &str = "registry-log";
 
-    /// Reads what it has stored. Blocks.
-    pub fn open(anchor: PublicKey, data_dir: &Path, metrics: Metrics) -> io::Result<Self> {
+    /// Reads what it has stored. Call it before the witness stores anything. Blocks.
+    pub fn open(
+        anchor: PublicKey,
+        data_dir: &Path,
+        witness: &Witness,
+        metrics: Metrics,
+    ) -> io::Result<Self> {
         let folder = data_dir.join(Self::FOLDER);
         let store = Arc::new(Store::open(folder.clone(), anchor)?);
         let end = store.end().map(|end| end.position());
-        let pledge = Pledge::open(folder.with_extension("whole"), end.is_some())?;
+        let may_be_whole = end.is_some() && !witness.follows_older_version();
+        let pledge = Pledge::open(folder.with_extension("whole"), may_be_whole)?;
         metrics.last_entry.set(end.map_or(-1, |end| end.sequence as i64));
         metrics.is_whole.set((pledge.standing() == Standing::Whole).into());
         Ok(Self {

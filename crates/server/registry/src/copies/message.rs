@@ -77,7 +77,7 @@ pub struct Heard {
 /// What an origin has followed since a state that the registry goes back to. It is only shown to the operator.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Later {
-    /// The names that were withdrawn, and have not come back.
+    /// The names that were deleted, and those that were retired and have not come back.
     #[serde(deserialize_with = "codec::at_most::<LATER_NAMES_MAX, _, _>")]
     pub(crate) withdrawn: Vec<Name>,
     /// False if there are more, or a compaction may have dropped some.

@@ -31,8 +31,8 @@ pub(super) struct Pledge {
 
 impl Pledge {
     /// Blocks.
-    pub(super) fn open(mark: PathBuf, has_copy: bool) -> io::Result<Self> {
-        if !has_copy && if_present(fs::remove_file(&mark))?.is_some() {
+    pub(super) fn open(mark: PathBuf, may_be_whole: bool) -> io::Result<Self> {
+        if !may_be_whole && if_present(fs::remove_file(&mark))?.is_some() {
             sync_folder(folder_of(&mark))?;
         }
         let standing = if mark.try_exists()? { Standing::Whole } else { Standing::Owing(None) };

@@ -4,13 +4,13 @@
 use std::io;
 use std::path::Path;
 
-use ridgeline_proof::{Hash, Label, Member, PublicKey, Role, era};
+use ridgeline_proof::{Branch, Hash, Label, Member, PublicKey, Role, era};
 use ridgeline_witness::have_every_change;
 
 use super::origins::Origins;
 use super::replay::replay;
 use super::verdict::Findings;
-use crate::copies::{Digest, Milestone, Position, keepers};
+use crate::copies::{Digest, Heard, Milestone, Position, keepers};
 use crate::state::{Ledger, State};
 
 /// The folder in which a copy is replayed, inside the replica's.
@@ -56,6 +56,22 @@ fn furthest<'a>(origins: &'a Origins) -> Option<&'a Milestone> {
     origins.answers().filter_map(|(_, it)| it.end.as_ref()).max_by_key(|end| end.position())
 }
 
+/// Whether `ledger` is from a recovery that never came into force, and may lack some of the log up to `end`.
+fn is_stillborn(ledger: &Ledger, origins: &Origins, end: &Milestone) -> bool {
+    let has_all =
+        |branch: Branch| branch.era == end.position().era && branch.sequence >= end.sequence();
+    ledger.era > end.position().era
+        && !ledger.holds_back_delivery()
+        && unfollowed_branch(ledger, origins).is_some_and(|branch| !has_all(branch))
+}
+
+/// What the era of `ledger` began from, if no origin has heard of that era.
+fn unfollowed_branch(ledger: &Ledger, origins: &Origins) -> Option<Branch> {
+    let is_followed =
+        origins.answers().filter_map(|(_, it)| it.heard).any(|it| it.era >= ledger.era);
+    Some(ledger.seats().in_force.as_ref()?.era?.branch).filter(|_| !is_followed)
+}
+
 /// Replays the furthest copy in `data_dir`, unless `own` has all of it.
 pub(super) fn further_than(
     own: Option<&Candidate>,
@@ -68,6 +84,13 @@ pub(super) fn further_than(
         return Err(io::Error::other(
             "the origins hold the log of a registry that was founded at another time. To put this \
              state in its place, add --rewind",
+        ));
+    }
+    if own.is_some_and(|own| is_stillborn(&own.ledger, origins, end)) {
+        return Err(io::Error::other(
+            "this state is of an era that no origin has followed, and the registry may have gone on \
+             in the one before. To replay that, run `registry recover --force` with an empty data \
+             folder. To keep this state, add --rewind",
         ));
     }
     if own.is_some_and(|own| own.includes(end)) {
@@ -128,10 +151,17 @@ pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]
     let missing = missing.filter_map(|id| Some(((*id).clone(), why_missing(id)?))).collect();
 
     let heard = || origins.answers().filter_map(|(_, it)| it.heard);
-    let is_behind_an_origin = heard().any(|heard| match heard.era == ledger.era {
-        true => heard.sequence > ledger.sequence() || heard.catalogue_size > ledger.catalogue.size,
-        false => !era::replaces(ledger.era, heard.era),
-    });
+    let branch = unfollowed_branch(ledger, origins);
+    let is_ahead = |heard: Heard| match branch.filter(|branch| branch.era == heard.era) {
+        _ if heard.era == ledger.era => {
+            heard.sequence > ledger.sequence() || heard.catalogue_size > ledger.catalogue.size
+        }
+        Some(branch) => heard.sequence > branch.sequence,
+        None => !era::replaces(ledger.era, heard.era),
+    };
+    // One with a whole copy has answered for nothing beyond that.
+    let telling = origins.answers().filter(|(_, it)| !(has_every_change && it.is_whole));
+    let is_behind_an_origin = telling.filter_map(|(_, it)| it.heard).any(is_ahead);
     Findings {
         wants_rewind: false,
         has_every_change,

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 
 use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_registry_client::Life;
 use serde::Serialize;
 
 use crate::copies::message::Later;
@@ -14,6 +15,8 @@ use crate::state::{Ledger, State};
 pub struct ServedAgain {
     /// Live names that had been retired or deleted.
     pub names: BTreeSet<Name>,
+    /// Names that had been published and withdrawn. A plain publish would serve them again.
+    pub forgotten: BTreeSet<Name>,
     /// Channels that had moved on or been deleted.
     pub channels: BTreeSet<Name>,
     /// Publishers whose paid folders or ticket keys had changed.
@@ -28,9 +31,11 @@ impl ServedAgain {
         let mut again = Self::default();
         for Later { withdrawn, is_whole, tables } in told {
             for name in withdrawn {
-                if state.read(|_, names| names.live(&name))?.is_some() {
-                    again.names.insert(name);
-                }
+                match state.read(|_, names| names.find(&name))? {
+                    Some((_, Life::Live)) => again.names.insert(name),
+                    None => again.forgotten.insert(name),
+                    Some(_) => continue,
+                };
             }
             let Some(later) = tables.and_then(|rows| Tables::default().merge(rows).ok()) else {
                 continue;

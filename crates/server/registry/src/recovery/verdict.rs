@@ -28,7 +28,7 @@ pub(super) struct Findings {
     pub(super) missing: Vec<(Label, String)>,
     /// There are origins, and none has told anything.
     pub(super) has_no_word: bool,
-    /// An origin has followed the registry beyond the state.
+    /// An origin has followed the registry beyond the state, and may have answered for that.
     pub(super) is_behind_an_origin: bool,
 }
 
@@ -40,7 +40,7 @@ impl Findings {
             return Ok(Verdict::Rewound);
         }
         if self.has_every_change {
-            return Ok(Verdict::Whole);
+            return Ok(if self.is_behind_an_origin { Verdict::Rewound } else { Verdict::Whole });
         }
         if self.is_behind_an_origin && !self.has_a_copy {
             return Err(format!(
@@ -51,7 +51,7 @@ impl Findings {
         if !self.missing.is_empty() {
             let missing = self.missing.iter().map(|(id, why)| format!("{id} ({why})"));
             return Err(format!(
-                "these origins may hold later changes: {}. Start them. For each that is gone for good \
+                "these origins may hold later changes: {}. Start them, or upgrade them. For each that is gone for good \
                  or has lost its disk, add `--without ID`. To replay nothing, {REWIND}",
                 Vec::from_iter(missing).join(", ")
             ));
@@ -76,8 +76,10 @@ mod tests {
             ("", Ok(Verdict::NothingKnownLost)),
             ("c", Ok(Verdict::NothingKnownLost)),
             ("ec", Ok(Verdict::Whole)),
-            // Three of four have answered, and one has fetched a page that was never acknowledged.
-            ("ecmb", Ok(Verdict::Whole)),
+            // Three of four have answered.
+            ("ecm", Ok(Verdict::Whole)),
+            // The fourth had no room for its copy, and one of the three may be stolen.
+            ("ecb", Ok(Verdict::Rewound)),
             ("cm", Err("--without")),
             ("mn", Err("--without")),
             ("b", Err("no origin has a copy")),

@@ -25,9 +25,9 @@ pub(super) enum Intent {
 impl Draft<'_> {
     pub(super) fn commit(&mut self, stored: Stored, intent: Intent) -> Result<(), Failure> {
         let only_live = intent == Intent::SignAgain;
-        // Any name may be one whose withdrawal a restore has lost.
+        // Version 0.5 told its redo so that any name may be one whose withdrawal a restore has lost.
         let revives_all = intent == Intent::Revive
-            && self.ledger.level() >= 3
+            && self.ledger.level() == 3
             && self.ledger.holds_back_delivery();
         let Stored { publisher, upload, bindings, origins } = stored;
         let signers = Vec::from_iter(origins.iter().map(|(origin, _)| origin.clone()));
