@@ -135,7 +135,11 @@ impl Volume {
             Some(own) => own,
             None => settled(folder_of(&self.own))?.ok_or(ErrorKind::NotFound)?,
         };
-        let folder = TempDir::with_prefix_in(".ridgeline-trial-", place)?;
+        let mut builder = Builder::new();
+        // Whatever the umask, nobody else may put a link in the file's place.
+        #[cfg(unix)]
+        builder.permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
+        let folder = builder.prefix(".ridgeline-trial-").tempdir_in(place)?;
         let file = folder.path().join("trial");
         File::create_new(&file).map(|_| (folder, file))
     }
@@ -179,4 +183,18 @@ pub(crate) fn set_executable(path: &Path, run: bool) -> io::Result<()> {
 #[cfg(not(unix))]
 pub(crate) fn set_executable(_: &Path, _: bool) -> io::Result<()> {
     Ok(())
+}
+
+#[cfg(all(test, unix))]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    #[test]
+    fn a_trial_folder_is_closed_to_other_users() {
+        let install = TempDir::new().unwrap();
+        let (folder, _) = Volume::new(install.path().join(LOCAL_FOLDER)).trial_file().unwrap();
+        assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
 }
