@@ -198,7 +198,7 @@ impl RegistryClient {
     }
 
     /// Stages one commit of an upload that has a [claim](Self::claim). After the last, either the registry
-    /// has bound them all, or it has met a refusal that committing them one by one will show.
+    /// has bound them all, or it has met a refusal and retired them again.
     pub async fn stage(
         &self,
         commit: Commit,

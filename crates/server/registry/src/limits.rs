@@ -149,8 +149,7 @@ pub const EXPIRY_PAUSE: RangeInclusive<Duration> = Duration::from_secs(1)..=Dura
 /// But it rests at least this many times as long as each of the last two took.
 pub const EXPIRY_REST_FACTOR: u32 = 10;
 
-/// A pass walks its folder instead of the catalogue if that has more entries to read than this for each of
-/// the publisher's names. An entry costs about a tenth of a name.
+/// About how many entries of the catalogue a pass reads in the time that one name of its folder takes.
 pub const EXPIRY_ENTRIES_PER_NAME: u64 = 8;
 
 /// The old names that a pass remembers for the next, such as the files of a channel's release. With more,

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use ridgeline_proof::{Binding, Label, Member, Name, Tables, UploadId, lab, random_bytes};
 use ridgeline_registry_client::{
-    self as registry, Commit, NameState, Part, Refusal, Terms, commit_batches,
+    self as registry, Commit, NameState, Outlook, Part, Refusal, Terms, commit_batches,
 };
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -174,8 +174,7 @@ impl Upload {
         self.send_batches(Sending::Commits).await
     }
 
-    /// Has the registry bind all the names or none, whatever becomes of this process. False if it has yet to be
-    /// upgraded, or has stopped at a refusal. Committing the names will then bind them, or tell why not.
+    /// Has the registry bind all the names or none, whatever becomes of this process. False if it has yet to be upgraded.
     async fn stage(&mut self) -> Result<bool, Error> {
         match self.send_batches(Sending::Staged).await {
             Err(error) if error.refusal() == Some(&Refusal::NotUpgraded) => return Ok(false),
@@ -183,8 +182,12 @@ impl Upload {
         }
         let lasts = commit_batches(&self.plan.bindings).filter_map(|batch| batch.last());
         let lasts = Vec::from_iter(lasts.map(|binding| binding.name.clone()));
-        let is_ours = |state: &NameState| matches!(state, NameState::Bound(it) if it.key == self.publisher.key());
-        Ok(self.publisher.registry().look_up_to_bind(&lasts).await?.iter().all(is_ours))
+        let Outlook { tables, states, .. } = self.publisher.outlook(Vec::new(), &lasts).await?;
+        // A name that another key has bound meanwhile keeps that key.
+        let is_served =
+            |state: &NameState| matches!(state, NameState::Bound(it) if !tables.is_revoked(it.key));
+        // It has met a refusal. Another upload will succeed, or be told why not before anything is bound.
+        if states.iter().all(is_served) { Ok(true) } else { Err(Refusal::Aborted.into()) }
     }
 
     async fn send_batches(&mut self, sending: Sending) -> Result<(), Error> {

@@ -1,8 +1,8 @@
 //! Finds the names that an expiry may retire, at a cost that does not grow with those that are still young.
 //!
 //! A name comes of age when its binding does. So a pass reads only the entries that have become old enough since
-//! the last, and looks again at the old names which that had to leave, such as a channel's target. It walks the
-//! folder instead if that is shorter, as for a new leader. This only proposes names: the log's rule decides.
+//! the last, and looks again at the old names which that had to leave, such as a channel's target. If those entries are
+//! many, as for a new leader, it first walks the folder for about as long as they would take. This only proposes names: the log's rule decides.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,9 +30,15 @@ pub(super) struct Search {
 enum Source {
     /// Those that were left, and these entries.
     Entries(BTreeSet<Name>, Range<u64>),
-    /// The folder's names past this one.
-    Folder(Option<Name>),
+    /// The folder's names past this one, for so many more pages, and then the other source.
+    Folder(Option<Name>, u64, Box<Source>),
     Exhausted,
+}
+
+impl Source {
+    fn folder_or(after: Option<Name>, pages: u64, other: Box<Self>) -> Self {
+        if pages > 0 { Self::Folder(after, pages, other) } else { *other }
+    }
 }
 
 pub(super) struct Pass {
@@ -50,11 +56,9 @@ impl Search {
         let inner = Vec::from_iter(inner.cloned());
         let last =
             if inner == self.inner && self.searched <= before { self } else { Self::default() };
-        let names_max = ledger.balance(&folder.publisher()).live.names;
-        let source = match before - last.searched <= names_max * EXPIRY_ENTRIES_PER_NAME {
-            true => Source::Entries(last.left, last.searched..before),
-            false => Source::Folder(None),
-        };
+        let pages = (before - last.searched) / (EXPIRY_ENTRIES_PER_NAME * NAMES_MAX as u64);
+        let entries = Source::Entries(last.left, last.searched..before);
+        let source = Source::folder_or(None, pages, Box::new(entries));
         let next = Self { inner, searched: before, left: BTreeSet::new() };
         Pass { folder: folder.clone(), source, next, reads: 0 }
     }
@@ -66,10 +70,12 @@ impl Pass {
         let (folder, reading) = (self.folder.clone(), state.clone());
         let found = match std::mem::replace(&mut self.source, Source::Exhausted) {
             Source::Exhausted => return Ok(None),
-            Source::Folder(after) => {
+            Source::Folder(after, pages, other) => {
                 let page = move || reading.read(|_, names| names.under(&folder, after.as_ref()));
                 let (found, next) = blocking(page).await?;
-                self.source = next.map_or(Source::Exhausted, |next| Source::Folder(Some(next)));
+                if next.is_some() {
+                    self.source = Source::folder_or(next, pages - 1, other);
+                }
                 found
             }
             Source::Entries(left, entries) => {

@@ -7,7 +7,8 @@ use std::time::SystemTime;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::Peer;
-use ridgeline_proof::{KeyId, Label, Name, Role, UploadId, random_bytes};
+use ridgeline_proof::{KeyId, Label, Name, UploadId, random_bytes};
+use ridgeline_registry_client::limits::NAMES_MAX;
 use ridgeline_registry_client::{Change, ChangeId, Fenced};
 use tokio::time::{sleep, timeout};
 
@@ -19,24 +20,18 @@ use crate::state::{Action, Encoded, Ledger, Proposal, Step};
 
 /// The uploads that a change waits for, if they are binding.
 pub(super) enum Awaited {
-    Upload(UploadId),
+    Uploads(Vec<UploadId>),
     Under(Name),
-    OfPublisher(Label),
     WithReceiptOf(Label),
-    All,
 }
 
 impl Awaited {
-    /// Those whose later commits `change` would have refused. Nothing that shuts out a thief waits.
+    /// Those that would be dropped for `change`, or have it refused.
     pub(super) fn before(change: &Change, author: &Peer) -> Option<Self> {
         match change {
             Change::Incarnate(_) => Some(Self::WithReceiptOf(author.member()?.id.clone())),
-            Change::SetPublisher(signed) => {
-                Some(Self::OfPublisher(signed.peek_unverified().ok()?.name))
-            }
-            Change::SetMember(signed) if !change.is_urgent() => {
-                (signed.peek_unverified().ok()?.role == Role::Origin).then_some(Self::All)
-            }
+            Change::Abort(upload) => Some(Self::Uploads(vec![*upload])),
+            Change::AbortAll(_, uploads) => Some(Self::Uploads(uploads.clone())),
             _ => None,
         }
     }
@@ -44,7 +39,7 @@ impl Awaited {
     /// Those whose names the author of `change` expects to find when it has the reply.
     pub(super) fn after(change: &Change) -> Option<Self> {
         match change {
-            Change::Stage(commit, ..) => Some(Self::Upload(commit.upload)),
+            Change::Stage(commit, ..) => Some(Self::Uploads(vec![commit.upload])),
             Change::Fence(name, orders) if *orders != Fenced::Channel => {
                 Some(Self::Under(name.clone()))
             }
@@ -54,17 +49,15 @@ impl Awaited {
 
     fn includes(&self, upload: UploadId, staging: &Staging) -> bool {
         match self {
-            Self::Upload(own) => *own == upload,
+            Self::Uploads(uploads) => uploads.contains(&upload),
             Self::Under(name) => staging.touches(name),
-            Self::OfPublisher(publisher) => staging.publisher == *publisher,
             Self::WithReceiptOf(origin) => staging.relies_on(origin),
-            Self::All => true,
         }
     }
 }
 
 impl Desk {
-    /// Later ones are not waited for, so no publisher can put a change off for ever.
+    /// Those that begin to bind meanwhile are not waited for.
     pub(super) async fn until_bound(
         &self,
         asker: &Asker,
@@ -118,23 +111,35 @@ impl Desk {
             let Some((_, staging)) = ledger.binding().find(|(other, _)| *other == upload) else {
                 return upload;
             };
-            let has_gone_on = match self.bind_next(asker, &ledger, upload, staging).await {
-                Ok(()) => true,
-                Err(Unanswered::Refused(refusal)) => {
-                    tracing::warn!(
-                        "a publish of {} is left unfinished: {refusal}",
-                        staging.publisher
-                    );
-                    let dropping = Encoded::new(&proposal(None, Step::DropStaged(upload)));
-                    matches!(self.node.propose(&ledger, dropping).await, Ok(Ok(())))
+            let outcome = match staging.is_dropped {
+                true => self.drop_next(&ledger, upload, staging).await,
+                false => self.bind_next(asker, &ledger, upload, staging).await,
+            };
+            let has_gone_on = match outcome {
+                Err(Unanswered::Refused(refusal)) if !staging.is_dropped => {
+                    tracing::warn!("a publish of {} is taken back: {refusal}", staging.publisher);
+                    self.drop_next(&ledger, upload, staging).await.is_ok()
                 }
-                Err(Unanswered::NotLeading | Unanswered::Unwitnessed) => false,
+                outcome => outcome.is_ok(),
             };
             if !has_gone_on {
                 sleep(HEARTBEAT).await;
                 return upload;
             }
         }
+    }
+
+    async fn drop_next(
+        &self,
+        ledger: &Ledger,
+        upload: UploadId,
+        staging: &Staging,
+    ) -> Result<(), Unanswered> {
+        // As for any retire.
+        let _alone = self.node.publishers.alone(staging.publisher.clone()).await;
+        let _in_log = self.backlog.enter(Some(staging.publisher.clone()), NAMES_MAX).await;
+        let dropping = Encoded::new(&proposal(None, Step::DropStaged(upload)));
+        Ok(self.node.propose(ledger, dropping).await??)
     }
 
     async fn bind_next(

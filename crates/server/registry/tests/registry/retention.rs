@@ -182,6 +182,32 @@ async fn a_commit_with_no_statement_brings_back_only_the_files_of_a_new_release(
 }
 
 #[tokio::test]
+async fn a_small_folders_expiry_does_not_read_a_large_catalogue() {
+    let group = Group::start(1).await;
+    for commit in files(&group.key, "/studio/other", 36_000).chunks(4000) {
+        group.commit(&group.key, commit).await.unwrap();
+    }
+    let only = [group.publish("/studio/tiny/a").await.name];
+    let operator = group.operator();
+    eventually(async || {
+        (operator.older_than(Duration::from_secs(1)).await.unwrap().position > 36_000).then_some(())
+    })
+    .await;
+    operator.set_expiry(name("/studio/tiny"), Some(Duration::from_secs(1))).await.unwrap();
+    let is_retired = async || {
+        matches!(
+            operator.look_up(&only).await.unwrap()[0],
+            ridgeline_registry_client::NameState::Retired(_)
+        )
+    };
+    eventually(async || {
+        (is_retired().await && group.metric(0, "expiry_reads_total") > 0).then_some(())
+    })
+    .await;
+    assert!(group.metric(0, "expiry_reads_total") < 100);
+}
+
+#[tokio::test]
 async fn an_expiry_reads_what_comes_of_age_once_and_still_takes_what_it_had_to_leave() {
     const KEPT: usize = 3000;
     let group = Group::start(1).await;

@@ -1,8 +1,9 @@
 //! A publish of many commits is bound whole or not at all.
 
 use ridgeline_proof::testing::label;
-use ridgeline_proof::{Binding, Name};
+use ridgeline_proof::{Binding, Kind, Name, UploadId};
 use ridgeline_registry_client::{Error, NameState, Part, Refusal, Terms};
+use ridgeline_release::delta_name;
 
 use crate::group::{Group, UPLOAD, account, eventually, file, files, identity, refusal};
 
@@ -53,16 +54,13 @@ async fn no_name_is_bound_until_the_last_commit_is_staged_and_then_all_are_at_a_
 
 #[tokio::test]
 async fn whatever_would_refuse_an_earlier_commit_by_now_refuses_the_last() {
-    for meanwhile in ["abort", "origin starts", "account changes", "revocation"] {
+    for meanwhile in ["abort", "origin starts", "revocation"] {
         let group = Group::start(1).await;
         let all = claim(&group, 2).await;
         stage(&group, &all, 0).await.unwrap();
         let mut last = group.receipted(UPLOAD, &all[NAMES..]).await;
         match meanwhile {
             "abort" => group.publisher(&group.key).abort(UPLOAD).await.unwrap(),
-            "account changes" => {
-                group.operator().set_publisher(account("studio", 2, u64::MAX)).await.unwrap()
-            }
             "revocation" => group.revoke(&group.key).await,
             _ => {
                 group.client(identity(&group.member("origin-0"))).incarnate().await.unwrap();
@@ -108,6 +106,58 @@ async fn staged_commits_are_held_to_the_quota_together_whatever_was_claimed() {
 }
 
 #[tokio::test]
+async fn a_new_quota_stops_no_staging_that_fits_it() {
+    let group = Group::start(1).await;
+    let all = claim(&group, 2).await;
+    stage(&group, &all, 0).await.unwrap();
+    group.operator().set_publisher(account("studio", 2, 1 << 40)).await.unwrap();
+    stage(&group, &all, 1).await.unwrap();
+    assert_eq!(count_bound(&group, &all).await, all.len());
+}
+
+#[tokio::test]
+async fn a_refusal_while_it_binds_takes_back_the_names_that_it_had_added() {
+    let group = Group::start(1).await;
+    let base = Binding { kind: Kind::Release, ..file(&group.key, "/studio/base", b"manifest") };
+    let mut all = files(&group.key, "/studio/game", 4 * NAMES);
+    all[2 * NAMES].name = delta_name(&"/studio/game".parse().unwrap(), Some(&base.name)).unwrap();
+    group.commit(&group.key, &[base.clone(), all[0].clone()]).await.unwrap();
+    group.publisher(&group.key).claim(UPLOAD, &all).await.unwrap();
+    for number in 0..3 {
+        stage(&group, &all, number).await.unwrap();
+    }
+    group.operator().purge(&[base.name]).await.unwrap();
+    stage(&group, &all, 3).await.unwrap();
+    assert_eq!(
+        (count_bound(&group, &all[..1]).await, count_bound(&group, &all[1..]).await),
+        (1, 0)
+    );
+}
+
+#[tokio::test]
+async fn many_stagings_share_one_allowance_of_history() {
+    let group = Group::start(1).await;
+    group.operator().set_publisher(account("studio", 2, 1000)).await.unwrap();
+    let all = files(&group.key, "/studio/game", 900);
+    group.commit(&group.key, &all).await.unwrap();
+    let studio = group.publisher(&group.key);
+    let mut staged = 0;
+    for upload in (2..10).map(|number| UploadId([number; 16])) {
+        studio.claim(upload, &all[..2]).await.unwrap();
+        for number in 0..8 {
+            let commit = group.receipted(upload, &all).await;
+            staged += studio
+                .stage(commit, Terms::default(), Part { number, count: 99 })
+                .await
+                .iter()
+                .count();
+        }
+    }
+    // Each takes 180 kB, and the allowance is 1 MiB.
+    assert!((1..8).contains(&staged), "{staged}");
+}
+
+#[tokio::test]
 async fn what_is_staged_and_never_bound_counts_as_history() {
     let group = Group::start(1).await;
     let all = claim(&group, 2).await;
@@ -133,7 +183,15 @@ async fn a_new_leader_goes_on_binding_and_neither_an_abort_nor_a_fence_comes_bet
     }
     group.crash([leader]);
     let studio = group.publisher(&group.key);
-    studio.abort(UPLOAD).await.unwrap();
-    studio.fence(&"/studio/game".parse().unwrap()).await.unwrap();
-    assert_eq!(count_bound(&group, &all).await, all.len());
+    // An origin deletes what has no name once its abort is answered.
+    let origin = group.client(identity(&group.member("origin-1")));
+    let aborted = async {
+        origin.abort_all(&label("studio"), &[UPLOAD]).await.unwrap();
+        count_bound(&group, &all).await
+    };
+    let fenced = async {
+        studio.fence(&"/studio/game".parse().unwrap()).await.unwrap();
+        count_bound(&group, &all).await
+    };
+    assert_eq!(tokio::join!(aborted, fenced), (all.len(), all.len()));
 }

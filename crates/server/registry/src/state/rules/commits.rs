@@ -151,9 +151,9 @@ impl Draft<'_> {
             if self.names.rows.is_aborted(upload)? || !seen.insert(upload) {
                 continue;
             }
-            // It is too late for one whose names are being bound.
-            if self.ledger.is_binding(upload) {
-                continue;
+            // It is too late for one whose names are being bound. An origin that is told otherwise deletes its trees.
+            if let Some((_, staging)) = self.ledger.binding().find(|(other, _)| *other == upload) {
+                return Err(Refusal::Claimed(staging.folder.clone()).into());
             }
             self.end_staging(upload);
             Arc::make_mut(&mut self.ledger.claims).remove(&upload);

@@ -213,7 +213,7 @@ impl<'a> Draft<'a> {
                 self.stage_commit(stored, terms, part, weight)
             }
             Step::BindStaged(upload, number) => self.bind_staged(upload, number),
-            Step::DropStaged(upload) => Ok(self.drop_staged(upload)?),
+            Step::DropStaged(upload) => self.drop_staged(upload),
             Step::PublishVersion(stored, terms) => self.publish_version(stored, terms),
             Step::Replace(publisher, keys) => {
                 Ok(self.ledger.begin_replacing(self.by.key, &publisher, keys)?)

@@ -5,22 +5,24 @@
 //! | `Stage` | The publisher | Tries one commit, and keeps it among the facts. Nothing is served |
 //! | The last `Stage` | The publisher | Checks all the receipts again. From here on the upload is *binding*, and cannot be aborted |
 //! | `BindStaged` | Whichever replica leads | Binds the next commit, by the rules of any other |
-//! | `DropStaged` | The same | Gives up after a refusal, such as for a revoked key |
+//! | `DropStaged` | The same | After a refusal, as for a delta whose base has been purged: retires the names of one commit that was bound |
 //!
 //! Each step is as short as one commit, so revocations and other publishers' changes come in between.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::limits::ENTRY_BYTES_MAX;
-use ridgeline_proof::{KeyId, Label, Name, UploadId, codec};
+use ridgeline_proof::{Hash, KeyId, Label, Name, UploadId, codec};
 use ridgeline_registry_client::{Event, Part, Refusal, Terms, Usage};
 use serde::{Deserialize, Serialize};
 
 use super::claims::overlap;
+use super::holds::{Folders, Withdrawal};
 use super::{Draft, Failure};
 use crate::limits::COMMITS_PER_NAME_MAX;
 use crate::state::names::mismatch;
@@ -32,14 +34,17 @@ pub(crate) struct Staging {
     pub(crate) publisher: Label,
     pub(crate) key: KeyId,
     /// That of its claim.
-    folder: String,
-    /// The account's. A delta's base may be paid under a later one.
-    serial: u64,
+    pub(super) folder: String,
+    /// The hash of the account's paywall. A delta's base may be paid under another.
+    paywall: Hash,
     /// The facts that hold each commit so far.
     commits: Vec<Range<u64>>,
     /// How many commits it has in all, and how many of them are bound.
     count: u32,
     pub(crate) bound: u32,
+    /// The entries that each of those has made. They are taken from the end once it is being dropped.
+    entries: Vec<Range<u64>>,
+    pub(crate) is_dropped: bool,
     /// What they add to the live names, and what their receipts say that they add to the origins.
     pub(crate) added: Usage,
     pub(crate) weight: u64,
@@ -134,16 +139,18 @@ impl Draft<'_> {
             return Err(Refusal::Malformed);
         }
         let (folder, has_lapsed) = self.renew_claim(stored.upload).ok_or(Refusal::Aborted)?;
-        let serial = self.ledger.account(&stored.publisher)?.serial;
+        let paywall = self.paywall_of(&stored.publisher)?;
         let history_bytes = self.ledger.balance(&stored.publisher).history_bytes;
         let staging = self.ledger.staging(stored.upload).cloned().unwrap_or_else(|| Staging {
             publisher: stored.publisher.clone(),
             key,
             folder,
-            serial,
+            paywall,
             commits: Vec::new(),
             count: part.count,
             bound: 0,
+            entries: Vec::new(),
+            is_dropped: false,
             added: Usage::default(),
             weight: 0,
             lengths_max: None,
@@ -153,10 +160,15 @@ impl Draft<'_> {
         });
         let expected = Part { number: staging.commits.len() as u32, count: staging.count };
         let may_be_overtaken = has_lapsed && staging.history_bytes != history_bytes;
-        if part != expected || staging.key != key || staging.serial != serial || may_be_overtaken {
+        if part != expected || staging.key != key || staging.paywall != paywall || may_be_overtaken
+        {
             return Err(Refusal::Aborted);
         }
         Ok(Staging { history_bytes, ..staging })
+    }
+
+    fn paywall_of(&self, publisher: &Label) -> Result<Hash, Refusal> {
+        Ok(Hash::of(&codec::encode(&self.ledger.account(publisher)?.paywall)))
     }
 
     /// Refuses a commit as binding it after the earlier ones would. Gives what they all add.
@@ -169,7 +181,13 @@ impl Draft<'_> {
         let publisher = &staging.publisher;
         let before = self.ledger.balance(publisher);
         let mut with_facts = before;
-        with_facts.history_bytes += staging.unpaid_bytes;
+        let others =
+            self.ledger.sections.stagings.iter().filter(|(upload, _)| **upload != stored.upload);
+        let all = others
+            .map(|(_, other)| other)
+            .filter(|other| other.publisher == *publisher)
+            .chain([staging]);
+        with_facts.history_bytes += all.map(|it| it.unpaid_bytes).sum::<u64>();
         with_facts.check_history(&self.quota(publisher)?)?;
 
         let ledger = self.ledger.clone();
@@ -195,7 +213,7 @@ impl Draft<'_> {
             |it: &&Staging| it.is_binding() && (it.bound, Some(it.key)) == (number, self.by.key);
         let mut staging =
             self.ledger.staging(upload).filter(is_next).ok_or(Refusal::Forbidden)?.clone();
-        if self.ledger.account(&staging.publisher)?.serial != staging.serial {
+        if staging.is_dropped || self.paywall_of(&staging.publisher)? != staging.paywall {
             return Err(Refusal::Aborted.into());
         }
         let (stored, terms, _) = staging.next_commit(self.names)?;
@@ -207,6 +225,8 @@ impl Draft<'_> {
 
         staging.unpaid_bytes = staging.unpaid_bytes.saturating_sub(paid);
         staging.bound += 1;
+        let first = self.names.catalogue.size();
+        staging.entries.push(first..first + self.entries.len() as u64);
         let is_done = staging.bound == staging.count;
         Arc::make_mut(&mut self.ledger.sections.stagings).insert(upload, staging);
         if is_done {
@@ -215,11 +235,41 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(super) fn drop_staged(&mut self, upload: UploadId) -> Result<(), Refusal> {
-        if !self.ledger.is_binding(upload) {
-            return Err(Refusal::Forbidden);
+    /// The names under a revoked key are not served, and are left to the owner.
+    pub(super) fn drop_staged(&mut self, upload: UploadId) -> Result<(), Failure> {
+        let staging = self.ledger.staging(upload).filter(|it| it.is_binding());
+        let mut staging = staging.ok_or(Refusal::Forbidden)?.clone();
+        if self.ledger.tables.is_revoked(staging.key) {
+            staging.entries.clear();
         }
-        self.end_staging(upload);
+        self.by.key = Some(staging.key);
+        if let Some(entries) = staging.entries.pop() {
+            self.take_back(entries)?;
+        }
+        let is_done = staging.entries.is_empty();
+        staging.is_dropped = true;
+        Arc::make_mut(&mut self.ledger.sections.stagings).insert(upload, staging);
+        if is_done {
+            self.end_staging(upload);
+        }
+        Ok(())
+    }
+
+    /// Retires the names that these entries have made live, but for those that something needs by now.
+    fn take_back(&mut self, entries: Range<u64>) -> Result<(), Failure> {
+        let channels = self.ledger.tables.channels.clone();
+        let targets = HashSet::<&Name>::from_iter(channels.rows().map(|row| &row.release));
+        let mut folders = Folders::new();
+        for position in entries.rev() {
+            if let Entry::Bind(bound) = self.names.catalogue.entry(position)?
+                && self.names.live_since(&bound.name)? == Some(position)
+                && !targets.contains(&bound.name)
+                && Failure::split(self.check_unneeded(&bound, Withdrawal::Hold, &mut folders))?
+                    .is_ok()
+            {
+                self.hold(&bound);
+            }
+        }
         Ok(())
     }
 
