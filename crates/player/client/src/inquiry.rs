@@ -13,12 +13,13 @@ use ridgeline_proof::{
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
 use crate::Error;
+use crate::choice::Claim;
 use crate::client::Shared;
 use crate::edges::fetch_members;
 use crate::effort::{Effort, Timing};
 use crate::error::Fault;
 use crate::hearing::Hearing;
-use crate::limits::PAGES_AT_ONCE;
+use crate::limits::{OTHER_EDGE_WITHIN, PAGES_AT_ONCE};
 use crate::link::{Asked, EdgeLink};
 use crate::withdrawals::{self, Rebuttal};
 
@@ -291,7 +292,13 @@ impl Effort<'_> {
                 Some(_) if bulletin.drawn() < self.called => since = self.called,
                 Some(error) => match hearing.as_mut().filter(|it| it.is_of_denial()) {
                     Some(hearing) => hearing.join(&link, error)?,
-                    None => hearing = Some(Hearing::new(self.denial, link.edge, Err(error))),
+                    None => {
+                        let open = hearing.insert(Hearing::new(self.denial, link.edge, Err(error)));
+                        // The witness may need a bulletin of its own. Other denials wait while it works.
+                        if question.is_of_table() && self.denial == Claim::HarmlessDenial {
+                            open.excuse(OTHER_EDGE_WITHIN);
+                        }
+                    }
                 },
                 None => {
                     hearing.iter_mut().for_each(|hearing| hearing.note(&link, fault));

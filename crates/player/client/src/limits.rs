@@ -311,11 +311,11 @@ pub const ABROAD_AFTER: Duration = Duration::from_secs(2);
 /// How long no edge abroad is asked, after one has failed its trial. Each further failure doubles it.
 pub const GUEST_FAILED_PAUSE: Duration = Duration::from_secs(20);
 
-/// The time over which an edge in a crowd is held to its word.
+/// The least time over which an edge in a crowd can show that it keeps its word.
 pub const TERM: Duration = Duration::from_millis(1500);
 
 /// The part of its offer that it must bring in that time.
-pub const WORD_KEPT: f64 = 0.6;
+pub const WORD_KEPT: f64 = 0.7;
 
 /// The bytes that it may be behind by chance: two of a full edge's shortest turns.
 pub const TURNS_BYTES: f64 = 131_072.0;

@@ -6,8 +6,8 @@ use std::time::Duration;
 const SHARE_MIN: f64 = 8000.0;
 const SHARE_STEPS: f64 = 8.0;
 
-/// Nothing proves it. It can only lower what a player expects of an edge, so a liar gains nothing over
-/// an edge that keeps quiet.
+/// Nothing proves it. It can only lower what a player expects of an edge, and players check it against what
+/// the edge brings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Advice {
     wait_millis: u16,

@@ -17,12 +17,18 @@ const LONG_BYTES: f64 = 1.5 * TURN_BYTES_MIN as f64;
 /// The steps for which it must be long before a rate is set.
 const STEPS_TO_LEARN: u32 = 2;
 
-/// A rate is forgotten if the queue stays long for so many, or at a third of the first rate. It is then not
-/// learned for [`STEPS_TO_FORGET`]. That queue is not of the edge's making.
-const STEPS_IN_VAIN: u32 = 25;
+/// Datagrams that wait for ARP count against the socket too, and anyone can cause those. But only the card's
+/// queue empties when less is sent. So after this many steps without that, it is made to.
+const STEPS_TO_EMPTY: u32 = 8;
 
-/// It also is once it has not been reached for so many.
+/// If it still has not after so many, or at a third of the first rate, no rate is kept for [`STEPS_TO_FORGET`].
+const STEPS_IN_VAIN: u32 = 22;
+
+/// A rate is also forgotten once it has not been reached for so many.
 const STEPS_TO_FORGET: u32 = 50;
+
+/// Any rate is learned afresh after so many, so that none outlasts the load at which it was set.
+const STEPS_MAX: u32 = 600;
 
 /// The time in which the queue is brought to half of a long one.
 const SETTLING_TIME: Duration = Duration::from_millis(700);
@@ -59,6 +65,9 @@ pub(crate) struct Card {
     floor: f64,
     raise: f64,
     long_steps: u32,
+    /// The steps since the rate was set, since the queue was empty, and since the rate was reached.
+    age: u32,
+    queued_steps: u32,
     calm_steps: u32,
     resting_steps: u32,
 }
@@ -86,21 +95,26 @@ impl Card {
         let between = std::mem::replace(&mut self.offered, offered).midpoint(offered);
         let drained = between - (usual - usual_before) / seconds;
         let long = LONG_BYTES.max(offered * BURST.as_secs_f64());
-        let fitting = drained + (long / 2.0 - usual) / SETTLING_TIME.as_secs_f64();
+        self.queued_steps = if least < long / 8.0 { 0 } else { self.queued_steps.saturating_add(1) };
+        let goal = if self.queued_steps > STEPS_TO_EMPTY { -long / 2.0 } else { long / 2.0 };
+        let fitting = drained + (goal - usual) / SETTLING_TIME.as_secs_f64();
         self.resting_steps = self.resting_steps.saturating_sub(1);
         let is_long = least > long && self.resting_steps == 0;
         self.long_steps = if is_long { self.long_steps + 1 } else { 0 };
-        self.calm_steps += 1;
+        self.calm_steps = self.calm_steps.saturating_add(1);
+        self.age = self.age.saturating_add(1);
         self.rate = match self.rate {
             None if self.long_steps < STEPS_TO_LEARN || offered < LONG_BYTES => None,
             None => {
-                (self.floor, self.raise, self.calm_steps) = (offered / 3.0, RAISE_FIRST, 0);
+                (self.floor, self.raise) = (offered / 3.0, RAISE_FIRST);
+                (self.age, self.queued_steps, self.calm_steps) = (0, 0, 0);
                 Some(fitting.max(offered / 2.0))
             }
-            Some(rate) if self.long_steps >= STEPS_IN_VAIN || (is_long && rate <= self.floor) => {
+            Some(rate) if self.queued_steps >= STEPS_IN_VAIN || rate <= self.floor => {
                 self.resting_steps = STEPS_TO_FORGET;
                 None
             }
+            Some(_) if self.age >= STEPS_MAX => None,
             Some(_) if usual > long / 4.0 && least > 0.0 => {
                 (self.raise, self.calm_steps) = (RAISE_FIRST, 0);
                 Some(fitting.max(self.floor))
@@ -162,6 +176,18 @@ mod tests {
         let uplink = |step| if (10..15).contains(&step) { 0.0 } else { 4.0 * UPLINK };
         let steps = run(50, |step| (UPLINK, uplink(step), 0.0));
         assert!(steps[25..].iter().all(|&(left, _)| left > 0.99 * UPLINK), "{steps:?}");
+    }
+
+    #[test]
+    fn a_queue_that_an_attacker_sets_cannot_keep_a_quiet_moments_rate() {
+        for share in [0.3, 0.6, 0.9] {
+            let world = |step| match step {
+                0..5 => (UPLINK / 5.0, 40.0 * UPLINK, 1.1 * LONG_BYTES),
+                _ => (20.0 * UPLINK, 40.0 * UPLINK, share * LONG_BYTES),
+            };
+            let steps = run(100, world);
+            assert!(steps[25..].iter().all(|it| it.0 > 19.9 * UPLINK), "{share}: {steps:?}");
+        }
     }
 
     #[test]

@@ -3,14 +3,19 @@
 use std::time::Duration;
 
 use ridgeline_proof::Time;
+use ridgeline_proof::limits::SEGMENT_BYTES;
 
 /// A player counts for so many sweeps after it was last sent content. A paced one is served three times
 /// a second.
 const PERIODS: u64 = 4;
 
-/// The period in which one asker was last sent content.
+/// It counts anew each time that it has been sent this much. Otherwise bots that take a frame now and then
+/// could make the share seem small.
+const COUNTED_BYTES: usize = 2 * SEGMENT_BYTES;
+
+/// The period in which one asker was last counted, and the content that it has been sent since.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LastServed(u64);
+pub(crate) struct LastServed(u64, usize);
 
 #[derive(Debug)]
 pub(crate) struct Shares {
@@ -34,11 +39,14 @@ impl Shares {
     #[must_use]
     pub fn note_content(&mut self, last: LastServed, bytes: usize) -> LastServed {
         self.bytes += bytes;
+        if last.1 + bytes < COUNTED_BYTES {
+            return LastServed(last.0, last.1 + bytes);
+        }
         if last.0 != self.period {
             self.leave(last);
             self.players[place(self.period)] += 1;
         }
-        LastServed(self.period)
+        LastServed(self.period, 0)
     }
 
     pub fn leave(&mut self, last: LastServed) {
@@ -83,16 +91,18 @@ mod tests {
         let (mut shares, mut now) = (Shares::new(Time::ZERO), Time::ZERO);
         let mut players = [LastServed::default(); 3];
         let mut serve = |shares: &mut Shares, players: &mut [LastServed], is_full| {
-            let each = 1200 / players.len();
+            let each = 1_200_000 / players.len();
             players.iter_mut().for_each(|last| *last = shares.note_content(*last, each));
             now += Duration::from_secs(1);
             shares.tick(now, Duration::ZERO, is_full);
         };
         serve(&mut shares, &mut players, true);
-        assert_eq!([shares.of(players[0]), shares.of(LastServed::default())], [400.0, 300.0]);
+        assert_eq!([shares.of(players[0]), shares.of(LastServed::default())], [4e5, 3e5]);
         shares.leave(players[2]);
-        assert_eq!(shares.of(players[0]), 600.0);
+        assert_eq!(shares.of(players[0]), 6e5);
         (0..PERIODS).for_each(|_| serve(&mut shares, &mut players[..1], false));
-        assert_eq!([shares.of(players[0]), shares.of(players[1])], [1200.0, 600.0]);
+        assert_eq!([shares.of(players[0]), shares.of(players[1])], [12e5, 6e5]);
+        let _ = shares.note_content(LastServed::default(), 1400);
+        assert_eq!(shares.of(players[0]), 12e5);
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! A full edge states its players' *share*. That is exact where a second's measuring is not, and costs no
 //! bytes. So in a crowd a player goes by what edges say, and holds each to its word: one that brings far
-//! less is worth what it brought. An edge that says nothing claims to fill the line, which is the most that
-//! a liar can claim.
+//! less is worth what it brought. An edge that says nothing claims to fill the line, so a liar gets no
+//! trial that it would not get by keeping quiet.
 //!
 //! With even shares, all finish late together. So about half of a crowd *go first*, on two edges each, and
 //! the others catch up when those are done. Edges share out as evenly as ever, so a bot gains nothing.
@@ -46,7 +46,7 @@ impl Choice {
         }
     }
 
-    /// Ends a link's term once it is over, or has brought too little to be explained by a cold start and
+    /// Ends a link's term once it has kept its word, or has brought too little to be explained by a cold start and
     /// the wait for a turn.
     fn hold_to_word(&mut self, now: Time, place: usize) {
         let link = &self.links[place];
@@ -56,9 +56,9 @@ impl Choice {
         let time = term.time.saturating_sub(start);
         if term.bytes + TURNS_BYTES < owed * time.as_secs_f64() {
             self.note_shortfall(now, edge, term.rate());
-        } else if time < TERM {
+        } else if time < TERM || term.rate() < owed {
             return;
-        } else if term.rate() >= owed {
+        } else {
             self.edges[edge].shortfall = Shortfall::default();
             if self.sharing.guests.contains(&edge) {
                 self.scouting.note_guest(now, false);
@@ -102,9 +102,10 @@ impl Choice {
     /// A slow line could not catch up later, so its player goes first. Of the others, some do by lot.
     pub(super) fn width_in_a_crowd(&self, now: Time) -> usize {
         let line = self.line.ceiling();
+        let offered = self.serving().map(Watched::offer).fold(0.0, f64::max);
         let best = self.serving().map(|link| self.expected(now, link)).fold(0.0, f64::max);
         let goes_first =
-            line < CATCH_UP_SHARES * best || order::fraction(!self.salt) < FIRST_BY_LOT;
+            line < CATCH_UP_SHARES * offered || order::fraction(!self.salt) < FIRST_BY_LOT;
         if goes_first && best < LINE_FULL_IN_A_CROWD * line { 2 } else { 1 }
     }
 }

@@ -47,6 +47,9 @@ pub(crate) struct Line {
     /// What has come while some edge was sending throughout, and the rate of the sample before.
     sample: Sample,
     pub rate: f64,
+    /// The bytes that have crossed the line during that sample, and the rate that the one before showed by those.
+    arrived: u64,
+    shown: f64,
     /// All samples since [`Line::start_lap`].
     lap: Sample,
     /// How much longer it must flow before its capacity is doubted.
@@ -67,6 +70,8 @@ impl Line {
             reach: Duration::ZERO,
             sample: Sample::default(),
             rate: 0.0,
+            arrived: 0,
+            shown: 0.0,
             lap: Sample::default(),
             doubt_in: if is_unknown { TRIAL_PAUSE_FIRST } else { TRIAL_PAUSE_MAX },
             period: Sample::default(),
@@ -151,6 +156,10 @@ impl Line {
         }
     }
 
+    pub fn note_arrival(&mut self, bytes: u64) {
+        self.arrived += bytes;
+    }
+
     /// Counts what came while something was asked for.
     pub fn count(&mut self, arrived: Sample) {
         self.period.add(arrived);
@@ -165,7 +174,7 @@ impl Line {
     /// that gives a new rate.
     pub fn flow(&mut self, arrived: Option<Sample>) -> bool {
         let Some(arrived) = arrived else {
-            self.sample = Sample::default();
+            (self.sample, self.arrived) = (Sample::default(), 0);
             return false;
         };
         self.sample.add(arrived);
@@ -180,11 +189,13 @@ impl Line {
         let sample = std::mem::take(&mut self.sample);
         self.lap.add(sample);
         self.doubt_in = self.doubt_in.saturating_sub(sample.time);
-        // Bytes that waited behind a lost packet come in a burst, so it takes two samples to show more.
-        let before = std::mem::replace(&mut self.rate, sample.rate());
+        self.rate = sample.rate();
+        // Bytes that waited behind a lost packet come in a burst. TCP hides that, so it takes two samples.
+        let crossed = Sample { bytes: std::mem::take(&mut self.arrived) as f64, ..sample };
+        let before = std::mem::replace(&mut self.shown, self.rate.min(crossed.rate()));
         match &mut self.capacity {
             Capacity::Given(_) => {}
-            Capacity::Seen(capacity) => *capacity = capacity.max(before.min(self.rate)),
+            Capacity::Seen(capacity) => *capacity = capacity.max(before.min(self.shown)),
             Capacity::Unknown => self.capacity = Capacity::Seen(self.rate),
         }
         true
@@ -207,6 +218,19 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn segments_that_waited_for_a_lost_frame_do_not_make_the_line_seem_faster() {
+        let capacity_after = |arrived| {
+            let mut line = Line::new(Capacity::Seen(1e6));
+            for _ in 0..3 {
+                line.note_arrival(arrived);
+                line.flow(Some(Sample { time: Duration::from_secs(1), bytes: 3e6 }));
+            }
+            line.ceiling()
+        };
+        assert_eq!([capacity_after(1_000_000), capacity_after(3_000_000)], [1e6, 3e6]);
+    }
 
     #[test]
     fn a_nudge_has_readers_ask_further_ahead_for_a_while() {

@@ -30,6 +30,8 @@ pub struct Traffic {
     pub nudges: u32,
     /// The bytes of all answers so far.
     pub received: u64,
+    /// All bytes as they came. Those of answers may first wait for a lost one.
+    pub arrived: u64,
     /// The bytes that came for asks that had been cancelled.
     pub discarded: u64,
     /// How long it has been without even a sign of life, while one was due.
@@ -171,6 +173,7 @@ impl Choice {
             bytes += arrived.bytes;
             link.promised = 0;
             let before = std::mem::replace(&mut link.traffic, traffic);
+            self.line.note_arrival(traffic.arrived - before.arrived);
             self.received_twice += traffic.discarded - before.discarded;
             if traffic.nudges != before.nudges {
                 self.line.note_nudge();

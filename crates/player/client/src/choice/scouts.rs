@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ridgeline_proof::Time;
 
+use super::links::Watched;
 use super::{Choice, Stripe, Want, doubled, order};
 use crate::limits::{
     ABROAD_AFTER, GUEST_EDGES, GUEST_FAILED_PAUSE, NEAR, OFFER_GAIN, SCOUT_PAUSE_FIRST,
@@ -39,6 +40,8 @@ pub(super) struct Scouting {
     failed_guests: u32,
     /// What the player's worst edge was worth when its lot last changed.
     lot: f64,
+    /// What the edge that was last asked at home was worth.
+    home_offer: f64,
 }
 
 impl Scouting {
@@ -133,9 +136,12 @@ impl Choice {
             return;
         }
         let is_better = link.is_some_and(|link| match self.least_worth(now) {
-            Some(own) if self.is_crowded(now) => self.worth(now, link) > OFFER_GAIN * own,
+            Some(own) if self.is_crowded(now) => self.worth(now, link) > self.bar(now, beat, own),
             _ => !link.is_full() && self.line.is_starved(),
         });
+        if let Some(link) = link.filter(|link| beat == Beat::Home && !self.is_serving(link)) {
+            self.scouting.home_offer = self.worth(now, link);
+        }
         self.scouting.scouts[beat as usize].asking = None;
         if is_in_vain {
             return;
@@ -145,6 +151,17 @@ impl Choice {
             self.begin_trial(now, Some(edge).filter(|_| beat == Beat::Abroad));
         } else {
             self.edges[edge].lost = now;
+        }
+    }
+
+    /// What an edge must be worth to take the place of one that is worth `own`. Abroad it must also beat
+    /// the others at home, and a guest is left more readily.
+    fn bar(&self, now: Time, beat: Beat, own: f64) -> f64 {
+        let is_guest = |link: &Watched| self.is_far(now, link.edge) && self.worth(now, link) <= own;
+        match beat {
+            Beat::Abroad => OFFER_GAIN * own.max(self.scouting.home_offer),
+            Beat::Home if self.serving().any(is_guest) => own,
+            Beat::Home => OFFER_GAIN * own,
         }
     }
 

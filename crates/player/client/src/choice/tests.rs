@@ -58,6 +58,7 @@ fn senders_beside_liars(
             link.queued = (link.asks * RUN_BYTES) as u64;
             let rate = link.asks as f64 * rate * (line / offered).min(1.0);
             link.received += (rate * REVIEW_EVERY.as_secs_f64()) as u64;
+            link.arrived = link.received;
         }
         let surplus = choice.observe(now, &Vec::from_iter(links.clone()));
         links.retain(|it, _| !surplus.contains(it));
@@ -147,6 +148,18 @@ fn an_edge_that_offers_more_than_it_brings_is_soon_left_whatever_it_says() {
         let senders = senders_beside_liars(&mut choice, (1e7, 120), edge, word);
         let share = share(&senders, |edge| edge == liar);
         assert!(share < 0.06, "{share} with salt {salt}");
+    }
+}
+
+#[test]
+fn an_edge_that_states_the_usual_share_and_brings_less_is_left_too() {
+    for (salt, part) in (0..20).zip([0.3, 0.5].into_iter().cycle()) {
+        let mut choice = player(salt, Capacity::Seen(5e6));
+        let liar = choice.candidates(Time::ZERO, Stripe::Hot, &[])[0];
+        let edge = |edge| (if edge == liar { part * 5e5 } else { 5e5 }, true);
+        let senders = senders_beside_liars(&mut choice, (5e6, 60), edge, |_, _| 5e5);
+        let share = share(&senders, |edge| edge == liar);
+        assert!(share < 0.12, "{share} with salt {salt}");
     }
 }
 

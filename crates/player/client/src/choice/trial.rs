@@ -231,7 +231,8 @@ impl Choice {
                 true => link.lap_rate() / ABROAD_GAIN,
                 false => link.lap_rate(),
             };
-            (if is_incumbent(link) { rate * MOVE_GAIN } else { rate }, link.edge)
+            let is_favoured = is_incumbent(link) && !(self.is_crowded(now) && self.is_far(now, link.edge));
+            (if is_favoured { rate * MOVE_GAIN } else { rate }, link.edge)
         };
         let serving = Vec::from_iter(self.links.iter().filter(takes_part).map(worth));
         let slowest = serving.iter().min_by(|one, other| one.0.total_cmp(&other.0));

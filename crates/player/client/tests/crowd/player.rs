@@ -121,6 +121,7 @@ impl Player {
             link.flowed = now;
         }
         link.traffic.received += bytes;
+        link.traffic.arrived += bytes;
         if loser != edge {
             self.leave(now, loser, Setback::Unhelpful);
         }

@@ -100,7 +100,8 @@ impl Exchange {
         self.is_in_line = true;
     }
 
-    pub fn count_wire_bytes(&self, bytes: usize) {
+    pub fn count_wire_bytes(&mut self, bytes: usize) {
+        self.traffic.arrived += bytes as u64;
         self.tally.count_wire(bytes);
     }
 
