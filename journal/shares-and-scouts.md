@@ -21,11 +21,13 @@ The guess that cold guests lost their trials was wrong: 7 of 400 did.
 [The client](../docs/internals/client.md#in-a-crowd) has the details.
 
 - **A full edge states its share,** in seven spare bits of its advice: what it sends, over the players that it has served in the last 0.8 s.
-  Players compare those, at home and abroad, and spend bytes only on an edge that offers more. An edge that brings under 60% of its offer is
-  worth what it brought. Keeping quiet already claims the whole line, so a lie gains nothing.
+  Players compare those, at home and abroad, and spend bytes only on an edge that offers more. An edge that brings under 70% of its offer is
+  worth what it brought. Keeping quiet already claims the whole line, so a lie wins no turn that silence would not. A player counts
+  towards the share once for each 32 KB, since a thousand idle sessions could otherwise talk an edge's offer down.
 - **About half of a crowd go first,** on two edges. The others catch up afterwards, which takes a line of four shares. So slower lines
   always go first, and three in ten of the rest by lot.
-- **An edge with no rate learns it** from the bytes that wait in its own socket for the card.
+- **An edge with no rate learns it** from the bytes that wait in its own socket for the card. It believes a rate only if sending less
+  has emptied that queue. Otherwise somebody else fills the card, and yielding would give them all of it.
 - **An ask can be cut** at the last segment that has been requested, so a move costs no bytes. An ask that follows another of its run has no proof.
 - **A small uplink's pace may fall two turns behind,** where it was 3 ms. A worker that woke late had lost that time for good.
 
@@ -50,3 +52,23 @@ These are the simulation's three regions of 20 edges, with one seed and a limit 
 
 So the gain comes from the inequality, and not from the second edge. With three shares, the slowest lines fell on either side of the rule,
 and the last in one region took 82 s. Scouts every 0.25 s, with half the back-off, opened 46 links a download in place of 28, and gained nothing.
+
+At full size, players of 10 Mbit/s at first lost their place. A repair releases all that has waited behind it, and that burst passed for
+a faster line. A line's capacity now grows only by bytes that have arrived on the wire.
+
+## On real processes
+
+[The launch's page](../docs/performance/launch.md#figures) has the table. The last player over the limit went from 1.14 to 1.10-1.14 when
+calm, from 2.0 to 1.18-1.22 in one region, from 1.4 to 1.10-1.12 with no `uplink_mbit`, and from 1.3 to 1.15 with a real patch.
+
+Two things are left unexplained. With 600 members, a tenth of the launchers take over 4 s to their first half megabyte, and most of those
+are fresh installs. That does not show with 25 edges. And a few downloads by datagram stall for 7 to 14 s while bytes still arrive.
+
+## Beside the launch
+
+- **An edge whose table is behind answers under its own bulletin.** Blaming the edge, as first proposed, would have cured only the one that
+  is cut off. Beside a busy publisher every edge is a little behind, so the same rule took an update check's p99 from 3-5 s to 0.8 s.
+- **A fast download dozes between batches of datagrams.** At 1 Gbit/s that costs 2.55 to 2.60 processor s/GB, where it was 3.1 to 3.3.
+- **Patience follows the line.** Deadlines stretch with how slowly bytes have lately come. By TCP at 64 kbit/s that took a download from
+  137 s to 68-72 s, where the line needs 66. By datagrams that line still drowns in repeated hellos and welcomes. Taking a repeated welcome
+  for a sign of life did not help.
