@@ -95,7 +95,8 @@ impl Card {
         let between = std::mem::replace(&mut self.offered, offered).midpoint(offered);
         let drained = between - (usual - usual_before) / seconds;
         let long = LONG_BYTES.max(offered * BURST.as_secs_f64());
-        self.queued_steps = if least < long / 8.0 { 0 } else { self.queued_steps.saturating_add(1) };
+        self.queued_steps =
+            if least < long / 8.0 { 0 } else { self.queued_steps.saturating_add(1) };
         let goal = if self.queued_steps > STEPS_TO_EMPTY { -long / 2.0 } else { long / 2.0 };
         let fitting = drained + (goal - usual) / SETTLING_TIME.as_secs_f64();
         self.resting_steps = self.resting_steps.saturating_sub(1);

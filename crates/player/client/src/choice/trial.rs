@@ -231,7 +231,8 @@ impl Choice {
                 true => link.lap_rate() / ABROAD_GAIN,
                 false => link.lap_rate(),
             };
-            let is_favoured = is_incumbent(link) && !(self.is_crowded(now) && self.is_far(now, link.edge));
+            let is_favoured =
+                is_incumbent(link) && !(self.is_crowded(now) && self.is_far(now, link.edge));
             (if is_favoured { rate * MOVE_GAIN } else { rate }, link.edge)
         };
         let serving = Vec::from_iter(self.links.iter().filter(takes_part).map(worth));
