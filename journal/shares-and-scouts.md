@@ -61,8 +61,11 @@ a faster line. A line's capacity now grows only by bytes that have arrived on th
 [The launch's page](../docs/performance/launch.md#figures) has the table. The last player over the limit went from 1.14 to 1.10-1.14 when
 calm, from 2.0 to 1.18-1.22 in one region, from 1.4 to 1.10-1.12 with no `uplink_mbit`, and from 1.3 to 1.15 with a real patch.
 
-Two things are left unexplained. With 600 members, a tenth of the launchers take over 4 s to their first half megabyte, and most of those
-are fresh installs. That does not show with 25 edges. And a few downloads by datagram stall for 7 to 14 s while bytes still arrive.
+With 600 members, most fresh installs took over 3 s to their first half megabyte, which did not show with 25 edges. Each page of the table
+of members was given room for the longest record, and brought a fraction of that. The pace took that for the line's rate, and fell with
+every page. Now a record's request never lowers it. On a simulated line, the first 4 s went from 3-10% of the line to over 85%.
+
+One thing is left unexplained: a few downloads by datagram stall for 7 to 14 s while bytes still arrive.
 
 ## Beside the launch
 

@@ -118,5 +118,8 @@ pub const READS_AFTER_DOZE_MAX: usize = 32;
 /// a bad checksum has that effect once.
 pub const FALSE_WAKES_MAX: u32 = 10_000;
 
+/// The room that is kept on the line for a page of the table of members, which is far shorter than a record may be.
+pub const MEMBER_PAGE_FRAMES: u16 = 3;
+
 const _: () = assert!(REQUESTS_OPEN_MAX < ASKS_OPEN_MAX);
 const _: () = assert!(REQUESTS_OPEN_MAX < NUMBERS_REMEMBERED as usize);

@@ -592,6 +592,7 @@ impl Session {
         let pacing = at.pace.pacing(most);
         let mut stamp = Some(at.pace.stamp(at.now));
         let mut frames = 0;
+        let mut has_record = false;
         // Among several bursts, a repair does not make the last a short one.
         let step = if most > pacing.burst.into() { pacing.burst.into() } else { 1 };
         while frames < most {
@@ -611,6 +612,10 @@ impl Session {
             let Some(sent) = sent else { break };
             sent.stamp = stamp.take();
             frames += sent.expected;
+            has_record |= sent.is_record;
+        }
+        if has_record {
+            at.pace.note_slack(frames);
         }
         at.pace.note_request(at.now, frames);
     }

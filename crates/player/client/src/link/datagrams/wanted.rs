@@ -13,7 +13,7 @@ use ridgeline_wire::datagram::{
 use ridgeline_wire::frame::Kind;
 use ridgeline_wire::{Ask, Span};
 
-use super::limits::BLIND_FRAMES_EXTRA;
+use super::limits::{BLIND_FRAMES_EXTRA, MEMBER_PAGE_FRAMES};
 
 /// The bytes that frames leave out count as zeros. This is a segment whose frames were all empty.
 pub(super) static ZEROS: [u8; SEGMENT_BYTES] = [0; SEGMENT_BYTES];
@@ -250,7 +250,8 @@ impl Wanted {
         next.frames.start = taken_end;
         let taken = Stretch { frames: start..taken_end, is_repair: next.is_repair };
         self.unrequested.pop_front_if(|next| next.frames.is_empty());
-        Some((taken, expected_end - start))
+        let is_short = matches!(self.ask, Ask::Members { .. });
+        Some((taken, if is_short { MEMBER_PAGE_FRAMES } else { expected_end - start }))
     }
 
     /// Takes back the frames that one request did not bring, which are in order.

@@ -281,6 +281,12 @@ impl Pace {
         self.due = self.due.min(now);
     }
 
+    /// Takes note of a request that has room for so many frames, and may bring far fewer. If that counted as
+    /// the line's rate, each such request would lower the pace further.
+    pub(super) fn note_slack(&mut self, frames: u32) {
+        self.unsaturated_until = Some(self.delivered + u64::from(self.in_flight + frames));
+    }
+
     pub(super) fn note_nothing_to_ask(&mut self, share: &Share) {
         self.waiting.retain(|&session| session != share.session);
         let has_room = self.in_flight + self.control.request_frames() <= self.control.window();

@@ -39,6 +39,7 @@ fn alone(line: Shape) -> Scene {
         fetch_ms: 0,
         stall_ms: 0,
         small_files: None,
+        pages: 0,
         seconds: 10,
         warm_up: 3,
     }
@@ -261,5 +262,13 @@ fn a_far_line_is_filled_as_soon_if_a_proxy_has_answered_the_handshake() {
         let direct = scene.run(0).percent;
         let proxied = scene.run_after_a_near_handshake(0).percent;
         assert!(proxied > 0.95 * direct, "{proxied}% against {direct}% at {round_trip_ms} ms");
+    }
+}
+
+#[test]
+fn a_long_table_of_members_does_not_slow_the_download_after_it() {
+    for megabits in [10.0, 40.0] {
+        let scene = Scene { pages: 38, seconds: 4, warm_up: 0, ..alone(usual(megabits, 20)) };
+        check(scene, |outcome| outcome.percent > 85.0);
     }
 }

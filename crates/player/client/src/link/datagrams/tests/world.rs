@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_BYTES, RUN_SEGMENTS};
-use ridgeline_proof::{NameId, Time};
+use ridgeline_proof::{Hash, NameId, Time};
 use ridgeline_wire::datagram::{FramesAsk, Header, Kind};
 use ridgeline_wire::{Ask, Span};
 
@@ -34,6 +34,8 @@ pub struct Scene {
     pub stall_ms: u64,
     /// If set, 64 files of this length are fetched at a time, and not one endless file.
     pub small_files: Option<u64>,
+    /// The pages of the table of members that are fetched before any content.
+    pub pages: u16,
     /// It is measured for this long, after as many seconds of warming up.
     pub seconds: u64,
     pub warm_up: u64,
@@ -100,6 +102,7 @@ struct World {
     line: Line,
     pace: Pace,
     links: Vec<Link>,
+    pages: Vec<u32>,
     readings: VecDeque<Reading>,
     runs: u32,
     rival: Option<Rival>,
@@ -220,6 +223,7 @@ impl World {
             serial: 0,
             line: Line::new(scene.line, seed),
             pace,
+            pages: Vec::new(),
             readings: VecDeque::new(),
             runs: 0,
             rival: scene.rival.map(|control| Rival::new(control, near)),
@@ -233,6 +237,11 @@ impl World {
             longest_stall: Duration::ZERO,
         };
         world.schedule(now, Event::RivalTimer);
+        for page in 0..scene.pages {
+            let ask = Ask::Members { table: Hash([7; 32]), page };
+            world.pages.push(world.links[0].exchange.ask(ask));
+            world.poll(0);
+        }
         world.read();
         world
     }
@@ -380,6 +389,10 @@ impl World {
 
     /// Checks what has come, and asks for more.
     fn read(&mut self) {
+        self.pages.retain(|&id| self.links[0].exchange.outcome(id).is_none());
+        if !self.pages.is_empty() {
+            return;
+        }
         let mut readings = std::mem::take(&mut self.readings);
         let reached = readings.front().map(|first| first.offset);
         readings.iter_mut().for_each(|reading| self.take_parts(reading));
