@@ -79,7 +79,7 @@ impl Asker {
     /// For what the replica does by itself.
     pub(super) fn of_replica(me: &Member) -> Self {
         Self {
-            peer: Peer::Node(me.clone().into()),
+            peer: Peer::Node(me.clone()),
             allowance: Allowance::default(),
             began: Time::now(),
             order: None,
