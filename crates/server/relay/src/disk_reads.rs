@@ -1,22 +1,20 @@
-//! Filling a claim from the disk. A worker reads only what the kernel has at hand. Whole pages come by
-//! its [`Ring`], other threads wait for the rest, and if either takes long the parents are asked instead.
+//! Filling a claim from the disk. A worker reads only what the kernel has at hand. Other threads
+//! wait for the rest, and if they wait long the parents are asked instead.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use ridgeline_proof::Time;
-use ridgeline_proof::limits::SEGMENT_BYTES;
-use tokio::task::{spawn_blocking, spawn_local};
+use tokio::task::{JoinHandle, spawn_blocking, spawn_local};
 use tokio::time::{sleep, timeout};
 
-use crate::limits::{
-    DISK_PASSED_OVER, DISK_PATIENCE, PAGE_BYTES, READ_SEGMENTS, disk_queue_patience,
-};
-use crate::ring::{Pages, Ring};
+use crate::limits::{DISK_PASSED_OVER, DISK_PATIENCE, disk_queue_patience};
 use crate::{Claim, Run, RunRoots, Store, Worker, read_stored};
 
 /// A read on another thread. It gives nothing if it was taken back, or nobody wanted it any more.
+type Read = JoinHandle<Option<(Claim, RunRoots)>>;
+
 enum Job {
     Queued(Claim, RunRoots),
     Begun(Arc<Run>),
@@ -53,58 +51,8 @@ impl Worker {
             &self.relay.metrics,
         ) {
             self.go_on(now, claim, roots);
-        } else if let Some(ring) = self.ring.clone()
-            && let Some(pages) = self.pages_for(&mut claim)
-        {
-            spawn_local(self.clone().read_by_ring((ring, pages), store.clone(), claim, roots));
         } else {
             spawn_local(self.clone().wait_for_disk(store.clone(), claim, roots));
-        }
-    }
-
-    fn pages_for(&self, claim: &mut Claim) -> Option<Pages> {
-        let is_aligned = claim.room().as_ptr().addr().is_multiple_of(PAGE_BYTES);
-        let is_ready = is_aligned && claim.run().proof().is_some() && !claim.is_in_place();
-        self.relay.disk.as_ref().filter(|_| is_ready)?.pages(claim.run().file(), &claim.rest())
-    }
-
-    async fn read_by_ring(
-        self: Rc<Self>,
-        (ring, pages): (Rc<Ring>, Pages),
-        store: Arc<dyn Store>,
-        claim: Claim,
-        roots: RunRoots,
-    ) {
-        let metrics = &self.relay.metrics;
-        let Ok(turn) = timeout(disk_queue_patience(claim.bytes_left()), ring.turn()).await else {
-            metrics.count_drop("disk_busy");
-            return self.go_on(Time::now(), claim, roots);
-        };
-        if !claim.is_wanted() {
-            return;
-        }
-        let (run, bytes) = (claim.run().clone(), pages.bytes);
-        let read = self.watch(ring.read(turn, claim, pages), run).await;
-        let Some(Ok((mut claim, is_read))) = read else { return };
-        if !is_read {
-            // A thread tries the other ways to read, and reports what is wrong.
-            return self.wait_for_disk(store, claim, roots).await;
-        }
-        let (now, step) = (Time::now(), READ_SEGMENTS as usize * SEGMENT_BYTES);
-        for done in (0..bytes).step_by(step) {
-            let bytes = step.min(bytes - done);
-            let Ok(by_mac) = claim.commit_stored(now, bytes, &self.relay.macs) else {
-                metrics.count_drop("disk_damaged");
-                store.damaged(claim.run().file(), claim.run().number());
-                return self.go_on(now, claim, roots);
-            };
-            metrics.mac_segments.inc_by(by_mac);
-            metrics.disk_segments.inc_by((bytes / SEGMENT_BYTES) as u64);
-            metrics.ring_segments.inc_by((bytes / SEGMENT_BYTES) as u64);
-        }
-        match claim.is_done() {
-            true => self.go_on(now, claim, roots),
-            false => self.read_stored(now, claim, roots),
         }
     }
 
@@ -134,7 +82,7 @@ impl Worker {
                     self.relay.metrics.count_drop("disk_busy");
                     Some((claim, roots))
                 }
-                Job::Begun(run) => self.watch(read, run).await.and_then(Result::ok).flatten(),
+                Job::Begun(run) => self.watch(read, run).await,
                 Job::Over => None,
             },
         };
@@ -145,16 +93,12 @@ impl Worker {
 
     /// Waits for a read of the disk cache that has begun. If the disk hangs, the run's readers start
     /// again, and the disk is passed over until the read has ended.
-    async fn watch<T>(
-        &self,
-        mut read: impl Future<Output = T> + Unpin,
-        run: Arc<Run>,
-    ) -> Option<T> {
+    async fn watch(&self, mut read: Read, run: Arc<Run>) -> Option<(Claim, RunRoots)> {
         let metrics = &self.relay.metrics;
         loop {
             let before = metrics.disk_segments.get();
             if let Ok(done) = timeout(DISK_PATIENCE, &mut read).await {
-                return Some(done);
+                return done.ok().flatten();
             }
             // A disk that delivers to others has a queue. One that does not may never answer.
             if metrics.disk_segments.get() == before {

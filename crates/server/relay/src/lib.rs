@@ -14,7 +14,7 @@
 //! | `directory` | the name's binding, or a refusal for a false name or a revoked key |
 //! | `memory` | the run, whole or still being filled for someone else |
 //! | `roots` | the tree's verified root, for one rationed signature check |
-//! | `disk_reads`, `ring`, `store`, `disk` | the run from the disk cache or the origin's store |
+//! | `disk_reads`, `store`, `disk` | the run from the disk cache or the origin's store |
 //! | [`fetch`], `link` | the run from a parent |
 
 mod ahead;
@@ -37,7 +37,6 @@ mod reader;
 mod reading;
 mod recent;
 mod relay;
-mod ring;
 mod roots;
 mod settings;
 mod store;

@@ -278,7 +278,7 @@ pub const READ_SEGMENTS: u32 = 16;
 /// How long the disk cache may deliver nothing to anyone before parents are asked instead.
 pub const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
-/// How long a read of the disk cache may wait for its turn. Past it, a parent is asked instead. A
+/// How long a read of the disk cache may wait for a thread. Past it, a parent is asked instead. A
 /// short read is for someone with nothing read ahead, and a disk runs out of those first.
 pub const fn disk_queue_patience(bytes: usize) -> Duration {
     Duration::from_millis(if bytes < READ_AHEAD_BYTES_MIN { 50 } else { 400 })
@@ -286,9 +286,6 @@ pub const fn disk_queue_patience(bytes: usize) -> Duration {
 
 /// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
 pub const READERS_PER_WORKER: usize = 16;
-
-/// The direct reads that one worker may have with the kernel. Further ones wait, as they would for a thread.
-pub const RING_READS_MAX: usize = 32;
 
 /// How long a disk cache that hung is still passed over once it has answered.
 pub const DISK_PASSED_OVER: Duration = Duration::from_secs(2);

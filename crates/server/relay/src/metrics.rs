@@ -43,8 +43,6 @@ metrics! {
         disk_segments: HotCounter,
         /// Those of them that were checked by a MAC from an earlier read, and not hashed.
         mac_segments: HotCounter,
-        /// Those of them that were read by io_uring, with no thread to wait for them.
-        ring_segments: HotCounter,
         /// Fetches that gave no verified segment, by reason.
         drops: Labelled,
         /// Root signatures checked.

@@ -21,7 +21,6 @@ use crate::limits::{
 use crate::link::ParentLink;
 use crate::memory::Standing;
 use crate::memory_line::{MemoryLine, Place};
-use crate::ring::Ring;
 use crate::{Claim, Relay, RunRoots, Unverified};
 
 /// Reads runs for the tasks of one thread, with its own connections to parents.
@@ -37,8 +36,6 @@ pub struct Worker {
     short_of_memory_since: Cell<Option<Time>>,
     /// Reads of the disk cache that were given up, and have not ended.
     pub(crate) hung_reads: Cell<usize>,
-    /// `None` if there is no disk cache, or the kernel refused.
-    pub(crate) ring: Option<Rc<Ring>>,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Whether it stays connected to its parents however many they are, so that the node's health
@@ -57,7 +54,6 @@ impl Worker {
             fetcher: Fetcher::new(relay.me.clone(), relay.metrics.clone()).into(),
             watches_parents: !relay.has_watcher.swap(true, Relaxed),
             watches_foreign: Cell::default(),
-            ring: relay.disk.as_ref().and_then(|_| Ring::start()),
             relay,
             links: RefCell::default(),
             memory_lines: Default::default(),

@@ -36,8 +36,8 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use ridgeline_durable::{if_present, space};
+use ridgeline_proof::BoundFile;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, payload_bytes};
 use ridgeline_wire::Span;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -58,7 +58,6 @@ use crate::limits::{
     INDEX_BYTES_MIN, INDEX_PARTS, LARGE_BYTES_MIN, OPEN_LOGS_MAX, PASSED_RUNS_PER_MIB,
     UNWRITTEN_BYTES_MAX, WRITER_NICENESS,
 };
-use crate::ring::Pages;
 use crate::{Metrics, Store};
 
 /// What a disk cache may take, in bytes.
@@ -182,14 +181,6 @@ impl Disk {
     /// Whether the first payload of `span` is here.
     pub fn has(&self, file: &BoundFile, span: Span) -> bool {
         self.index.payloads(content_tag(file, span.run()), &span.indexes()).is_some()
-    }
-
-    /// Where the first of `indexes` lie, if that is on whole pages of a file that is open.
-    pub(crate) fn pages(&self, file: &BoundFile, indexes: &Range<u32>) -> Option<Pages> {
-        let content = content_tag(file, indexes.start / RUN_SEGMENTS);
-        let (place, count) = self.index.payloads(content, indexes)?;
-        let bytes = payload_bytes(file.length, indexes.start, count);
-        self.open.get(&place.log)?.pages(place.offset.into(), bytes)
     }
 
     /// Has `span` written when it is next fetched, even past the budget of writes.
