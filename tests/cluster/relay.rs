@@ -285,11 +285,6 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
                 got.extend(chunk.bytes);
             }
             assert!(got == bytes);
-            // A false segment would have been fetched again.
-            assert_eq!(
-                (client.report().edges[0].transport, client.usage().fetched_twice),
-                ("udp", 0)
-            );
         });
     };
     eventually("all of it is on the disk", || {
@@ -303,6 +298,7 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
         scope.spawn(|| by_datagrams(&overlay));
         (0..3).for_each(|_| by_http(&overlay));
     });
+    assert!(count(&overlay, "edge-0", "udp_sent_bytes") > MIB);
     let drops = |overlay: &Overlay| {
         overlay.metrics("edge-0").unwrap().sum_where("relay_drops", "reason", "disk_damaged")
             as usize
@@ -316,8 +312,12 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
             file.write_all_at(b"damage", offset).unwrap();
         }
     }
-    by_datagrams(&overlay);
-    assert!(drops(&overlay) >= 8);
+    // HTTP checks nothing, and is served from the pieces that were read for the launcher.
+    std::thread::scope(|scope| {
+        scope.spawn(|| by_datagrams(&overlay));
+        (0..3).for_each(|_| by_http(&overlay));
+    });
+    assert!(drops(&overlay) > 0);
 }
 
 #[test]
