@@ -36,7 +36,7 @@ use std::time::Duration;
 
 use ridgeline_filter::{DropCount, TokenKey, Tokens};
 use ridgeline_proof::Time;
-use ridgeline_wire::datagram::{Datagram, Header, Kind, NO_CHALLENGE, Notice, SESSION_IDLE_MAX};
+use ridgeline_wire::datagram::{Datagram, Header, Kind, NO_CHALLENGE, Notice};
 use ridgeline_wire::{Advice, Refusal};
 use tokio::io::Interest;
 use tokio::task::yield_now;
@@ -50,7 +50,7 @@ use self::table::Table;
 use crate::card::Queue;
 use crate::limits::{
     BATCH, BURST, BUSY_WAIT, CROWD_SESSIONS, DATAGRAMS_PER_SECOND_MAX, DISMISSALS, REPLY_PARTS,
-    ROUND_DATAGRAMS_MAX, SPARE_BYTES, STALE_AFTER, SWEEP_EVERY, WELCOMES,
+    ROUND_DATAGRAMS_MAX, SPARE_BYTES, SWEEP_EVERY, WELCOMES,
 };
 use crate::local::Local;
 
@@ -130,7 +130,6 @@ pub(crate) struct Port {
     output: Output,
     table: Table,
     swept_at: Time,
-    may_discard_at: Time,
     received: Received,
     drops: (DropCount, u64),
     /// What has waited for the card since the last sweep, and when it last looked.
@@ -157,7 +156,6 @@ impl Port {
             },
             table: Table::new(local.clone()),
             swept_at: now,
-            may_discard_at: now,
             received: Received::default(),
             drops: Default::default(),
             unsent: Default::default(),
@@ -223,7 +221,6 @@ impl Port {
             self.unsent.0.note(socket::unsent_bytes(&self.socket));
             self.unsent.1 = self.output.clock;
         }
-        self.discard_if_stale();
         let mut received = Received::default();
         let read_until = Time::now() + reading_time;
         while self.receive(&mut received) == BATCH {
@@ -239,19 +236,6 @@ impl Port {
             self.sweep();
         }
         received
-    }
-
-    /// Empties the socket unread if the worker has stood still. Players have given up the sessions that
-    /// those requests would open, and the few that have not ask again.
-    fn discard_if_stale(&mut self) {
-        let now = Time::now();
-        // A worker that is always so slow must still serve.
-        if now - self.output.clock < STALE_AFTER || now < self.may_discard_at {
-            return;
-        }
-        self.may_discard_at = now + SESSION_IDLE_MAX;
-        while self.inbox.receive(&self.socket).count() == BATCH && Time::now() - now < SWEEP_EVERY {
-        }
     }
 
     /// Reads and answers one batch, and gives its size.

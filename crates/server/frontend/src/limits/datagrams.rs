@@ -21,10 +21,6 @@ pub const ROUND_DATAGRAMS_MAX: usize = 8 * BATCH;
 /// each datagram. It does so in a flood too.
 pub const CROWD_SESSIONS: usize = 32;
 
-/// What has come while a worker stood still for this long is not answered. Our client leaves a silent
-/// session after half a second and two round trips.
-pub const STALE_AFTER: Duration = Duration::from_millis(1500);
-
 /// Reading this many datagrams a second takes about half of a worker. Past it, XDP limits each source.
 pub const DATAGRAMS_PER_SECOND_MAX: f64 = 500_000.0;
 

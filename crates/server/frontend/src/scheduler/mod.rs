@@ -39,8 +39,8 @@ pub use self::line::Places;
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, LAP_TIME, SMALL_PART,
-    TICKET_WEIGHT, TURN_BYTES_MIN, WASTE_ALLOWED,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, SMALL_PART, TICKET_WEIGHT,
+    TURN_BYTES_MIN, WASTE_ALLOWED,
 };
 
 /// How a connection is served.
@@ -123,7 +123,6 @@ struct Period {
     given_bytes: usize,
     sent_bytes: usize,
     has_emptied: bool,
-    follows_long_one: bool,
 }
 
 impl<T> Scheduler<T> {
@@ -284,11 +283,7 @@ impl<T> Scheduler<T> {
         let has_stood = !(period.has_emptied || has_emptied) && period.given_bytes > 0;
         // While a crowd uses up turns that it was given earlier, few new ones are given.
         let bytes = period.given_bytes.max(period.sent_bytes);
-        // A worker that has stood still once is not that slow, and must not turn its players away for it.
-        self.period.follows_long_one = elapsed > LAP_TIME;
-        if elapsed <= LAP_TIME || period.follows_long_one {
-            self.rate = has_stood.then(|| bytes as f64 / elapsed.as_secs_f64());
-        }
+        self.rate = has_stood.then(|| bytes as f64 / elapsed.as_secs_f64());
         if has_stood || has_backlog || period.cost > elapsed / 2 {
             // Holding debtors back ends the shortage, so it counts for as long as a debt does.
             self.short_until = now + DEBT_FORGIVEN_IN;

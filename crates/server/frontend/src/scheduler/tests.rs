@@ -763,18 +763,3 @@ fn a_worker_that_is_still_sending_earlier_turns_does_not_seem_to_stand_still() {
     scheduler.tick(now, false);
     assert!((Duration::from_millis(1)..LAP_TIME).contains(&scheduler.expected_wait(flows[0])));
 }
-
-#[test]
-fn one_pause_does_not_make_a_worker_seem_slow_and_a_second_in_a_row_does() {
-    let mut scheduler = Scheduler::new(Time::ZERO, None);
-    let flows = Vec::from_iter(players(1000).map(|terms| scheduler.open(terms, ())));
-    flows.iter().for_each(|&flow| scheduler.wait(Time::ZERO, flow, TURN_BYTES_MIN));
-    scheduler.tick(Time::ZERO, false);
-    let waits = [3, 6].map(|seconds| {
-        let now = Time::ZERO + Duration::from_secs(seconds);
-        assert!(scheduler.next_turn(now, Load::Busy).is_some());
-        scheduler.tick(now, false);
-        scheduler.expected_wait(flows[999])
-    });
-    assert!(waits[0].is_zero() && waits[1] > LAP_TIME, "{waits:?}");
-}
