@@ -153,11 +153,13 @@ impl Filter {
         self.0.lost_percent.load(Relaxed)
     }
 
-    /// Has XDP drop the hellos whose welcomes would take over so many bytes a second, on each address.
+    /// Has XDP drop the hellos whose welcomes would take over so many bytes a second. Its addresses share that evenly.
     /// It holds for the interfaces that are filtered now.
     pub fn limit_welcomes(&self, bytes_per_second: Option<f64>) {
-        for tenant in self.0.tenants.read().iter() {
-            tokens::limit_welcomes(&tenant.slot().datagrams, bytes_per_second);
+        let tenants = self.0.tenants.read();
+        let share = bytes_per_second.map(|rate| rate / tenants.len() as f64);
+        for tenant in tenants.iter() {
+            tokens::limit_welcomes(&tenant.slot().datagrams, share);
         }
     }
 

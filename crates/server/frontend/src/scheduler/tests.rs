@@ -708,7 +708,7 @@ fn what_is_fetched_and_dropped_is_waste_and_what_is_taken_late_is_not() {
 }
 
 #[test]
-fn a_refund_gives_back_what_was_counted_and_lifts_nobody_out_of_another_debt() {
+fn a_refund_gives_back_what_was_counted_and_lifts_nobody_out_of_an_earlier_debt() {
     for (junk, seconds_ago, stays_in_debt) in [(0, 0, false), (100, 0, true), (100, 45, false)] {
         let mut ledger = Ledger::default();
         let now = Time::ZERO + Duration::from_secs(seconds_ago);
