@@ -24,6 +24,8 @@ pub struct LineFigures {
     pub packets_per_send: f64,
     /// How late the rig delivered packets, on average. Above 1, it was short of cores.
     pub rig_late_ms: f64,
+    /// The longest that it held one up, also while the players arrived. Their first bytes include that.
+    pub rig_stall_ms: u128,
 }
 
 impl LineFigures {
@@ -42,6 +44,7 @@ impl LineFigures {
             queue_overflow_percent: 100.0 * carried.tally.overflowed as f64 / packets,
             packets_per_send: packets / carried.sends as f64,
             rig_late_ms: carried.lateness.as_secs_f64() * 1e3 / carried.parts as f64,
+            rig_stall_ms: carried.stall.as_millis(),
         }
     }
 }

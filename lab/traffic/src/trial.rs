@@ -209,6 +209,9 @@ impl Trial {
         let mut tally = load.stop()?;
         let all_carried = [&carried_before, &carried, &take_carried()];
         ensure!(all_carried.into_iter().flatten().all(|it| it.wrong_frames == 0), WRONG_BYTES);
+        let carried = carried
+            .zip(carried_before)
+            .map(|(window, ramp)| Carried { stall: window.stall.max(ramp.stall), ..window });
         tally.visits.retain(|visit| visit.arrived >= flooded_from);
         flood.map(Flood::stop).transpose()?;
         self.figures(&before, &after, tally, carried, attack)

@@ -154,7 +154,7 @@ fn large() -> Vec<Row> {
         attacked(
             "target/10000-http-six-cores",
             &format!(
-                "--rig nic {SIX_CORES} --wire-cores 2 {FORGERS} {PATCH} {HTTP} --players 10000 --line-rate 1-5"
+                "--rig nic {SIX_CORES} --wire-cores 2 {MORE_FORGERS} {PATCH} {HTTP} --players 10000 --line-rate 1-5"
             ),
             &[(KEPT, AtLeast(70.0)), (PEACE_GBIT, AtLeast(20.0))],
         ),

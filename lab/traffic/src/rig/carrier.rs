@@ -243,8 +243,7 @@ impl Carrier {
             block.parts -= 1;
             let send = Send::parse(&block.bytes[part.send_start..part.send_end]);
             let rest = send.expect("it was parsed before").cut(part.packets(), headers);
-            carried.lateness += Time::now() - part.due;
-            carried.parts += 1;
+            carried.note_delivery(Time::now() - part.due);
             // A packet that the kernel will not take is one more loss.
             let _ = self.device.send_vectored(&[IoSlice::new(headers), IoSlice::new(rest)]);
         }

@@ -52,8 +52,18 @@ pub struct Carried {
     pub lateness: Duration,
     /// Those parts.
     pub parts: u64,
+    /// The most that one of them was late.
+    pub stall: Duration,
     /// Frames for lean players whose content was not the library's.
     pub wrong_frames: u64,
+}
+
+impl Carried {
+    pub(super) fn note_delivery(&mut self, lateness: Duration) {
+        self.lateness += lateness;
+        self.parts += 1;
+        self.stall = self.stall.max(lateness);
+    }
 }
 
 #[derive(Debug)]
@@ -162,12 +172,13 @@ impl<'a> LastMile<'a> {
     pub fn take_carried(&self) -> Carried {
         let mut all = Carried::default();
         for own in &self.shared.carried {
-            let Carried { tally, sends, lateness, parts, wrong_frames } =
+            let Carried { tally, sends, lateness, parts, stall, wrong_frames } =
                 std::mem::take(&mut *own.lock());
             all.tally.absorb(tally);
             all.sends += sends;
             all.lateness += lateness;
             all.parts += parts;
+            all.stall = all.stall.max(stall);
             all.wrong_frames += wrong_frames;
         }
         all

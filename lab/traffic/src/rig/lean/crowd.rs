@@ -115,8 +115,7 @@ impl Crowd {
             let seat = self.seats.get_mut(&address);
             let Some(seat) = seat.filter(|seat| seat.alarm == alarm) else { continue };
             let now = Time::now();
-            carried.lateness += now - alarm;
-            carried.parts += 1;
+            carried.note_delivery(now - alarm);
             seat.alarm = seat.poll(now, &mut self.door.uplink).max(now);
             self.alarms.add(seat.alarm, (address, seat.alarm));
         }
