@@ -284,20 +284,22 @@ fn a_player_beside_bots_that_asks_for_a_few_absent_names_keeps_moving() {
 
 /// A busy worker at which bots from `networks` open `per_second` connections, each of which takes `turns`
 /// of 100 µs. From the fifth second on, a player in one of those networks tries to get in about twice a second.
-/// Gives how long each that did took for its ten turns, and the part of the worker that all turns had.
-fn players_among_bots(networks: u32, per_second: u32, turns: u32) -> (Vec<Duration>, f64) {
+/// Gives how long each that did took for its ten turns, the part of the worker that all turns had, and the tries.
+fn players_among_bots(networks: u32, per_second: u32, turns: u32) -> (Vec<Duration>, f64, u32) {
     const TURN_COST: Duration = Duration::from_micros(100);
     const SECONDS: u32 = 25;
     let mut scheduler = Scheduler::new(Time::ZERO, None);
     let _crowd: Vec<_> = players(100).map(|terms| scheduler.open(terms, 0)).collect();
     let (mut open, mut times, mut given) = (Vec::new(), Vec::new(), 0);
     let mut random = fastrand::Rng::with_seed(1);
+    let mut tries = 0;
     for step in 0..SECONDS * per_second {
         let now = Time::ZERO + Duration::from_secs(1) * step / per_second;
         if step % (per_second / 5) == 0 {
             scheduler.tick(now, true);
         }
         let is_player = step >= 5 * per_second && random.u32(..per_second / 2) == 0;
+        tries += u32::from(is_player);
         let terms = Terms { is_debtor: true, ..at(random.u32(..networks), random.u8(..)) };
         if scheduler.has_room_for_debtor(terms.payer) {
             let flow = scheduler.open(terms, open.len());
@@ -320,7 +322,22 @@ fn players_among_bots(networks: u32, per_second: u32, turns: u32) -> (Vec<Durati
     let end = Time::ZERO + Duration::from_secs(SECONDS.into());
     let unfinished = open.iter().filter(|(_, left, _)| *left > 0).filter_map(|(.., began)| *began);
     times.extend(unfinished.map(|began| end - began));
-    (times, (TURN_COST * given).as_secs_f64() / f64::from(SECONDS))
+    (times, (TURN_COST * given).as_secs_f64() / f64::from(SECONDS), tries)
+}
+
+#[test]
+fn the_debtors_door_lets_in_about_as_many_of_the_players_as_its_line_has_turns_for() {
+    // The line has 625 such turns a second.
+    for (per_second, turns, percent_min) in [(400, 1, 100), (1250, 1, 35), (500, 5, 15)] {
+        for networks in [1, 256] {
+            let (times, _, tries) = players_among_bots(networks, per_second, turns);
+            let percent = 100 * times.len() as u32 / tries;
+            assert!(
+                percent >= percent_min,
+                "{networks} networks, {per_second} a second: {percent}%"
+            );
+        }
+    }
 }
 
 #[test]
@@ -328,7 +345,7 @@ fn a_player_among_bots_that_is_let_in_has_its_turns_within_the_bound() {
     for (networks, per_second, turns) in
         [(1, 1400, 1), (256, 1400, 1), (256, 1400, 2), (256, 500, 10), (10_000, 2000, 1)]
     {
-        let (times, part) = players_among_bots(networks, per_second, turns);
+        let (times, part, _) = players_among_bots(networks, per_second, turns);
         let case = format!("{networks} networks, {per_second} a second, {turns} turns: {times:?}");
         assert!(times.len() >= 3, "{case}");
         assert!(times.iter().all(|time| *time < 3 * TURN_WITHIN), "{case}");
