@@ -363,6 +363,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn any_loopback_address_is_this_hosts_and_one_that_is_kept_for_documents_is_not() {
+        for (address, expected) in
+            [("127.0.0.1", false), ("127.9.8.7", false), ("0.0.0.0", false), ("203.0.113.77", true)]
+        {
+            assert_eq!(is_foreign(address.parse().unwrap()), expected, "{address}");
+        }
+    }
+
+    #[test]
     fn one_ipv6_network_cannot_spend_the_reserve() {
         let (mut reserve, now) = (Reserve::new(), Time::now());
         let host = |network, subnet| IpAddr::from([0x2001, 0xdb8, network, subnet, 0, 0, 0, 1]);
