@@ -65,7 +65,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Lanes: seats listed in the filter, instead of a keyed hash](lanes.md) | Overtaken |
 | [Shares for bots that act like players](shares.md) | Overtaken |
 | [Letting players in while bots flood the HTTP port](http-under-floods.md) | Overtaken |
-| [A turn within a bound for every debtor that is let in](debtors-line.md) | Stands |
+| [A turn within a bound for every debtor that is let in](debtors-line.md) | Stands in part |
 | [Frames that a card splits](split-frames.md) | Stands |
 
 ## The registry and the catalogue
@@ -159,5 +159,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Beside earlier versions](beside-earlier-versions.md) | A record |
 | [A crowd that 32 cores can carry](lean-crowd.md) | Stands |
 | [A launch as a command](a-launch-as-a-command.md) | Stands |
+| [Loss at the receive queue](loss-at-the-receive-queue.md) | Stands |
+| [A worker that is full, or late](a-full-or-late-worker.md) | Stands |
 | [Where an edge's time goes](edge-time.md) | Stands |
 | [What held fast players under 40 Gbit/s in a flood](fast-players-in-a-flood.md) | Stands |

@@ -1,5 +1,7 @@
 # A turn within a bound for every debtor that is let in
 
+> Overtaken in part: see [a worker that is full, or late](a-full-or-late-worker.md).
+
 ## The problem
 
 Players share addresses and networks with bots, and look the same until they have taken content. Three faults shut them out, where they should only have been slowed.

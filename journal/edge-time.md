@@ -1,6 +1,6 @@
 # Where an edge's time goes
 
-This is 0.5.0's relay, before the work on 0.6.
+The first table is of 0.5.0's relay. [The second](#with-06) is of 0.6.
 
 ## Method
 
@@ -50,3 +50,40 @@ Half of the gap is the rig's way of receiving, which a card does in hardware. Th
 Goodput is within a tenth of the lines everywhere, and no worker is full. What misses is the first byte's tail. A newcomer needs five round trips, and in the flood each loses its request
 a quarter to two fifths of the time. That does not explain the 1.42 s of `mixed` in peace. That run timed a lean player's first byte only when its task was next run, which may.
 `target/library` has not had a whole run. Filling its disk took 0.5.0 six passes or more, since it skips writes while the disk is behind.
+
+## With 0.6
+
+Each column is one valid run on another such machine, sampled for 1.5 s. Here the kernel's send includes the tracer. No download failed.
+The builds were incremental, and that of `mixed` is earlier than the others.
+
+| | `10000`, peace | Flood | `2000`, peace | Flood | `mixed`, flood |
+|---|--:|--:|--:|--:|--:|
+| Gbit/s | 23.9 | 23.1 | 61.2 | 51.7 | 51.6 |
+| % of the lines | 99.5 | 96.4 | 99.9 | 84.5 | 97.7 |
+| The same at the 5th percentile | 91 | 86 | 95 | 72 | 91 |
+| First byte: median; p99, s | 0.42; 1.11 | 0.43; 1.18 | 0.30; 0.98 | 0.32; 1.32 | 0.42; 0.96 |
+| **Workers** | **1.46** | **1.58** | **1.23** | **1.73** | **2.27** |
+| Our code | 0.34 | 0.39 | 0.30 | 0.55 | 0.58 |
+| The kernel's send, and its reports | 0.92 | 0.94 | 0.74 | 0.91 | 1.41 |
+| Reading requests | 0.08 | 0.10 | 0.09 | 0.23 | 0.15 |
+| The rig's link | 0.10 | 0.09 | 0.08 | 0.10 | 0.15 |
+| **Receive cores** | **0.41** | **1.76** | **0.64** | **1.86** | **2.42** |
+| The filter | 0.02 | 0.36 | 0.03 | 0.39 | 0.51 |
+| The rig's ring, and freeing pages | 0.03 | 1.18 | 0.03 | 1.19 | 1.49 |
+| The kernel's stack | 0.07 | 0.09 | 0.12 | 0.25 | 0.18 |
+| % lost at the receive queues | 0 | 28 | 0 | 48 | 16 |
+| Times the roofline | | 2.9 | | 3.1 | 3.3 |
+
+A warm edge costs what it did. `2000` kept less than in the first table, on a machine whose queues lost more. That the copies which players now send cost it some of that is not ruled out.
+The last players are still those with the slowest first byte, for [reasons that are partly the rig's](loss-at-the-receive-queue.md#making-it-cheap).
+
+10,000 plain HTTP players on six cores take 0.9 cores of the workers, 2.1 of the helpers and 2.4 of the receive cores in the flood, for 16.5 Gbit/s.
+
+Earlier builds of 0.6 gave these, beside 0.5.0 on one machine. Pairs are peace and flood.
+
+| Row | Pairs of runs | 0.6 | 0.5.0 |
+|---|--:|--:|--:|
+| `target/mixed`, flooded, Gbit/s | 1 | 51.6 | 51.6 |
+| `target/10000`, flooded, Gbit/s | 1 | 23.2 | 22.7, invalid |
+| `target/library`, Gbit/s | 2 | 12.2; 8.2-8.7 | 12.0; 5.4-6.0 |
+| `flood/cold`, % kept | 3 | 53-54, and 88 after a slow peace | 49-64 |
