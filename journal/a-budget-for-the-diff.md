@@ -48,3 +48,18 @@ Three pairs were not tuned to. These are whole dry runs of `publish`, with the b
 
 0 A.D. gains about 9% from nearly every target, so half of them must be made again to stay within a tenth. That is a third of the former time, and still about twice what
 HDiffPatch takes for all of it. Compressing new bytes with LZMA2 at 1 MB/s is the cost. Only a quicker coder of that strength, or a later second delta, would end it.
+
+## A better quick patch
+
+Half of what level 18 gains on 0 A.D. comes from taking matches of three and four bytes, and not from its search. These are 25 MB of `public.zip`, on a busy machine:
+
+| zstd | MB | ns a byte |
+|---|--:|--:|
+| Level 9, whose shortest match is 5 | 10.55 | 17-22 |
+| Level 12 | 10.50 | 30 |
+| **Level 9's method with matches from 4, and half the search** | 10.20-10.22 | 13-21 |
+| Optimal parsing with matches from 3, and the least search | 10.12 | 95 |
+| Level 18 | 9.72 | 293 |
+
+So the quick patch changed, and the budget forgoes 4% in place of 3. For another 600 MB of the archive, a whole dry run went from 245.8 MB in 219 processor seconds to 245.0 MB in 157.
+Blender's patch stayed at 7.55 MB. Frames would gain the same 3%, but a release must come out as it did under 0.5.0 when it is published again.

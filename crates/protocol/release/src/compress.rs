@@ -13,13 +13,24 @@ const DICTIONARY_BYTES: u32 = 2 << 20;
 
 /// One zstd frame, which may refer to `prefix` as if that came before it.
 pub(crate) fn zstd(prefix: &[u8], plain: &[u8], level: i32) -> Vec<u8> {
+    tuned_zstd(prefix, plain, level, &[])
+}
+
+/// The same, with some of the level's parameters changed.
+pub(crate) fn tuned_zstd(
+    prefix: &[u8],
+    plain: &[u8],
+    level: i32,
+    tuning: &[CParameter],
+) -> Vec<u8> {
     let mut context = CCtx::create();
-    for parameter in [
+    let usual = [
         CParameter::CompressionLevel(level),
         CParameter::WindowLog(WINDOW_LOG),
         CParameter::EnableLongDistanceMatching(true),
-    ] {
-        context.set_parameter(parameter).expect("the parameter is valid");
+    ];
+    for parameter in usual.iter().chain(tuning) {
+        context.set_parameter(*parameter).expect("the parameter is valid");
     }
     context.ref_prefix(prefix).expect("the context is new");
     let mut frame = Vec::with_capacity(zstd_safe::compress_bound(plain.len()));

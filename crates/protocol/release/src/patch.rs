@@ -5,8 +5,9 @@
 
 use ridgeline_proof::codec;
 use serde::{Deserialize, Serialize};
+use zstd::zstd_safe::CParameter;
 
-use crate::compress::{lzma, unlzma, unzstd, zstd};
+use crate::compress::{lzma, tuned_zstd, unlzma, unzstd, zstd};
 use crate::limits::PATCH_LEVEL;
 
 /// One of bsdiff's steps: take bytes from the source and correct some, then add new ones.
@@ -51,6 +52,13 @@ impl Stream<'_> {
 /// A patch made by zstd at this level.
 pub fn with_zstd(source: &[u8], target: &[u8], level: i32) -> Vec<u8> {
     codec::encode(&Patch::Zstd(&zstd(source, target, level)))
+}
+
+/// A patch by zstd's level 9, but with matches from four bytes on and half the search. That is a little quicker, and
+/// textures and meshes come out 3% shorter. See journal/a-budget-for-the-diff.md.
+pub fn quickly(source: &[u8], target: &[u8]) -> Vec<u8> {
+    let tuning = [CParameter::MinMatch(4), CParameter::SearchLog(3)];
+    codec::encode(&Patch::Zstd(&tuned_zstd(source, target, 9, &tuning)))
 }
 
 /// A patch made of `steps`, which must lead from `source` to `target`. `None` if they would take

@@ -2,13 +2,13 @@
 
 use ridgeline_release::estimate_frame;
 use ridgeline_release::limits::PATCH_LEVEL;
-use ridgeline_release::patch::{Step, with_steps, with_zstd};
+use ridgeline_release::patch::{Step, quickly, with_steps, with_zstd};
 
 use crate::blocks::saves;
 use crate::disclosure::BaseUse;
 use crate::limits::{
-    CLEARLY_RESEMBLING_PERCENT, COMPRESSIBLE_PERCENT_MAX, DEEP_COST, PACKING_COST,
-    RESEMBLING_PERCENT_MAX, STEPS_CLEAR_WIN_PERCENT, TAKE_BYTES_MIN, TRIAL_LEVEL,
+    CLEARLY_RESEMBLING_PERCENT, COMPRESSIBLE_PERCENT_MAX, DEEP_COST, NOISE_LEVEL, PACKING_COST,
+    RESEMBLING_PERCENT_MAX, STEPS_CLEAR_WIN_PERCENT, TAKE_BYTES_MIN,
 };
 use crate::matching;
 
@@ -51,14 +51,14 @@ pub(crate) struct Quick {
 
 /// `None` if no patch is worth having beside chunks that `cost` this much.
 pub(crate) fn quick(source: &[u8], target: &[u8], cost: u64, base_use: BaseUse) -> Option<Quick> {
-    let trial = with_zstd(source, target, TRIAL_LEVEL);
+    let trial = quickly(source, target);
     if !saves(trial.len() as u64, cost) {
         return None;
     }
     // A trial that is far under a quick estimate without the source needs no closer comparison.
     let estimate = estimate_frame(target);
     let alone = (!is_under(trial.len(), CLEARLY_RESEMBLING_PERCENT, estimate))
-        .then(|| with_zstd(&[], target, TRIAL_LEVEL));
+        .then(|| quickly(&[], target));
     let alone_bytes = alone.as_ref().map_or(estimate, Vec::len);
     let (patch, uses_source) = match alone {
         Some(alone) if !is_under(trial.len(), RESEMBLING_PERCENT_MAX, alone_bytes) => {
@@ -101,7 +101,7 @@ fn is_under(bytes: usize, percent: usize, of: usize) -> bool {
 
 /// A patch for noise, which can only copy what has moved. `None` if that saves too little.
 pub(crate) fn of_noise(source: &[u8], target: &[u8]) -> Option<Vec<u8>> {
-    Some(with_zstd(source, target, TRIAL_LEVEL))
+    Some(with_zstd(source, target, NOISE_LEVEL))
         .filter(|patch| saves(patch.len() as u64, target.len() as u64))
 }
 

@@ -59,8 +59,8 @@ pub const NEARBY_SCORE: u64 = 4;
 /// An old file of another path is used if this much of it, or of the target, is found in the other.
 pub const LENT_PERCENT_MIN: u64 = 3;
 
-/// zstd's level for the first patch, by which the slower methods are judged worth trying.
-pub const TRIAL_LEVEL: i32 = 9;
+/// zstd's level for a patch of noise. Only its search for long matches finds anything there.
+pub const NOISE_LEVEL: i32 = 1;
 
 /// A source is used only if it brings the trial under this many hundredths of what it is without.
 pub const RESEMBLING_PERCENT_MAX: usize = 98;
@@ -86,7 +86,7 @@ pub const ALLOWANCE: u64 = 1_500_000_000;
 
 /// Beyond that it spends only until they are expected to save no more than this many hundredths. Probes misjudge,
 /// so the builds that were measured came out up to twice as much longer. See journal/a-budget-for-the-diff.md.
-pub const FORGONE_PERCENT_MAX: u64 = 3;
+pub const FORGONE_PERCENT_MAX: u64 = 4;
 
 /// The slow methods are tried on runs of this many of a target's chunks.
 pub const PROBE_RUN_CHUNKS: usize = 2;

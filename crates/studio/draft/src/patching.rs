@@ -9,7 +9,7 @@ use std::{fs, io};
 
 use rayon::prelude::*;
 use ridgeline_release::limits::LOOK_UP_BYTES;
-use ridgeline_release::patch::with_zstd;
+use ridgeline_release::patch::quickly;
 use ridgeline_release::{Chunk, DraftError, Patch, PatchEntry, Secret, Selection, total_length};
 
 use crate::blocks::saves;
@@ -17,7 +17,7 @@ use crate::budget::{self, Offer};
 use crate::diff::{self, Method, Quick};
 use crate::disclosure::BaseUse;
 use crate::draft::Gauge;
-use crate::limits::{THOROUGH_BYTES_MAX, TRIAL_LEVEL};
+use crate::limits::THOROUGH_BYTES_MAX;
 use crate::material::Material;
 use crate::pairing::{Changes, Samples, Target};
 
@@ -168,7 +168,7 @@ impl Patcher<'_> {
         if quick.uses_source {
             probe_source = self.source(&probe, &probe_bytes)?.1;
         }
-        let trial = with_zstd(&probe_source, &probe_bytes, TRIAL_LEVEL).len();
+        let trial = quickly(&probe_source, &probe_bytes).len();
         let source_length = total_length(&self.changes.old_chunks(source));
         let length = quick.patch.len() as u64;
         let mut offers = Vec::new();
