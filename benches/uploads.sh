@@ -4,7 +4,7 @@
 #
 #   benches/uploads.sh FOLDER...
 #
-#   MBIT=100        limits the studio's line, each way
+#   MBIT=100        limits the studio's line, each way. FIRST_MBIT does so for the first build alone
 #   STUDIO_CORES=0-7, CLUSTER_CORES=8-31
 #   SECRET=1        publishes secret builds
 #   PEERS=1         also times hdiffz on the studio's cores, with the options in HDIFF
@@ -28,7 +28,9 @@ ip link add line type veth peer name line netns $!
 connect() {
   "${@:2}" sh -ec "echo 1 >/proc/sys/net/ipv4/conf/all/route_localnet
     ip address add 198.18.0.$1/24 dev line; ip link set line up"
-  [ -z "${MBIT:-}" ] || "${@:2}" tc qdisc add dev line root tbf rate "${MBIT}mbit" burst 128k latency 50ms
+}
+limit() {
+  [ -z "$1" ] || for side in env studio; do $side tc qdisc replace dev line root tbf rate "$1mbit" burst 128k latency 50ms; done
 }
 ip link set lo up
 connect 1 env
@@ -54,6 +56,7 @@ if [ -n "${SECRET:-}" ]; then
   secret=(--secret "$scratch/secret")
 fi
 for number in $(seq $#); do
+  if [ "$number" = 1 ]; then limit "${FIRST_MBIT:-${MBIT:-}}"; else limit "${MBIT:-}"; fi
   up=$(line rx) down=$(line tx) ticks=$(origins_ticks)
   measure "$ridgeline" publish "${!number}" "/studio/$number" --channel /studio/stable --game game "${secret[@]}" \
     ${PHASES:+--progress json} --json >"$scratch/report" 2>"$scratch/log" || { cat "$scratch/log"; exit 1; }

@@ -37,7 +37,8 @@ Origins cut what they have made into chunks themselves. Otherwise the offers alo
 
 No origin is first. Each link claims the next tree when it is free. The three share the line, each origin passes on a third, and a slow one claims little.
 A claim is passed over only if the whole upload has slowed to a quarter of its best pace, so a thin line is not mistaken for a slow origin.
-One case escapes that: a single tree on a slow path, with no pace to compare. It is waited for.
+That rule alone let one slow origin set the pace of a release that is one tree, since no other pace was ever seen: 25 s for 3 MB, with that origin at 1 Mbit/s.
+So an idle link sends ballast after a second, and the claim is passed over if that goes twice as fast. Sending the tree itself as the test would double the bytes on every thin line.
 
 A tree that needs under 16 KiB goes to each origin with its recipe. That triples the origins' work, but they do it side by side, and no raw bytes cross between regions.
 
@@ -47,3 +48,5 @@ Publishes of up to 64 MiB with no release go to each origin as before. Replays a
 
 - **That a tree's turn is its latest file's.** One tree holds the last small files and the first small blocks. It came after the large blocks that are packed from those files,
   so their frames were sent: 2.5 MB for a patch of 0.55. It now comes between the files and the blocks.
+- **That taking turns shares the origin fairly.** A turn may be 8 s or 0.2. An allowance now rests for as long as it has worked, if others wait.
+- **That each upload may keep its own links to peers.** Any key could then spend an origin's handshakes and links there. They are now the origin's, 16 for each peer.

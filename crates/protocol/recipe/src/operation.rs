@@ -52,8 +52,11 @@ impl Operation {
     /// Its work on so many bytes, and about the most that it makes. `None` if it is beyond the limits.
     pub fn weigh(&self, input: usize) -> Option<(u64, usize)> {
         let (work, made, made_max) = match self {
-            Self::Patch { length, .. } => {
-                (16 * u64::from(*length), *length as usize, PATCH_TARGET_BYTES_MAX as usize)
+            // LZMA's time goes by what it reads.
+            Self::Patch { source, length } => {
+                let stored = input.saturating_sub(*source as usize) as u64;
+                let work = 16 * u64::from(*length) + 60 * stored;
+                (work, *length as usize, PATCH_TARGET_BYTES_MAX as usize)
             }
             Self::UnpackFrame { length } | Self::UnpackManifest { length, .. } => {
                 (2 * u64::from(*length), *length as usize, PLAIN_BYTES_MAX)

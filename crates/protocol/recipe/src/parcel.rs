@@ -91,12 +91,13 @@ impl<'a> Parcel<'a> {
     }
 
     /// Fills the `needed` bytes of a tree's `payloads`, whose others are there already. The caller must
-    /// still check the result. `None` if a step fails.
+    /// still check the result. `None` if a step fails, or `goes_on` says no before one.
     pub fn fill(
         self,
         needed: &Ranges,
         payloads: &mut [u8],
         pantry: &mut impl Pantry,
+        goes_on: impl Fn() -> bool,
     ) -> Option<()> {
         let sent = self.sent.unpack(payloads.len())?;
         let mut rest = &sent[..];
@@ -105,7 +106,7 @@ impl<'a> Parcel<'a> {
             into.copy_from_slice(rest.split_off(..into.len())?);
         }
         drop(sent);
-        self.recipe.follow(payloads, pantry)
+        self.recipe.follow(payloads, pantry, goes_on)
     }
 }
 

@@ -82,9 +82,6 @@ pub trait Pantry {
     /// Fills `into` from `offset` of a leaf's payload on. `None` unless all those bytes are there, and
     /// are the sender's to read.
     fn read(&mut self, root: &Hash, leaf: u16, offset: u16, into: &mut [u8]) -> Option<()>;
-
-    /// Hears that a step is done.
-    fn note_step(&mut self) {}
 }
 
 impl Step {
@@ -154,10 +151,15 @@ impl Recipe {
     }
 
     /// The caller has checked that it is within the limits.
-    pub(crate) fn follow(&self, payloads: &mut [u8], pantry: &mut impl Pantry) -> Option<()> {
+    pub(crate) fn follow(
+        &self,
+        payloads: &mut [u8],
+        pantry: &mut impl Pantry,
+        goes_on: impl Fn() -> bool,
+    ) -> Option<()> {
         for step in &self.steps {
+            goes_on().then_some(())?;
             step.follow(&self.trees, payloads, pantry)?;
-            pantry.note_step();
         }
         Some(())
     }

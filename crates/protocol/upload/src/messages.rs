@@ -168,6 +168,8 @@ pub enum Request {
     },
     /// Stands for another request. Since level 5.
     Squeezed(Squeezed),
+    /// Gets [`Success::Done`]. A publisher times it, to see whether this link is faster than a busy one. Since level 5.
+    Ballast(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 /// Content that the operator has purged.

@@ -1,17 +1,21 @@
 //! Makes an uploaded tree from its [parcel](ridgeline_recipe), and from stored bytes that its key may read.
 
+use std::time::Instant;
+
 use ridgeline_control::{LinkError, LinkReader};
+use ridgeline_durable::blocking;
 use ridgeline_proof::lab;
 use ridgeline_recipe::Parcel;
 use ridgeline_recipe::limits::PARCEL_EXTRA_BYTES_MAX;
 use ridgeline_upload::{Put, Refused, Reply};
 
+use crate::limits::RECIPE_TIME_MAX;
 use crate::quota::Charge;
 use crate::session::disk;
 use crate::spool::Spool;
 use crate::store::{Borrower, Incoming, Pin, span};
+use crate::transfer;
 use crate::uploader::{Pending, Uploader, at_once, detached};
-use crate::{Replica, transfer};
 
 /// Receives the parcel that follows `put`, and has the tree made.
 pub async fn begin(
@@ -53,31 +57,31 @@ async fn build(uploader: Uploader, put: Put, parcel: Spool, pin: Pin, charge: Ch
     let (replica, root) = (uploader.replica.clone(), put.root);
     let bench = replica.intake.bench(&uploader.key).await;
     uploader.authorize().await?;
-    let key = uploader.key.clone();
-    let made = replica.blocking(move |replica| make(replica, Borrower::Key(&key), put, parcel));
+    let maker = uploader.clone();
+    let made = blocking(move || make(&maker, put, parcel));
     let incoming = made.await.map_err(disk)?.ok_or(Refused::Lacking(root))?;
-    let room = replica.intake.admit(&uploader.key, incoming.put().memory_bytes()).await;
-    drop(bench);
-    let reply = uploader.store_indirect((incoming, room), pin, charge).await;
+    // The bench has room for the check too. To wait for the key's own memory would be to wait for its senders.
+    let reply = uploader.store_indirect((incoming, bench), pin, charge).await;
     replica.metrics.origin_trees_built.inc_by(reply.is_ok().into());
     reply
 }
 
 /// `None` if the parcel is unsound, or needs bytes that are not the borrower's to have. Blocks.
-fn make(
-    replica: &Replica,
-    borrower: Borrower,
-    put: Put,
-    spool: Spool,
-) -> std::io::Result<Option<Incoming>> {
+fn make(uploader: &Uploader, put: Put, spool: Spool) -> std::io::Result<Option<Incoming>> {
+    let (replica, borrower) = (&uploader.replica, Borrower::Key(&uploader.key));
     let mut parcel = vec![0; spool.len()];
     spool.read(&mut parcel)?;
     let Some(decoded) = Parcel::decode(&parcel) else { return Ok(None) };
     let packed = decoded.recipe().steps.iter().find(|step| step.packs());
     let altered = packed.and_then(|step| step.outputs.first().copied());
     let Some(mut payloads) = replica.store.left_out(&put, borrower)? else { return Ok(None) };
-    if decoded.fill(&put.sent.ranges, &mut payloads, &mut replica.store.lenders(borrower)).is_none()
-    {
+    let end = Instant::now() + RECIPE_TIME_MAX;
+    let goes_on = || {
+        replica.store.note_progress();
+        !uploader.is_revoked() && Instant::now() < end
+    };
+    let mut lenders = replica.store.lenders(borrower);
+    if decoded.fill(&put.sent.ranges, &mut payloads, &mut lenders, goes_on).is_none() {
         return Ok(None);
     }
     drop(parcel);

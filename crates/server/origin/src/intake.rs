@@ -4,12 +4,13 @@
 //! [spool](crate::spool). So no upload waits for another's sender.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use ridgeline_proof::{GrantedKey, Label, Name};
 use ridgeline_recipe::limits::MEMORY_BYTES_MAX;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep};
 
 use crate::limits::{
     BENCHES_MAX, INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX,
@@ -33,6 +34,8 @@ pub struct Intake {
     bytes: usize,
     bytes_per_publisher: usize,
     benches: usize,
+    /// Each recipe that waits for one of everyone's benches has a clone.
+    line: Arc<()>,
     allowances: Mutex<HashMap<Sharers, Allowance>>,
 }
 
@@ -49,6 +52,29 @@ struct Allowance {
 /// Room for one tree, until it is dropped.
 pub type Room = Vec<OwnedSemaphorePermit>;
 
+/// The memory and the core to make and store one tree, until it is dropped.
+pub struct Bench {
+    own: Room,
+    _everyones: OwnedSemaphorePermit,
+    since: Instant,
+    line: Weak<()>,
+}
+
+impl Drop for Bench {
+    /// If others are waiting, its allowance rests for as long as it has worked. So long recipes gain no share.
+    fn drop(&mut self) {
+        if self.line.strong_count() > 1
+            && let Ok(runtime) = tokio::runtime::Handle::try_current()
+        {
+            let (own, worked) = (std::mem::take(&mut self.own), self.since.elapsed());
+            runtime.spawn(async move {
+                sleep(worked).await;
+                drop(own);
+            });
+        }
+    }
+}
+
 impl Intake {
     /// For a host with this much memory, if that is known. One publisher and its folders never fill it.
     pub fn new(memory_bytes: Option<u64>) -> Self {
@@ -59,7 +85,13 @@ impl Intake {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let fitting = usize::try_from(share / MEMORY_BYTES_MAX as u64).unwrap_or(usize::MAX);
         let benches = fitting.min(cores - 1).clamp(1, BENCHES_MAX);
-        Self { bytes, bytes_per_publisher, benches, allowances: Mutex::default() }
+        Self {
+            bytes,
+            bytes_per_publisher,
+            benches,
+            line: Arc::default(),
+            allowances: Mutex::default(),
+        }
     }
 
     /// Waits for room, first come first served.
@@ -85,12 +117,18 @@ impl Intake {
     }
 
     /// Waits for the memory and the core to follow a recipe.
-    pub async fn bench(&self, key: &GrantedKey) -> Room {
-        let mut room = Room::new();
-        for Allowance { benches, .. } in self.allowances_of(key) {
-            room.push(benches.acquire_owned().await.expect("none is ever closed"));
+    pub async fn bench(&self, key: &GrantedKey) -> Bench {
+        let take =
+            async |it: Allowance| it.benches.acquire_owned().await.expect("none is ever closed");
+        let mut allowances = self.allowances_of(key);
+        let everyones = allowances.pop().expect("everyone's comes last");
+        let mut own = Room::new();
+        for allowance in allowances {
+            own.push(take(allowance).await);
         }
-        room
+        let _in_line = self.line.clone();
+        let _everyones = take(everyones).await;
+        Bench { own, _everyones, since: Instant::now(), line: Arc::downgrade(&self.line) }
     }
 
     fn allowances_of(&self, key: &GrantedKey) -> Vec<Allowance> {
@@ -122,6 +160,8 @@ fn charge(bytes: usize) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures_util::FutureExt;
     use ridgeline_proof::testing::TestKey;
 
@@ -137,5 +177,24 @@ mod tests {
             (rooms.len() * INTAKE_BYTES_PER_PUBLISHER_MIN) >> 20
         };
         assert_eq!([1, 512, 1024, 65_536].map(taken_mib), [128, 128, 256, 512]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_recipes_take_no_more_of_a_bench_than_short_ones() {
+        let intake = Intake::new(Some(1));
+        let seconds_of = async |publisher, seconds: u64| {
+            let (key, end) =
+                (TestKey::new(publisher, 0).granted, Instant::now() + Duration::from_secs(400));
+            let mut worked = 0;
+            while Instant::now() < end {
+                let _bench = intake.bench(&key).await;
+                sleep(Duration::from_secs(seconds)).await;
+                worked += seconds;
+            }
+            worked
+        };
+        assert!(seconds_of("studio", 1).await >= 399, "one that is alone never rests");
+        let (thief, studio) = tokio::join!(seconds_of("thief", 20), seconds_of("studio", 1));
+        assert!(studio * 3 > thief * 2, "{studio} s against {thief}");
     }
 }

@@ -88,6 +88,7 @@ struct Parts {
     suspects: Suspects,
     /// The trees that repair is fetching.
     fetching: Mutex<HashSet<Hash>>,
+    pull_links: pulling::Links,
     metrics: Metrics,
     standing: Mutex<Standing>,
     disk: Mutex<Disk>,
@@ -125,6 +126,7 @@ impl Origin {
             unsynced,
             suspects,
             fetching: Mutex::default(),
+            pull_links: Mutex::default(),
             metrics,
             standing,
             disk,

@@ -87,6 +87,18 @@ pub const INTAKE_BYTES_MIN: usize = 4 << 20;
 /// another such share of its memory, but at least one. Further ones wait their turn.
 pub const BENCHES_MAX: usize = 16;
 
+/// A recipe that takes this long is given up, whatever its work was reckoned at.
+pub const RECIPE_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// The links over which uploaded trees are fetched from one peer. Further fetches wait for one.
+pub const PULL_LINKS_MAX: usize = 16;
+
+/// One that has been idle for longer is not used again, since a firewall may have forgotten it.
+pub const PULL_LINK_IDLE_MAX: Duration = Duration::from_secs(30);
+
+/// The least time that a fetch is given. One that is cut short costs its link.
+pub const PULL_TIME_MIN: Duration = Duration::from_secs(2);
+
 /// The trees of one allowance that wait to be made, or are being fetched from peers. Its links then read no further.
 pub const QUEUED_TREES_MAX: usize = 64;
 

@@ -3,6 +3,8 @@
 //! The peer is trusted with nothing. The tree is checked, charged and pinned as if the publisher had sent it, and if
 //! anything goes wrong the publisher does that.
 
+use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,19 +12,28 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, Meter, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, lab};
 use ridgeline_upload::{Described, Fetch, Need, Put, Refused, Reply};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Replica;
-use crate::limits::{PULL_SILENCE_MAX, PULL_TIME_MAX, WORKING_INTERVAL};
+use crate::limits::{
+    PULL_LINK_IDLE_MAX, PULL_LINKS_MAX, PULL_SILENCE_MAX, PULL_TIME_MAX, PULL_TIME_MIN,
+    WORKING_INTERVAL,
+};
 use crate::quota::Charge;
 use crate::session::disk;
 use crate::spool::Spool;
 use crate::store::{Borrower, Incoming, Pin};
 use crate::uploader::Uploader;
 
-/// The links to peers that one upload's fetches are done with. A new one costs round trips, and starts slowly.
-#[derive(Clone, Default)]
-pub struct Spares(Arc<Mutex<Vec<(Label, Link)>>>);
+/// The links over which trees are fetched, by peer. All uploads share them, so no key can make more.
+pub type Links = Mutex<HashMap<Label, Arc<PeerLinks>>>;
+
+pub struct PeerLinks {
+    turns: Semaphore,
+    /// Each with the time of its last use, the latest last.
+    idle: Mutex<Vec<(Link, Instant)>>,
+}
 
 /// One fetch.
 pub struct Pull {
@@ -31,7 +42,6 @@ pub struct Pull {
     pub root: Hash,
     pub from: Label,
     pub time_max: Duration,
-    pub spares: Spares,
 }
 
 enum Failure {
@@ -55,7 +65,7 @@ impl Pull {
     /// Returns once the tree is on disk.
     pub async fn run(self) -> Reply {
         self.uploader.authorize().await?;
-        let fetched = timeout(self.time_max.min(PULL_TIME_MAX), self.fetch()).await;
+        let fetched = timeout(self.time_max(), self.fetch()).await;
         let (put, spool, charge) = match fetched.unwrap_or(Err(LinkError::TimedOut.into())) {
             Ok(fetched) => fetched,
             Err(Failure::Own(refused)) => return Err(refused),
@@ -77,8 +87,33 @@ impl Pull {
     }
 
     async fn fetch(&self) -> Result<(Put, Spool, Charge), Failure> {
-        let Self { uploader, root, from, spares, .. } = self;
-        let (mut link, described) = self.describe().await?;
+        // Only the operator's tables say where a peer is.
+        let replica = &self.uploader.replica;
+        let view = replica.follower.view().ok_or(LinkError::Stranger)?;
+        let peer = view.tables.origins(&replica.group).find(|peer| peer.id == self.from);
+        let address = peer.ok_or(LinkError::Stranger)?.addresses.control;
+        let new = || PeerLinks { turns: Semaphore::new(PULL_LINKS_MAX), idle: Mutex::default() };
+        let links = replica
+            .pull_links
+            .lock()
+            .entry(self.from.clone())
+            .or_insert_with(|| new().into())
+            .clone();
+        let _turn = links.turns.acquire().await;
+        let (mut link, described) = self.describe(&links, address).await?;
+        let fetched = self.read(&mut link, described).await;
+        if !matches!(fetched, Err(Failure::Peer(_))) {
+            links.idle.lock().push((link, Instant::now()));
+        }
+        fetched
+    }
+
+    async fn read(
+        &self,
+        link: &mut Link,
+        described: Described,
+    ) -> Result<(Put, Spool, Charge), Failure> {
+        let Self { uploader, root, .. } = self;
         let (layout, sketch) = described.ok_or(Refused::Lacking(*root))?;
         // The key learns nothing of a tree that is not its own.
         uploader.check_names(&layout).await.or(Err(Refused::Lacking(*root)))?;
@@ -106,20 +141,23 @@ impl Pull {
                 return Err(LinkError::TimedOut.into());
             }
         };
-        spares.0.lock().push((from.clone(), link));
         Ok((put, spool, charge))
     }
 
     /// Asks on a spare link, or if that has died on a new one.
-    async fn describe(&self) -> Result<(Link, Described), LinkError> {
+    async fn describe(
+        &self,
+        links: &PeerLinks,
+        address: SocketAddr,
+    ) -> Result<(Link, Described), LinkError> {
         let ask = async |mut link: Link| {
             let described = link.call(&Fetch::Describe(vec![self.root])).await?;
             Ok((link, described))
         };
         let spare = {
-            let mut spares = self.spares.0.lock();
-            let at = spares.iter().rposition(|(peer, _)| *peer == self.from);
-            at.map(|at| spares.remove(at).1)
+            let mut idle = links.idle.lock();
+            idle.retain(|(_, since)| since.elapsed() < PULL_LINK_IDLE_MAX);
+            idle.pop().map(|(link, _)| link)
         };
         if let Some(spare) = spare {
             match within(self.silence(), ask(spare)).await {
@@ -127,17 +165,16 @@ impl Pull {
                 answered => return answered,
             }
         }
-        // Only the operator's tables say where a peer is.
-        let Replica(parts) = &self.uploader.replica;
-        let view = parts.follower.view().ok_or(LinkError::Stranger)?;
-        let peer = view.tables.origins(&parts.group).find(|peer| peer.id == self.from);
-        let address = peer.ok_or(LinkError::Stranger)?.addresses.control;
-        let dialled = dial(parts.follower.identity(), address, Purpose::Repair);
+        let dialled = dial(self.uploader.replica.follower.identity(), address, Purpose::Repair);
         within(self.silence(), async { ask(dialled.await?).await }).await
     }
 
+    fn time_max(&self) -> Duration {
+        self.time_max.clamp(PULL_TIME_MIN, PULL_TIME_MAX)
+    }
+
     fn silence(&self) -> Duration {
-        PULL_SILENCE_MAX.min(self.time_max / 2)
+        PULL_SILENCE_MAX.min(self.time_max() / 2)
     }
 }
 

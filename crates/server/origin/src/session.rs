@@ -16,7 +16,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
-use crate::pulling::{Pull, Spares};
+use crate::pulling::Pull;
 use crate::quota::Spared;
 use crate::store::{Borrower, Pin, TreeRow, Wants, span};
 use crate::uploader::{Pending, Uploader, at_once, detached};
@@ -31,10 +31,9 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
     let uploader = &Uploader { replica: replica.clone(), key };
-    let (upload, offered, spares, sealed, signed) = Default::default();
+    let (upload, offered, sealed, signed) = Default::default();
     let key = &uploader.key;
-    let mut session =
-        Session { replica, key, uploader, reader, upload, offered, spares, sealed, signed };
+    let mut session = Session { replica, key, uploader, reader, upload, offered, sealed, signed };
     let reading = async {
         let replies = replies;
         loop {
@@ -144,7 +143,6 @@ struct Session<'a> {
     upload: Option<UploadId>,
     /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
     offered: HashMap<Hash, u32>,
-    spares: Spares,
     /// The hash of the bindings last sealed, and the leaves that they need of each tree.
     sealed: Option<(Hash, BTreeMap<Hash, Ranges>)>,
     /// The bindings of the last receipt.
@@ -164,6 +162,7 @@ impl Session<'_> {
                 Ok(pending) => return Ok(pending),
                 Err(refused) => Err(refused),
             },
+            Request::Ballast(_) => Ok(Success::Done),
             Request::Squeezed(_) => return Err(LinkError::Malformed),
             Request::Offer { upload, serial, trees } => self.offer(upload, serial, trees).await,
             Request::Weigh { trees, bytes } => self.weigh(trees, bytes).await,
@@ -237,7 +236,6 @@ impl Session<'_> {
     fn begin(&mut self, upload: Option<UploadId>) {
         if self.upload != upload {
             self.offered = HashMap::new();
-            self.spares = Spares::default();
         }
         self.upload = upload;
         self.sealed = None;
@@ -285,8 +283,8 @@ impl Session<'_> {
     }
 
     async fn pull(&self, root: Hash, from: Label, time_max: Duration) -> Result<Pending, Refused> {
-        let (uploader, spares) = (self.uploader.clone(), self.spares.clone());
-        let pull = Pull { uploader, pin: self.pin()?, root, from, time_max, spares };
+        let uploader = self.uploader.clone();
+        let pull = Pull { uploader, pin: self.pin()?, root, from, time_max };
         let place = self.replica.intake.queue(self.key).await;
         Ok(detached(async move {
             let _place = place;
@@ -296,7 +294,6 @@ impl Session<'_> {
 
     async fn seal(&mut self, bindings: Vec<Binding>) -> Reply {
         self.sealed = None;
-        self.spares = Spares::default();
         let (_, pin, key) = (self.uploader.authorize().await?, self.pin()?, self.key.clone());
         let check_signatures = move |_: &Replica| {
             seal::check_signatures(&bindings, &key).map(|needed| (bindings, needed))

@@ -12,10 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ridgeline_control::{LinkError, LinkReader};
 use ridgeline_durable::blocking;
-use ridgeline_proof::Time;
 use ridgeline_upload::Put;
 use ridgeline_upload::limits::PIECE_BYTES;
-use ridgeline_wire::Refusal;
 
 use crate::intake::Room;
 use crate::store::Incoming;
@@ -49,16 +47,13 @@ pub async fn receive(
 }
 
 async fn next_piece(
-    Uploader { replica, key }: &Uploader,
+    uploader: &Uploader,
     reader: &mut LinkReader,
     left: &mut usize,
 ) -> Result<Option<Bytes>, LinkError> {
     let piece = transfer::next_piece(reader, left).await?;
     // A thief must not keep the owner's room after the revocation by sending slowly.
-    match replica.follower.may_use(Time::now(), key.id()) {
-        Err(Refusal::Revoked) => Err(LinkError::Stranger),
-        _ => Ok(piece),
-    }
+    if uploader.is_revoked() { Err(LinkError::Stranger) } else { Ok(piece) }
 }
 
 /// Bytes that have arrived, and take little memory yet.

@@ -7,7 +7,6 @@ use ridgeline_upload::{Layout, Refused, Reply, Success};
 use ridgeline_wire::Refusal;
 
 use crate::Replica;
-use crate::intake::Room;
 use crate::quota::Charge;
 use crate::session::disk;
 use crate::store::{Arrival, Borrower, Flaw, Incoming, Pin};
@@ -44,6 +43,11 @@ impl Uploader {
             }
             known => known,
         }
+    }
+
+    /// Whether the key is known to be revoked.
+    pub fn is_revoked(&self) -> bool {
+        self.replica.follower.may_use(Time::now(), self.key.id()) == Err(Refusal::Revoked)
     }
 
     fn account(&self) -> Result<Publisher, Refused> {
@@ -94,9 +98,10 @@ impl Uploader {
     }
 
     /// Checks a tree that has arrived, and stores it for an upload. `charge` may be for fewer bytes than it has.
+    /// What comes with it holds its memory, and is dropped once it is written.
     pub async fn store(
         self,
-        (incoming, room): (Incoming, Room),
+        (incoming, room): (Incoming, impl Send + 'static),
         pin: Pin,
         charge: Charge,
     ) -> Reply {
@@ -126,7 +131,7 @@ impl Uploader {
     /// The same for bytes that the publisher did not send as they are. If they are wrong, that is not its fault.
     pub async fn store_indirect(
         self,
-        arrived: (Incoming, Room),
+        arrived: (Incoming, impl Send + 'static),
         pin: Pin,
         charge: Charge,
     ) -> Reply {

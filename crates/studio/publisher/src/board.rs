@@ -6,7 +6,9 @@
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use crate::limits::{PACE_BYTES_MIN, SLOWDOWN_FACTOR};
+use crate::limits::{
+    BREAK_MIN, BUSY_BYTES_MIN, PACE_BYTES_MIN, PROBE_AFTER, PROBE_BYTES, SLOWDOWN_FACTOR,
+};
 
 /// An origin's place in its group.
 pub(crate) type Origin = usize;
@@ -42,6 +44,31 @@ pub(crate) struct Board {
     moved: (u64, Instant),
     /// The most bytes a second that they have carried.
     best_pace: f64,
+    busy: Option<Busy>,
+}
+
+/// The time for which the links have carried bytes without a break.
+struct Busy {
+    since: Instant,
+    until: Instant,
+    bytes: u64,
+    /// How long it must have lasted for the next probe.
+    probe_after: Duration,
+}
+
+impl Busy {
+    fn new(now: Instant) -> Self {
+        Self { since: now, until: now, bytes: 0, probe_after: PROBE_AFTER }
+    }
+}
+
+/// A test of whether an idle link is faster than the busy ones together. If so, the publisher's line is not their limit.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Probe {
+    /// How many bytes to send.
+    pub(crate) bytes: usize,
+    /// The link is clearly faster if they are answered before this.
+    deadline: Instant,
 }
 
 impl Board {
@@ -53,6 +80,7 @@ impl Board {
             failures: HashMap::new(),
             moved: (0, now),
             best_pace: 0.0,
+            busy: None,
         }
     }
 
@@ -101,6 +129,15 @@ impl Board {
 
     /// Counts bytes that have crossed a link. If the line has been mostly idle, whoever has old claims is why.
     pub(crate) fn note_moved(&mut self, bytes: u64, now: Instant) {
+        if bytes >= BUSY_BYTES_MIN {
+            match self.busy.as_mut().filter(|busy| now <= busy.until + BREAK_MIN) {
+                Some(busy) => {
+                    busy.until = now;
+                    busy.bytes += bytes;
+                }
+                None => self.busy = Some(Busy::new(now)),
+            }
+        }
         self.moved.0 += bytes;
         let (bytes, took) = (self.moved.0, now.saturating_duration_since(self.moved.1));
         if took < self.patience / 8 {
@@ -108,15 +145,40 @@ impl Board {
         }
         let pace = bytes as f64 / took.as_secs_f64();
         if bytes < PACE_BYTES_MIN || pace * SLOWDOWN_FACTOR < self.best_pace {
-            for &(origin, since) in self.trees.values().flat_map(|entry| &entry.claims) {
-                if now >= since + self.patience / 4 && !self.slow.contains(&origin) {
-                    tracing::debug!(origin, "an origin is too slow to wait for");
-                    self.slow.push(origin);
-                }
-            }
+            self.pass_over_claims(self.patience / 4, now);
         }
         self.best_pace = self.best_pace.max(pace);
         self.moved = (0, now);
+    }
+
+    /// A probe for an origin that only waits, if one is due. Together they add about a sixth to what they wait for at most.
+    pub(crate) fn begin_probe(&mut self, now: Instant) -> Option<Probe> {
+        let Busy { since, until, bytes, probe_after } = self.busy.as_mut()?;
+        let lasted = *until - *since;
+        if lasted < *probe_after || now > *until + BREAK_MIN {
+            return None;
+        }
+        *probe_after = 4 * lasted;
+        let ballast = (*bytes / 8).clamp(*PROBE_BYTES.start(), *PROBE_BYTES.end());
+        let at_their_pace = lasted.mul_f64(ballast as f64 / *bytes as f64);
+        Some(Probe { bytes: ballast as usize, deadline: now + at_their_pace / 2 })
+    }
+
+    /// Notes that the probe of `origin` has been answered.
+    pub(crate) fn end_probe(&mut self, origin: Origin, probe: Probe, now: Instant) {
+        if now < probe.deadline {
+            self.slow.retain(|other| *other != origin);
+            self.pass_over_claims(PROBE_AFTER, now);
+        }
+    }
+
+    fn pass_over_claims(&mut self, age: Duration, now: Instant) {
+        for &(origin, since) in self.trees.values().flat_map(|entry| &entry.claims) {
+            if now >= since + age && !self.slow.contains(&origin) {
+                tracing::debug!(origin, "an origin is too slow to wait for");
+                self.slow.push(origin);
+            }
+        }
     }
 
     /// How long fetching so many bytes from a peer may take, before sending them is the better way.
@@ -184,6 +246,38 @@ mod tests {
         assert_eq!([7, 8].map(|tree| board.way(1, tree, now)), [Way::Send; 2]);
         assert_eq!(board.way(2, 7, now), Way::Pull(0));
         assert_eq!(board.way(1, 7, now + 20 * SECOND), Way::Pull(0));
+    }
+
+    #[test]
+    fn a_probe_tells_a_slow_path_to_one_origin_from_a_slow_line() {
+        // Origin 0 takes 125 kB a second for half a minute, and origin 1 would take so many.
+        let waits_for = |pace: u32| {
+            let ((mut board, start), mut ballast) = (claimed(), 0);
+            for tenths in 1..300 {
+                let now = start + tenths * SECOND / 10;
+                board.note_moved(12_500, now);
+                if let Some(probe) = board.begin_probe(now) {
+                    ballast += probe.bytes;
+                    board.end_probe(1, probe, now + SECOND * probe.bytes as u32 / pace);
+                }
+                if board.way(1, 7, now) == Way::Send {
+                    return Err(tenths);
+                }
+            }
+            Ok(ballast)
+        };
+        assert_eq!(waits_for(1_000_000), Err(11));
+        assert!(waits_for(125_000).is_ok_and(|ballast| ballast < 30 * 125_000 / 6));
+    }
+
+    #[test]
+    fn an_origin_that_has_its_bytes_and_is_storing_them_is_not_probed() {
+        let (mut board, start) = claimed();
+        for tenths in 1..40 {
+            let now = start + tenths * SECOND / 10;
+            board.note_moved(if tenths < 7 { 1 << 20 } else { 20 }, now);
+            assert!(board.begin_probe(now).is_none());
+        }
     }
 
     #[test]

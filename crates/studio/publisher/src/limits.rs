@@ -133,6 +133,18 @@ pub const PACE_BYTES_MIN: u64 = 8 << 10;
 /// If they are so many times slower than they have been, the line is not what holds them up.
 pub const SLOWDOWN_FACTOR: f64 = 4.0;
 
+/// Links that carry less between two looks are not busy. The origin's word that it is at work is shorter.
+pub const BUSY_BYTES_MIN: u64 = 256;
+
+/// They have had a break once none has been busy for this long.
+pub const BREAK_MIN: Duration = Duration::from_millis(400);
+
+/// An origin that only waits has its link probed when others have been busy for this long, and again at four times that.
+pub const PROBE_AFTER: Duration = Duration::from_secs(1);
+
+/// The length of a probe: an eighth of what they have carried, within these.
+pub const PROBE_BYTES: std::ops::RangeInclusive<u64> = 32 << 10..=1 << 20;
+
 /// Whether bytes shrink is judged by so many of their stretches.
 pub const SAMPLES: u32 = 16;
 

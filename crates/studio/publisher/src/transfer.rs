@@ -14,11 +14,12 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use ridgeline_control::Meter;
+use ridgeline_proof::codec;
 use ridgeline_upload::{Refused, Request};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
-use crate::board::Way;
+use crate::board::{Probe, Way};
 use crate::limits::{BOARD_PAUSE, PULLS_MAX, SHARED_BYTES_MIN, WORK_AHEAD_MAX};
 use crate::line::{Line, Receiver, Sender, encode, unless_stalled};
 use crate::reading::{Means, Task, frames_of};
@@ -63,6 +64,12 @@ impl Flight {
     fn is_work(&self) -> bool {
         self.way != Way::Send || !self.task.derivation.recipe.steps.is_empty()
     }
+}
+
+/// A request that awaits its reply.
+enum Asked {
+    Tree(Flight),
+    Probe(Probe),
 }
 
 struct Transfer<'a> {
@@ -129,14 +136,14 @@ impl Transfer<'_> {
     async fn send(
         &self,
         sender: &mut Sender,
-        flights: mpsc::UnboundedSender<Flight>,
+        flights: mpsc::UnboundedSender<Asked>,
     ) -> Result<(), Failure> {
         let mut changes = self.replica.board.subscribe();
         loop {
             changes.mark_unchanged();
             if let Some(flight) = self.next() {
                 let (task, way) = (flight.task.clone(), flight.way);
-                let _ = flights.send(flight);
+                let _ = flights.send(Asked::Tree(flight));
                 self.ask(sender, task, way).await?;
                 continue;
             }
@@ -147,11 +154,31 @@ impl Transfer<'_> {
             match (is_empty, unanswered) {
                 (true, 0) => return Ok(()),
                 // It waits for another origin, which is no fault of this one.
-                (false, 0) => self.moved.notify_one(),
+                (false, 0) => {
+                    self.moved.notify_one();
+                    self.probe(sender, &flights).await?;
+                }
                 _ => {}
             }
             let _ = timeout(BOARD_PAUSE, changes.changed()).await;
         }
+    }
+
+    /// Sends a probe, if one is due.
+    async fn probe(
+        &self,
+        sender: &mut Sender,
+        flights: &mpsc::UnboundedSender<Asked>,
+    ) -> Result<(), Failure> {
+        let mut probe = None;
+        self.replica.board.send_if_modified(|board| {
+            probe = board.begin_probe(Instant::now());
+            false
+        });
+        let Some(probe) = probe else { return Ok(()) };
+        self.queue.lock().unanswered += 1;
+        let _ = flights.send(Asked::Probe(probe));
+        Ok(sender.send(&codec::encode(&Request::Ballast(vec![0; probe.bytes])), true).await?)
     }
 
     /// Takes the first task that can go now.
@@ -225,10 +252,19 @@ impl Transfer<'_> {
     async fn receive(
         &self,
         receiver: &mut Receiver,
-        mut flown: mpsc::UnboundedReceiver<Flight>,
+        mut flown: mpsc::UnboundedReceiver<Asked>,
     ) -> Result<(), Failure> {
         let Replica { board, number, plan, origin, report, .. } = self.replica;
-        while let Some(flight) = flown.recv().await {
+        while let Some(asked) = flown.recv().await {
+            let flight = match asked {
+                Asked::Tree(flight) => flight,
+                Asked::Probe(probe) => {
+                    receiver.reply(&self.moved).await??;
+                    self.queue.lock().unanswered -= 1;
+                    board.send_modify(|board| board.end_probe(*number, probe, Instant::now()));
+                    continue;
+                }
+            };
             let (is_work, Flight { mut task, way }) = (flight.is_work(), flight);
             let tree = task.lacking.tree;
             let is_stored = match receiver.reply(&self.moved).await? {

@@ -401,6 +401,7 @@ fn upload_requests() -> Vec<Vec<u8>> {
                 from: label("a"),
                 time_max: std::time::Duration::from_secs(9),
             },
+            upload::Request::Ballast(vec![0; 3]),
         ]),
     ]
     .concat()

@@ -77,7 +77,7 @@ fn parcels() -> Vec<Vec<u8>> {
 fn parcel(bytes: &[u8]) -> bool {
     let (needed, mut payloads) = (Ranges::whole(TREE_BYTES), [0; TREE_BYTES as usize]);
     Parcel::decode(bytes)
-        .and_then(|parcel| parcel.fill(&needed, &mut payloads, &mut Shelf))
+        .and_then(|parcel| parcel.fill(&needed, &mut payloads, &mut Shelf, || true))
         .is_some()
 }
 

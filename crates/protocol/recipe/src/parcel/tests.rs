@@ -35,7 +35,12 @@ fn make(recipe: &Recipe, sent: &[u8], pantry: &[u8], bytes: usize) -> Option<Vec
     let parcel = Parcel::encode(recipe, sent, Effort::Thorough);
     let mut payloads = vec![0; bytes];
     let mut pantry = Stored(pantry.to_vec());
-    Parcel::decode(&parcel)?.fill(&Ranges::whole(bytes as u32), &mut payloads, &mut pantry)?;
+    Parcel::decode(&parcel)?.fill(
+        &Ranges::whole(bytes as u32),
+        &mut payloads,
+        &mut pantry,
+        || true,
+    )?;
     Some(payloads)
 }
 
@@ -104,6 +109,9 @@ fn a_recipe_beyond_the_limits_is_refused_before_any_work() {
         steps: vec![recipe.steps[0].clone(); count],
         ..recipe.clone()
     };
+    let length = 8 << 20;
+    let patch =
+        recipe(vec![stored(length as usize)], vec![Operation::Patch { source: 0, length }], 1);
     let copy = recipe(vec![stored(1)], vec![], 1);
     let pairs = [
         [INPUT_BYTES_MAX, INPUT_BYTES_MAX + 1].map(|bytes| recipe(vec![stored(bytes)], vec![], 1)),
@@ -112,6 +120,7 @@ fn a_recipe_beyond_the_limits_is_refused_before_any_work() {
         [TREES_MAX, TREES_MAX + 1]
             .map(|count| Recipe { trees: vec![Hash::ZERO; count], ..copy.clone() }),
         [times(18, &pack), times(19, &pack)],
+        [times(12, &patch), times(13, &patch)],
         [times(90_000, &copy), times(100_000, &copy)],
     ];
     for (number, [within, beyond]) in pairs.iter().enumerate() {

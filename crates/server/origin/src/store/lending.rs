@@ -55,10 +55,6 @@ impl Pantry for Lenders<'_> {
         }
         Some(())
     }
-
-    fn note_step(&mut self) {
-        self.store.note_progress();
-    }
 }
 
 impl Store {
