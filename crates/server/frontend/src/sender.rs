@@ -202,11 +202,7 @@ impl Sender {
         }
         self.follow_pace(0);
         let stream = self.stream.borrow();
-        // Asking the kernel also has it report the next room. A socket that has failed is ready.
-        let has_room = || match poll(&mut [PollFd::new(&*stream, PollFlags::OUT)], Some(&AT_ONCE)) {
-            Ok(0) => Err(io::ErrorKind::WouldBlock.into()),
-            _ => Ok(()),
-        };
+        let has_room = || has_room(&stream).then_some(()).ok_or(io::ErrorKind::WouldBlock.into());
         while let Poll::Ready(readiness) = stream.poll_write_ready(cx) {
             if readiness.is_err() || stream.try_io(Interest::WRITABLE, has_room).is_ok() {
                 self.pace.borrow_mut().note_room(Time::now());
@@ -397,7 +393,10 @@ impl Sender {
             return poll_send(cx, &stream, || send_copies(&stream, &slices[..at], libc::MSG_MORE));
         }
         let bytes = &slices[at][..slices[at].len().min(self.pace.borrow().room())];
-        let sent = ready!(poll_send(cx, &stream, || pipe.send(bytes, &*stream)))?;
+        // A pending signal also ends a splice early, and then no report of room would follow.
+        let send =
+            || pipe.send(bytes, &*stream).map(|(sent, all)| (sent, all || has_room(&stream)));
+        let sent = ready!(poll_send(cx, &stream, send))?;
         let is_same =
             |(_, last): &mut (u64, Payload)| last.as_ptr_range() == payload.as_ptr_range();
         let goes_on = self.spliced.borrow_mut().pop_back_if(is_same).is_some();
@@ -407,6 +406,11 @@ impl Sender {
         self.spliced.borrow_mut().push_back((self.written() + sent as u64, payload.clone()));
         Poll::Ready(Ok(sent))
     }
+}
+
+/// Asking the kernel also has it report the next room. A socket that has failed is ready.
+fn has_room(stream: &TcpStream) -> bool {
+    poll(&mut [PollFd::new(stream, PollFlags::OUT)], Some(&AT_ONCE)) != Ok(0)
 }
 
 /// Gives how many bytes the socket took, and whether that was all of them.
