@@ -75,7 +75,7 @@ impl Host {
     }
 
     /// Half of a small disk, so that others can live on it too, and of a large one all but
-    /// [`DISK_SPARE_BYTES`].
+    /// `DISK_SPARE_BYTES`.
     pub fn disk_mib(&self) -> u64 {
         (self.disk_bytes - DISK_SPARE_BYTES.min(self.disk_bytes / 2)) >> 20
     }
