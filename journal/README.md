@@ -87,6 +87,9 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A registry is founded once](founding.md) | Stands in part |
 | [The formats of 0.6](formats-0.6.md) | Stands |
 | [The registry's log on the origins](log-on-origins.md) | Stands |
+| [A publish of any size, whole or not at all](staged-publishes.md) | Stands |
+| [Many live playlists of one publisher](many-live-playlists.md) | Stands |
+| [An expiry that costs what expires](an-expirys-cost.md) | Stands |
 
 ## Origins and publishing
 

@@ -35,8 +35,9 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | The running hash of the log | A section, from level 4 on |
 | Origins' copies of the log | A replica's link to an origin with the purpose `Raft`, which an older origin just closes, and a folder there. The seats' signatures on a point of the log travel only there, so no bulletin grows |
 | A change that waits for those copies | A new want between witnesses. On an older link it is sent as the old one |
-| Publishes of any size, whole or not at all | A `Change` that stages a batch, which is a fact, and one that activates the upload. A section holds the open uploads. The catalogue gets ordinary bindings, and the head that bulletins show passes them all at once |
-| A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit, its terms and a list of moves, which apply the existing rules in one draft |
+| Whether a copy is whole | An empty file beside its folder. The stamps in a witness's `head` show whether 0.5 has run since |
+| Publishes of any size, whole or not at all | A `Change` that stages a commit, which is kept as facts, and the leader's steps that bind or drop those. A section holds the open uploads. The catalogue gets ordinary bindings |
+| A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit and its terms, whose statement names the move. They apply the existing rules in one draft |
 | Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, `Pull`, which an origin serves by the fetches of repair, and `Squeezed`. Receipts and stored trees do not change |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
 | Signed mirrors | A record that the root key signs, with a serial, in a section. A table's row would change what older launchers hash. So the seats sign its digest for a recent entry, rounds carry both as a last field, and a new ask gives them to launchers |

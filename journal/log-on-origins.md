@@ -71,8 +71,14 @@ Every replica keeps its links open, so a new leader's first change waits for one
 own, and carries only what the origin's last one lacks. Only witnessing origins get a copy, unless there are none, so the leader feeds at most four
 however many origins the overlay has.
 
-The time that this adds to a change has not been measured yet. By construction it is one signature at each seat, three checks and one sync at each origin,
-and a second copy of a commit's bytes on the way to it.
+That adds one signature at each seat, three checks and one sync at each origin, and no round trip. With every node 150 ms from every other, `lab replays changes` gave these medians
+in three runs of ten changes each, on a busy host:
+
+| Change | 0.5.0 | With the copies |
+|---|--:|--:|
+| A small publish | 1,792-1,917 ms | 1,794-1,926 ms |
+| A move | 986-1,008 ms | 963-1,013 ms |
+| A revocation | 707 ms | 705-707 ms |
 
 ## The recovery
 
@@ -86,6 +92,18 @@ A surviving disk wins only if its log has the copy's hash at the copy's last ent
 | Add only the tail to the backup or the disk | It saves one transfer of the catalogue. But the state at hand would change before the root key has answered, and a log that has diverged needs the whole copy anyway |
 | Go on when an origin is silent, and let it object later | The new era's first checkpoint replaces its copy, which may be the only one |
 | Keep the redo for rewinds | A rewind is meant to lose those changes. The command lists what would be served again, from any origin's word, and no rule acts on that |
+
+Four seeds of 25 recoveries each lost nothing, and brought nothing back. Every replica's disk went at a random moment, under four writers of publishes, moves, retires, purges and rollouts in two groups,
+beside a theft with its revocation and `key undo`. A third had the root key offline, and four in five had a killed leader, or a killed, emptied or frozen origin.
+
+These got past the model and the first tests:
+
+- A disk whose recovery had never been started was of a later era, and so outranked copies with later changes. Such a state is now refused, unless its era began from all that the copies have.
+- An origin that went back to 0.5 for a while kept its mark.
+- Enough whole copies overruled an origin that had no room for its own, and had witnessed more.
+- While the mark replaced the wait for the witness's era, a second founding could put its checkpoint in a copy's place.
+
+Origins still treat every new era as if it might have lost changes, so one that had missed a purge can spare those bytes. They would need the verdict, which no format has room for yet.
 
 The rules that the redo logged stay, since stored logs are replayed: an order in another's name, barred names, and the wait as a list of origins.
 
