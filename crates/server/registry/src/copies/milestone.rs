@@ -56,7 +56,6 @@ impl Milestone {
         Self { seating, statement, signatures: Cosignatures(by) }
     }
 
-    #[cfg(feature = "testing")]
     pub(crate) fn seating(&self) -> &SignedSeating {
         &self.seating
     }
