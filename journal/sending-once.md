@@ -50,3 +50,5 @@ Publishes of up to 64 MiB with no release go to each origin as before. Replays a
   so their frames were sent: 2.5 MB for a patch of 0.55. It now comes between the files and the blocks.
 - **That taking turns shares the origin fairly.** A turn may be 8 s or 0.2. An allowance now rests for as long as it has worked, if others wait.
 - **That each upload may keep its own links to peers.** Any key could then spend an origin's handshakes and links there. They are now the origin's, 16 for each peer.
+- **That the promise checker would notice an origin which stores zeros for what it fetched.** It did not, in three forms. A read, or the next release that borrows from those trees,
+  finds the damage, and it is repaired within a second. The checker now searches the disks for a release that nobody reads.

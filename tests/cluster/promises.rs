@@ -73,6 +73,12 @@ fn the_checker_catches_each_planted_bug() {
 }
 
 #[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_an_origin_that_loses_what_a_peer_passed_on() {
+    assert_caught("--plant pulls-keep-nothing --faults pause", "P2");
+}
+
+#[cfg(feature = "planted-bugs")]
 #[track_caller]
 fn assert_caught(arguments: &str, promise: &str) {
     assert_caught_by(&mut lab(&format!("check {arguments}")), promise);

@@ -65,6 +65,7 @@ async fn play(
     episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
     let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
     let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
+    require_copies(rig, Shipping::ship_unread(&load).await?);
     let (shipping, secret, sharer, rotator, replacer, heir, shop) = tokio::try_join!(
         Shipping::prepare(&load, false, random.fork()),
         Shipping::prepare(&load, true, random.fork()),
@@ -231,6 +232,14 @@ async fn require_repair(rig: &Rig) {
         scene.recorder.record(start, What::Demand { promise: Promise::P2, goal, met });
     };
     join_all(origins(rig).map(&check)).await;
+}
+
+/// Origins pass a release on to each other. As soon as it is acknowledged, most of their disks must have its content,
+/// which has this `seed`. Reading it would not show that, since one copy answers and a read starts a repair.
+fn require_copies(rig: &Rig, seed: u64) {
+    let has_it = |origin: &&Witness| rig.search_disk(&origin.node).0.contains(&seed);
+    let met = 2 * origins(rig).filter(has_it).count() > origins(rig).count();
+    rig.scene.require(Promise::P2, "most origins have a release when it is acknowledged", met);
 }
 
 /// No origin or relay may have any of the content that has these `secret` seeds on its disk.

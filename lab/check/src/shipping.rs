@@ -80,6 +80,18 @@ impl Shipping {
         Ok(Arc::new(shipping))
     }
 
+    /// Ships a release of another game, which nobody reads. Gives the seed of content that only it has.
+    pub async fn ship_unread(load: &Load) -> Result<u64> {
+        let (name, source) =
+            (load.studio.name_for("unread"), tempfile::tempdir_in(&load.scene.dir)?);
+        let own = block_in_place(|| Game::new(Rng::with_seed(0)).build(&name, 0, source.path()))?;
+        let goal = (Promise::Progress, "a release can be shipped".to_owned());
+        let ship =
+            || load.studio.ship(&name, source.path(), &["--public"], sleep(load.scene.patience));
+        load.scene.demand(goal, WRITE_PATIENCE, ship).await;
+        Ok(own.seed)
+    }
+
     /// Ships the next release, and moves the channel to it.
     async fn ship_surely(&self, base: Option<&Name>) -> Result<Name> {
         let (release, source) = self.build(0)?;
