@@ -65,10 +65,11 @@ fn is_stillborn(ledger: &Ledger, origins: &Origins, end: &Milestone) -> bool {
         && unfollowed_branch(ledger, origins).is_some_and(|branch| !has_all(branch))
 }
 
-/// What the era of `ledger` began from, if no origin has heard of that era.
+/// What the era of `ledger` began from, unless the origins have followed that era. One origin's unsigned word is not enough.
 fn unfollowed_branch(ledger: &Ledger, origins: &Origins) -> Option<Branch> {
-    let is_followed =
-        origins.answers().filter_map(|(_, it)| it.heard).any(|it| it.era >= ledger.era);
+    let words = origins.answers().filter_map(|(_, it)| it.heard).filter(|it| it.era >= ledger.era);
+    let is_followed = furthest(origins).is_some_and(|end| end.position().era >= ledger.era)
+        || words.count() >= origins.all().count().clamp(1, 2);
     Some(ledger.seats().in_force.as_ref()?.era?.branch).filter(|_| !is_followed)
 }
 

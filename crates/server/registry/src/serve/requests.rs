@@ -23,7 +23,7 @@ use super::intake::{self, Received};
 use super::paid_bases::AccountsSeen;
 use super::right_of_way::RightOfWay;
 use super::secrecy::UnmarkedSecrets;
-use super::staged::Awaited;
+use super::staged::{self, Awaited};
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
@@ -260,7 +260,14 @@ impl Desk {
             let is_due = self.node.is_raise_due(&ledger);
             return Err(if is_due { NotLeading.into() } else { Refusal::NotUpgraded.into() });
         }
-        match request {
+        let looked_up = match &request {
+            Request::Query(query) | Request::Reading(_, query) | Request::Checked(_, query) => {
+                staged::looked_up(query, asker)
+            }
+            Request::Change(..) | Request::Confirmed(..) => Arc::default(),
+        };
+        self.settle(asker, &looked_up).await?;
+        let answer = match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
             Request::Reading(nonce, query) => self.reading(asker, nonce, query).await,
             Request::Checked(checks, query) => {
@@ -292,7 +299,9 @@ impl Desk {
                     Err(why) => Err(why),
                 }
             }
-        }
+        }?;
+        self.settle(asker, &looked_up).await?;
+        Ok(answer)
     }
 
     /// The seats are asked while the witnesses are, so their word adds no round trip.

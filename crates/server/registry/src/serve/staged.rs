@@ -7,22 +7,23 @@ use std::time::SystemTime;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use ridgeline_control::Peer;
-use ridgeline_proof::{KeyId, Label, Name, UploadId, random_bytes};
+use ridgeline_proof::{KeyId, Label, Name, Role, UploadId, random_bytes};
 use ridgeline_registry_client::limits::NAMES_MAX;
-use ridgeline_registry_client::{Change, ChangeId, Fenced};
+use ridgeline_registry_client::{Change, ChangeId, Fenced, Query};
 use tokio::time::{sleep, timeout};
 
 use super::requests::{Asker, Desk, Unanswered};
 use crate::limits::HEARTBEAT;
 use crate::node::NotLeading;
 use crate::state::rules::staging::Staging;
-use crate::state::{Action, Encoded, Ledger, Proposal, Step};
+use crate::state::{Action, Encoded, Ledger, Names, Proposal, Step};
 
 /// The uploads that a change waits for, if they are binding.
 pub(super) enum Awaited {
     Uploads(Vec<UploadId>),
     Under(Name),
     WithReceiptOf(Label),
+    All,
 }
 
 impl Awaited {
@@ -32,6 +33,10 @@ impl Awaited {
             Change::Incarnate(_) => Some(Self::WithReceiptOf(author.member()?.id.clone())),
             Change::Abort(upload) => Some(Self::Uploads(vec![*upload])),
             Change::AbortAll(_, uploads) => Some(Self::Uploads(uploads.clone())),
+            // A larger group needs more receipts.
+            Change::SetMember(signed) if !change.is_urgent() => {
+                (signed.peek_unverified().ok()?.role == Role::Origin).then_some(Self::All)
+            }
             _ => None,
         }
     }
@@ -52,11 +57,46 @@ impl Awaited {
             Self::Uploads(uploads) => uploads.contains(&upload),
             Self::Under(name) => staging.touches(name),
             Self::WithReceiptOf(origin) => staging.relies_on(origin),
+            Self::All => true,
         }
     }
 }
 
+/// The names whose states a publisher may rely on after `query`.
+pub(super) fn looked_up(query: &Query, asker: &Asker) -> Arc<[Name]> {
+    match (query, &asker.peer) {
+        (Query::LookUp(names) | Query::Outlook(names), Peer::Publisher(_)) => names[..].into(),
+        _ => Arc::default(),
+    }
+}
+
 impl Desk {
+    /// A publish commits no name that it finds live, so it must not find one that may yet be taken back.
+    pub(super) async fn settle(
+        &self,
+        asker: &Asker,
+        wanted: &Arc<[Name]>,
+    ) -> Result<(), Unanswered> {
+        if wanted.is_empty() || self.node.state.ledger().binding().next().is_none() {
+            return Ok(());
+        }
+        let wanted = wanted.clone();
+        let find = move |ledger: &Ledger, names: &Names| {
+            for (upload, staging) in ledger.binding() {
+                for name in wanted.iter() {
+                    if staging.has_added(name, names)? {
+                        return Ok(Some(upload));
+                    }
+                }
+            }
+            Ok(None)
+        };
+        let Some(upload) = self.read(find).await? else { return Ok(()) };
+        self.until_bound(asker, Some(Awaited::Uploads(vec![upload]))).await?;
+        // The client asks again.
+        Err(NotLeading.into())
+    }
+
     /// Those that begin to bind meanwhile are not waited for.
     pub(super) async fn until_bound(
         &self,

@@ -135,6 +135,30 @@ async fn a_refusal_while_it_binds_takes_back_the_names_that_it_had_added() {
 }
 
 #[tokio::test]
+async fn no_publish_finds_a_name_live_that_is_then_taken_back() {
+    const COMMITS: usize = 100;
+    let group = Group::start(1).await;
+    let base = Binding { kind: Kind::Release, ..file(&group.key, "/studio/base", b"manifest") };
+    let mut all = files(&group.key, "/studio/game", COMMITS * NAMES);
+    let delta = delta_name(&"/studio/game".parse().unwrap(), Some(&base.name)).unwrap();
+    all[(COMMITS - 2) * NAMES].name = delta;
+    group.commit(&group.key, std::slice::from_ref(&base)).await.unwrap();
+    let studio = group.publisher(&group.key);
+    studio.claim(UPLOAD, &all).await.unwrap();
+    for number in 0..COMMITS - 1 {
+        stage(&group, &all, number).await.unwrap();
+    }
+    group.operator().purge(&[base.name]).await.unwrap();
+    let other = group.publisher(&group.key);
+    let find = async {
+        eventually(async || (count_bound(&group, &all[..1]).await == 1).then_some(())).await;
+        other.look_up_to_bind(&[all[0].name.clone()]).await.unwrap()
+    };
+    let (_, found) = tokio::join!(stage(&group, &all, COMMITS - 1), find);
+    assert!(!matches!(found[0], NameState::Bound(_)), "{found:?}");
+}
+
+#[tokio::test]
 async fn many_stagings_share_one_allowance_of_history() {
     let group = Group::start(1).await;
     group.operator().set_publisher(account("studio", 2, 1000)).await.unwrap();

@@ -72,6 +72,12 @@ impl Staging {
         self.receipts.iter().flatten().any(|(signer, _)| signer == origin)
     }
 
+    /// Whether it has made `name` live, and so would retire it if it were dropped.
+    pub(crate) fn has_added(&self, name: &Name, names: &Names) -> io::Result<bool> {
+        let is_own = |position: u64| self.entries.iter().any(|it| it.contains(&position));
+        Ok(self.touches(name) && names.live_since(name)?.is_some_and(is_own))
+    }
+
     /// The next commit to bind, and the size of the catalogue when it was staged.
     pub(crate) fn next_commit(&self, names: &Names) -> io::Result<(Stored, Terms, u64)> {
         let mut bytes = Vec::new();
