@@ -89,6 +89,7 @@ struct Parts {
     /// The trees that repair is fetching.
     fetching: Mutex<HashSet<Hash>>,
     pull_links: pulling::Links,
+    in_hand: purge::InHand,
     metrics: Metrics,
     standing: Mutex<Standing>,
     disk: Mutex<Disk>,
@@ -127,6 +128,7 @@ impl Origin {
             suspects,
             fetching: Mutex::default(),
             pull_links: Mutex::default(),
+            in_hand: purge::InHand::default(),
             metrics,
             standing,
             disk,

@@ -99,6 +99,9 @@ pub const PULL_LINK_IDLE_MAX: Duration = Duration::from_secs(30);
 /// The least time that a fetch is given. One that is cut short costs its link.
 pub const PULL_TIME_MIN: Duration = Duration::from_secs(2);
 
+/// How long a purge waits for its publisher's trees that are being made or fetched. It then says that it is still erasing.
+pub const IN_HAND_TIME_MAX: Duration = Duration::from_secs(2);
+
 /// The trees of one allowance that wait to be made, or are being fetched from peers. Its links then read no further.
 pub const QUEUED_TREES_MAX: usize = 64;
 

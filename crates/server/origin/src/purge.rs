@@ -5,18 +5,43 @@
 //! that is under way, or from one whose name a restore took. The collector does the erasing, so it
 //! races no commit, and a leaf that a live or held name is bound to is never touched.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::limits::PURGED_MAX;
 use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::time::timeout;
 
 use crate::Replica;
-use crate::limits::LISTED_TREES_MAX;
+use crate::limits::{IN_HAND_TIME_MAX, LISTED_TREES_MAX};
 use crate::remnants::nameless_leaves;
 use crate::session::{disk, invalid};
 use crate::store::{Edit, TreeRow};
+
+/// Trees that are being made or fetched have stored bytes in hand, and no row yet. Each holds its publisher's
+/// lock to read, so that a purge can wait for those.
+#[derive(Default)]
+pub struct InHand(Mutex<HashMap<Label, Arc<RwLock<()>>>>);
+
+impl InHand {
+    /// Call it before any stored byte is read, and drop the guard once the tree is listed or given up.
+    pub async fn enter(&self, publisher: &Label) -> OwnedRwLockReadGuard<()> {
+        self.lock_of(publisher).read_owned().await
+    }
+
+    /// Whether all that are under way have ended in time.
+    async fn settles(&self, publisher: &Label) -> bool {
+        timeout(IN_HAND_TIME_MAX, self.lock_of(publisher).write_owned()).await.is_ok()
+    }
+
+    fn lock_of(&self, publisher: &Label) -> Arc<RwLock<()>> {
+        self.0.lock().entry(publisher.clone()).or_default().clone()
+    }
+}
 
 /// Purges one page of a publisher's trees.
 pub async fn page(
@@ -33,6 +58,7 @@ pub async fn page(
         replica.catch_up().await?;
     }
     replica.until_compared().await?;
+    let is_settled = after.is_some() || replica.in_hand.settles(&publisher).await;
     let purge = move |replica: &Replica| {
         // A peer may have sent the bytes just before it erased them. This look comes first, so that a
         // tree which arrives meanwhile is among those below.
@@ -42,7 +68,7 @@ pub async fn page(
         let roots = replica.store.summary().unbound_after(&publisher, after, LISTED_TREES_MAX);
         let next = roots.last().copied().filter(|_| roots.len() == LISTED_TREES_MAX);
         let mut why = mark(replica, &roots, &Content::new(purged))?;
-        if is_arriving {
+        if is_arriving || !is_settled {
             why = why.max(Some(Kept::Erasing));
         }
         if next.is_none() && !replica.store.finish_freeing()? {

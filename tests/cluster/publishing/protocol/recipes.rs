@@ -2,6 +2,7 @@
 
 use ridgeline_proof::segment_count;
 use ridgeline_recipe::{Effort, Input, Output, Parcel, Recipe, Step};
+use ridgeline_upload::{Kept, Purged};
 
 use super::*;
 use crate::common::noise;
@@ -132,4 +133,66 @@ fn a_key_has_only_its_own_trees_fetched_and_only_from_the_group() {
     overlay.kill("origin-0").unwrap();
     assert_eq!(pull(late, "origin-0"), Err(Refused::Lacking(late)));
     overlay.settle(&["origin-1"], 1);
+}
+
+#[test]
+fn fetches_share_a_few_links_however_many_are_asked_for() {
+    let overlay = start(&[]);
+    let descriptors = format!("/proc/{}/fd", overlay.node("origin-1").unwrap().pid);
+    let open = || std::fs::read_dir(&descriptors).unwrap().count();
+    block_on(async {
+        let (bytes, upload) = (noise(1, LENGTH), UploadId(random_bytes()));
+        let put = put_of("/studio/a", &bytes);
+        Raw::open(&overlay, "origin-0", upload).await.send(&put, &bytes).await;
+        let (before, mut links) = (open(), Vec::new());
+        for _ in 0..5 {
+            let mut raw = Raw::open(&overlay, "origin-1", upload).await;
+            let time_max = Duration::from_secs(60);
+            let pull = Request::Pull { root: put.root, from: label("origin-0"), time_max };
+            for _ in 0..60 {
+                raw.link.send(&pull).await.unwrap();
+            }
+            for _ in 0..60 {
+                raw.reply().await.unwrap();
+            }
+            links.push(raw);
+        }
+        assert!(open() < before + 40, "{} after {before}", open());
+    });
+}
+
+#[test]
+fn a_purge_is_not_over_while_a_tree_is_being_fetched() {
+    let overlay = start(&[]);
+    block_on(async {
+        let (bytes, upload) = (noise(1, LENGTH), UploadId(random_bytes()));
+        let put = put_of("/studio/a", &bytes);
+        Raw::open(&overlay, "origin-0", upload).await.send(&put, &bytes).await;
+        let mut raw = Raw::open(&overlay, "origin-1", upload).await;
+        let root = Identity::operator(overlay.config().root_key().unwrap());
+        let address = overlay.node("origin-1").unwrap().publish.unwrap();
+        let mut operator = dial(&root, address, Purpose::Upload).await.unwrap();
+        let purged = Purged::default();
+        let purge = Request::Purge { publisher: label("studio"), purged, after: None };
+        let mut left = async || match operator.call::<_, Reply>(&purge).await.unwrap() {
+            Ok(Success::Kept { why, .. }) => why,
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(left().await, None);
+
+        overlay.pause("origin-0").unwrap();
+        let time_max = Duration::from_secs(60);
+        raw.link
+            .send(&Request::Pull { root: put.root, from: label("origin-0"), time_max })
+            .await
+            .unwrap();
+        // Nothing shows when the fetch has begun. It lasts until the peer has been silent for 5 s.
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while left().await != Some(Kept::Erasing) {
+            assert!(Instant::now() < deadline, "the purge has not waited");
+        }
+        overlay.resume("origin-0").unwrap();
+        let _ = raw.reply().await;
+        assert_eq!(left().await, None);
+    });
 }
