@@ -44,6 +44,35 @@ A tree that needs under 16 KiB goes to each origin with its recipe. That triples
 
 Publishes of up to 64 MiB with no release go to each origin as before. Replays and live pieces do not shrink, and a fetch would add a sync and two round trips to their lag.
 
+## Where the time goes
+
+Seconds from the start, in the middle one of three runs. The studio had four CPUs, and **all three origins shared four more**. For 0 A.D. each side had eight.
+The limit is the line's time for a player's download and the studio's own, or the studio's processor time over its CPUs, whichever is more.
+
+| | Blender, first, 100 Mbit/s | Its patch, 100 Mbit/s | The pack's patch, 1 Gbit/s | 0 A.D., first, 1 Gbit/s |
+|---|--:|--:|--:|--:|
+| Scanning | 0.1-0.5 | 0.2-0.4 | 0.2-1.1 | 0.1-1.0 |
+| Compressing | 0.5-7.1 | 0.4-2.9 | 1.2-2.0 | 1.1-21.0 |
+| Downloading the base | | 0.5-5.1 | 1.2-2.4 | |
+| Comparing | | 5.1-10.2 | 2.4-2.9 | |
+| Uploading, and origins' building | 7.4-35.0 | 10.4-17.7 | 3.2-12.9 | 21.6-54.6 |
+| Checking and committing | 35.0-35.3 | 17.7-18.1 | 12.9-13.7 | 54.6-55.3 |
+| The limit | 23.6 | 7.6 | 2.9 | 22.4 |
+| Times the limit | 1.5 | 2.4 | 4.8 | 2.5 |
+| 0.5.0 | 227 for its bytes alone, by calculation | 61, of which its bytes take 40 | Not run | Not run |
+
+Before, the line was the limit. Now it is only for a first publish on a thin line. In the other three, the upload takes what the origins' processor time does:
+27, 32 and 222 s over their CPUs. On hosts of their own, each with as many CPUs, that would be a third. This was not measured.
+
+What stands in the way:
+
+- **Origins pack every block that a patch touches,** at about 25 ns a byte, and each does it again. Letting one pack and the others fetch would save two thirds of that, and add a step.
+- **A shifted pack is read, cut and hashed whole on each origin,** about 2.5 s a GB. The recipe says where its bytes are, so they could be borrowed with no search.
+- **Nothing is sent until all is compressed,** since a tree's leaves commit to its file's digest and the plan is made at once. Finished blocks could go first.
+- **The 4 processor seconds for the pack's patch are out of reach.** Hashing it for segments, for chunks and again before the commit was 29% of 3.5 s a GB, and copying it from the kernel over 10%.
+  That alone is 5.5 s.
+- **Names.** Widelands' patch sent 33 MB beyond a player's download, for 22,000 files. Each is offered, put and sealed at three origins, and looked up and committed at the registry.
+
 ## Wrong guesses
 
 - **That a tree's turn is its latest file's.** One tree holds the last small files and the first small blocks. It came after the large blocks that are packed from those files,
