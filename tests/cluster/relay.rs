@@ -9,11 +9,13 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use crate::common::cache::RawLink;
+use crate::common::middlebox::{Middlebox, Treatment};
 use crate::common::{Overlay, eventually, noise, text};
 use ridgeline_client::{Client, Config};
 use ridgeline_overlay::local::{Plan, Tweak};
 use ridgeline_proof::{Attestation, Hash, Name, Nonce, Time, codec};
 use ridgeline_wire::Ask;
+use ridgeline_wire::datagram::{Datagram, Label, PROOF_FRAMES, RunLayout};
 use tokio::runtime::Runtime;
 
 const MIB: usize = 1 << 20;
@@ -264,6 +266,40 @@ fn the_disk_cache_outlives_restarts_and_damage_but_not_a_revocation() {
     }
 }
 
+/// Downloads a file, and compares each frame on its way: a launcher would only ask for a false one again.
+fn assert_sends_true_frames(overlay: &Overlay, name: &str, bytes: &[u8]) {
+    let (mut config, name) = (Config::of(overlay.config()).unwrap(), name.parse::<Name>().unwrap());
+    let answers = Runtime::new().unwrap().block_on(async {
+        let edge = config.edges[0].udp;
+        let middlebox = Middlebox::start(edge.ip(), edge, Treatment::BlockTcp).await;
+        middlebox.take_answers();
+        config.edges[0].udp = middlebox.address;
+        let mut config = Config::new(config.anchor, config.edges);
+        (config.line_rate, config.proxy) = (NonZeroU64::new(12_000_000), Some(Default::default()));
+        let client = Client::new(config).unwrap();
+        let (mut reader, mut got) =
+            (client.open(&name).await.unwrap().read(..).unwrap(), Vec::new());
+        while let Some(chunk) = reader.next().await.unwrap() {
+            got.extend(chunk.bytes);
+        }
+        assert!(got == bytes);
+        middlebox.take_answers()
+    });
+    let mut compared = 0;
+    for answer in &answers {
+        let Datagram::Frame(frame) = Datagram::decode(answer).unwrap() else { continue };
+        let mut runs = (0..).zip(bytes.chunks(MIB));
+        let run = runs.find(|(run, _)| Label::common(name.id(), *run) == frame.label);
+        if let Some((run, content)) = run.filter(|_| frame.index >= PROOF_FRAMES) {
+            let layout = RunLayout::new(bytes.len() as u64, run).unwrap();
+            let expected = &content[layout.bytes_of(frame.index..frame.index + 1)];
+            assert!(frame.payload.starts_with(expected), "frame {} of run {run}", frame.index);
+            compared += expected.len();
+        }
+    }
+    assert!(compared > bytes.len() / 4, "only {compared} bytes came by datagram");
+}
+
 /// The edge has under half of the file in memory, so each pass reads the disk.
 #[test]
 fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage() {
@@ -273,20 +309,8 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
     let by_http = |overlay: &Overlay| {
         assert!(overlay.curl("edge-0", "/studio/patch", &[]) == (200, bytes.clone()));
     };
-    let by_datagrams = |overlay: &Overlay| {
-        let mut config = Config::of(overlay.config()).unwrap();
-        // At a higher rate it would turn to TCP.
-        config.line_rate = NonZeroU64::new(12_000_000);
-        Runtime::new().unwrap().block_on(async {
-            let client = Client::new(config).unwrap();
-            let file = client.open(&"/studio/patch".parse().unwrap()).await.unwrap();
-            let (mut reader, mut got) = (file.read(..).unwrap(), Vec::new());
-            while let Some(chunk) = reader.next().await.unwrap() {
-                got.extend(chunk.bytes);
-            }
-            assert!(got == bytes);
-        });
-    };
+    let by_datagrams =
+        |overlay: &Overlay| assert_sends_true_frames(overlay, "/studio/patch", &bytes);
     eventually("all of it is on the disk", || {
         overlay.stop("edge-0").unwrap();
         overlay.revive("edge-0");
@@ -298,7 +322,6 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
         scope.spawn(|| by_datagrams(&overlay));
         (0..3).for_each(|_| by_http(&overlay));
     });
-    assert!(count(&overlay, "edge-0", "udp_sent_bytes") > MIB);
     let drops = |overlay: &Overlay| {
         overlay.metrics("edge-0").unwrap().sum_where("relay_drops", "reason", "disk_damaged")
             as usize
@@ -312,12 +335,9 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
             file.write_all_at(b"damage", offset).unwrap();
         }
     }
-    // HTTP checks nothing, and is served from the pieces that were read for the launcher.
-    std::thread::scope(|scope| {
-        scope.spawn(|| by_datagrams(&overlay));
-        (0..3).for_each(|_| by_http(&overlay));
-    });
-    assert!(drops(&overlay) > 0);
+    by_datagrams(&overlay);
+    assert!(drops(&overlay) >= 8);
+    by_http(&overlay);
 }
 
 #[test]

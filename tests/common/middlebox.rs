@@ -52,6 +52,8 @@ struct Record {
     change: Option<(usize, Treatment)>,
     /// The frames that were asked for as repairs, each with its run.
     repaired: HashSet<(Label, u16)>,
+    /// The edge's datagrams, if they are wanted.
+    answers: Option<Vec<Vec<u8>>>,
 }
 
 impl Record {
@@ -80,6 +82,9 @@ impl Shared {
     fn note_answer(&self, datagram: &[u8]) -> Treatment {
         let record = &mut *self.record();
         record.answered_bytes += datagram.len();
+        if let Some(answers) = &mut record.answers {
+            answers.push(datagram.to_vec());
+        }
         let treatment = &mut *self.treatment.lock().unwrap();
         if let Some((_, next)) = record.change.take_if(|(due, _)| record.answered_bytes > *due) {
             *treatment = next;
@@ -150,6 +155,11 @@ impl Middlebox {
     /// client reads ahead.
     pub fn set_after(&self, bytes: usize, treatment: Treatment) {
         self.shared.record().change = Some((bytes, treatment));
+    }
+
+    /// The datagrams that the edge has sent since the last call. Before the first, none are kept.
+    pub fn take_answers(&self) -> Vec<Vec<u8>> {
+        self.shared.record().answers.replace(Vec::new()).unwrap_or_default()
     }
 
     /// The frames that were asked for as repairs.
