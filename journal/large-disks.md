@@ -70,6 +70,8 @@ disk might find two payloads with the same 96 bits, and swap them.
 
 ## Not built: storing frames
 
+> [Pieces are now framed as they are read](framed-pieces.md), with no new format.
+
 A prototype stored runs as the frames of datagrams and sent them from where they were read. By itself that took fast players from 0.91-1.03 s a GB to
 0.66-0.90, and it made near HTTP players dearer. It needs a piece in memory that is framed, a check of framed bytes, and pages that are reused only
 once the kernel has sent them. The format leaves room for it: a file's magic names its form, and the list and the index do not depend on that.

@@ -29,7 +29,7 @@ RULES = [(name, re.compile(pattern)) for name, pattern in [
     ("ours", r""),
 ]]
 SHOWN = {"serve_content_bytes": "sent", "relay_fetched_bytes": "fetched", "relay_upstream_asks": "upasks",
-         "relay_disk_segments": "disk", "relay_mac_segments": "mac", "relay_ring_segments": "ring", "relay_pending_created": "pieces",
+         "relay_disk_segments": "disk", "relay_mac_segments": "mac", "relay_pending_created": "pieces",
          "relay_memory_waits": "memwaits", "relay_evicted_unsent_bytes": "unsent", "relay_disk_written_bytes": "written",
          "relay_disk_writes_skipped": "skipped", "relay_failovers": "failovers", "relay_fetches_failed": "fetchfail",
          "udp_sends": "sends", "udp_zero_copy_sends": "nocopy", "udp_sent_bytes": "udp", "udp_received": "requests",
