@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2034
 # Source this. The options of two rows of `lab rows`, for watch.py.
 library="--rig nic --lean --wire-cores 5 --attack-cores 9 --copies 8 --as-installed --workers 3 --receive-cores 3 --real-players --late 100
     --files 200 --file-size 100MB --random-offsets --cold-tenth --seconds 10 --origins 1 --disk /var/tmp --set relay.memory_mib=2048
