@@ -73,3 +73,33 @@ There were 81 machines with eight processors: the steadiest of 100, by the time 
 | Bytes from abroad; beyond the need | 2.8; 2.2% | 0; 0 | 2.7; 2.0% |
 
 Uplinks were now 97 to 98% used in every region. The slowest 33 mostly waited for others. The last five had lines of 10 Mbit/s and got under 4.5 for 30 to 40 s, and one of them took everything from abroad.
+
+## The third runs
+
+These are of `2e847cf3`. Small lines now kept going first, and an edge abroad had to beat those at home. The slow starts had a cause of their own:
+each page of the table of 600 members was paced as a whole segment, so a new install's pace collapsed. There were 87 machines, chosen as before. No download failed.
+**Both of our runs are valid.** nginx's is not, since slow machines touched 30% of its players. They touched 4 and 6% of ours.
+
+| Seconds: half; 90%; the last | Ours | nginx | Ours, with 30 players for each of 110 edges |
+|---|--:|--:|--:|
+| The channel's move reaches relays | 2.4; 2.6; 2.7 | | 2.6; 2.6; 2.7 |
+| Cores are filled | 36; 45; 46 | 5; 11; 12 | 38; 47; 47 |
+| Edges are filled | 51; 54; 59 | 15; 21; 33 | 49; 51; 53 |
+| Downloads have begun | 3.7; 5.9; 8.8 | 5.3; 7.3; 13 | 3.5; 5.9; 7.2 |
+| **Players have finished** | **58.5; 67.7; 72.9** | **67.1; 70.7; 79.7** | **57.4; 66.9; 73.3** |
+| Those whom no slow machine touched | 58.5; 67.7; 72.9 | 67.1; 69.9; 74.0 | 57.3; 66.9; 73.3 |
+| The last, over the limit of 63.0 | 1.16 | 1.27 | 1.16 |
+
+| Until 90% had finished | Ours | nginx | 30 for each edge |
+|---|--:|--:|--:|
+| Sending: edges' uplinks in use | 94% | 89% | 95% |
+| Computing: the machines of edges; of players; of cores | 26; 24; 8% | 28; 23; 5% | 11; 17; 3% |
+| A player's time: beginning; receiving; waiting for edges; installing | 2.1; 48; 50; 0.4% | 3.8; 42; 54; 0% | 1.9; 48; 50; 0.5% |
+| Bytes from abroad; beyond the need | 1.3; 1.5% | 0; 0 | 1.0; 1.9% |
+| A player's stalls of over a second, in all: typical; slowest 1% | 0; 7.4 s | 0; 0 | 0; 6.3 s |
+
+**Why the last were last.** All of the slowest 33 waited for others. The last five had lines of 20 Mbit/s, got 3.5 while others went first, and 17 afterwards.
+
+**What stands in the way now.** The last player is 9.9 s past the limit. Players start over 5 s and need a second to begin, so uplinks are 83% used in the first 10 s: that is 1.7 s.
+A full uplink reads 98.4%, which is 1 s. Installing takes 0.3 s, and proofs and duplicates about as much. The rest is the tail, in which the players who are left cannot fill the uplinks.
+The stalls cost no time while others fill the uplink, but their cause is not known.
