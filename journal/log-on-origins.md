@@ -80,6 +80,12 @@ in three runs of ten changes each, on a busy host:
 | A move | 986-1,008 ms | 963-1,013 ms |
 | A revocation | 707 ms | 705-707 ms |
 
+On loopback, in three pairs of runs of 40 changes each on the benchmark machine, the medians differed from 0.5.0's by -1.7 to +5.5 ms for a publish, -0.3 to +5.6 for a move and
+-0.6 to +3.3 for a revocation. The largest are from one pair whose host was busy. The other two had 17-20, 11-13 and 12-13 ms.
+
+With 2 million names and every replica's disk lost (`lab replays recovery --names 2000000`, one run on 11 cores), a player's longest wait was 0.58 s, since the origins give leases meanwhile,
+and the edge fetched 269 bytes of the catalogue. `registry recover` took 6.8 s, and the first change was acknowledged 9.2 s after the replicas' start.
+
 ## The recovery
 
 `restore` and `recover` differ only in the state that they have at hand. Both ask every origin that any state, seed or answer names. If a copy reaches further, they

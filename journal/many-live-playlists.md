@@ -24,7 +24,12 @@ and held that place until the move was committed. That allowed seven moves a sec
 
 | Playlists | Median | p99 | Runs |
 |---|--:|--:|---|
-| 100, without change 3 | 1.35 s | 1.61 s | 1, a debug build on a busy host |
-| 400 | 3.9 s | 5.6 s | 1, on a host that was three times overloaded. **The goal is missed** |
+| 200 | 1.19 s | 1.39 s | 1 |
+| 400 | 1.42 s | 2.67 s | 1. **The goal is missed** |
+| 400, without change 3 | 1.39 s | 2.52 s | 1 |
+| 400, with a round's few rows counted by their lengths and not limited to 64 | 1.42 s | 2.53 s | 1. Not kept |
+
+Each run had ten pieces of each playlist, and seven cores for all of its processes, beside other runs on the benchmark machine. So change 3 shows no gain, and the cause of the tail
+is not known. The suspects are those seven cores, and the limit of 512 links for one key, which was reached at origins and replicas in an earlier run.
 
 Beginning 400 playlists at the same moment takes about 30 s, since each first version takes the single steps.
