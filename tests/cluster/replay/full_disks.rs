@@ -10,6 +10,7 @@ use serde_json::json;
 use super::{RESTORE, lose_every_disk, names, start, start_replicas, wait_for_copies};
 use crate::common::outages::ORIGINS;
 use crate::common::{Mount, Overlay, eventually, noise};
+use crate::undo::restores::await_index;
 
 fn is_whole(overlay: &Overlay, id: &str) -> bool {
     overlay.metrics(id).unwrap().sum("log_copy_is_whole") == 1.0
@@ -93,6 +94,8 @@ fn a_purge_makes_room_for_a_first_copy() {
     overlay.revive("origin-0");
     overlay.publish("/studio/large", &noise(1, 40 << 20));
     publish_long_names(&overlay, 3500);
+    // Or its own catalogue would take the room that is left.
+    await_index(&overlay, "origin-0");
 
     // As an origin that is upgraded: it has no copy, and room for less than one.
     overlay.stop("origin-0").unwrap();
