@@ -9,7 +9,6 @@ use ridgeline_proof::{Seating, SignedSeating, codec};
 use ridgeline_registry_client::{Answer, Error, RegistryClient, Reply, Request, Span};
 
 use crate::group::{Group, files, identity};
-use crate::recovery::rewind;
 
 /// Signs that every node is upgraded.
 async fn upgrade(group: &Group) -> Option<SignedSeating> {
@@ -187,7 +186,7 @@ async fn one_replica_cannot_put_a_false_entry_in_anothers_archive() {
         &first,
         &group.folder(0),
         &backup[..],
-        &rewind(),
+        &crate::recovery::rewind(),
         group.permit(),
     )
     .unwrap();
