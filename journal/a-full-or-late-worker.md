@@ -41,6 +41,6 @@ Stopped for 75 ms of each 100, it took 1.17 times as long by datagrams as by TCP
 
 Players open a new session after each silence, so an edge that wakes after 3 s serves thousands that were given up. We had it empty its socket unread, and keep its rate from before the pause so that it refused nobody as busy.
 Then 329 of 5,000 failed, where 48 had on another machine. In a pair of invalid runs side by side it also recovered more slowly. The requests of live sessions were dropped too, and 4,200 players turned to TCP.
-A refusal also counts as a sign of life. Both changes were taken out, and the build without them was not measured again.
+A refusal also counts as a sign of life. Both changes were taken out, and the build without them has no valid run. In its one run 1,394 failed, on a host that took 13 to 38% of the cores in the next two trials.
 
 The worker was only 55 to 76% busy in those seconds. So the next place to look is the player, which gives up datagrams for good after a few silent sessions.

@@ -84,3 +84,17 @@ Reading 3 million frames on two queues takes 2.1 of four cores. A row can keep w
 | `flood/cold` | 2.0 | 94 | 59 | The parent's TCP loses 35% |
 
 Only the first two are within a tenth of their limits.
+
+## The last build, on a busy host
+
+One run of each, at b5879826 or just before. Pairs are peace and flood. Only the last two are valid, so the others neither confirm nor refute the figures above.
+
+| Row | Gbit/s | Failed | The host took, % | Longest stall of a rig's thread, ms |
+|---|--:|--:|--:|--:|
+| `target/mixed` | 33.0; 17.5 | 0; 2 | 13; 38 | 969; 866 |
+| `target/10000-http` | 17.1; 10.7 | 0; 340 | 2; 19 | 48; 35 |
+| `target/800-udp-flood`, flooded | 17.5 | 0 | 14 | 42 |
+| `flood/cold-http` | 7.6; 3.7 | 0; 0 | 1; 2 | |
+| `flood/crowd-http` | 105.7; 70.8 | 0; 2,436 | 0; 1 | |
+
+`flood/crowd-http` kept 67%, where 0.4.0 kept 79 to 93% on other machines. The two builds were not run in turn, so a regression is not ruled out.
