@@ -67,6 +67,20 @@ every page. Now a record's request never lowers it. On a simulated line, the fir
 
 One thing is left unexplained: a few downloads by datagram stall for 7 to 14 s while bytes still arrive.
 
+## Leaving an edge whose link is filled
+
+Such an edge sends a little and never says that it is full. With a tenth of the edges so, the simulation's p99 delay should stay under twice that of peace.
+It was 1.98 times with the test's seed, and the last fixes above made it 2.10. Eight seeds show that it never held in general, so it is now an open bug.
+
+| Tried | Seed 1 | Eight seeds |
+|---|--:|--:|
+| Nothing | 2.10 | 1.67-3.90 |
+| A scout leaves at once when an edge breaks its word | 2.27 | 1.64-4.45 |
+| A trial begins then, with no scout | 2.10 | 1.67-3.90 |
+| Such a trial takes one sample in place of two | 2.01 | 1.62-3.92 |
+
+None was kept. So the pause before a scout is not where the time goes.
+
 ## Beside the launch
 
 - **An edge whose table is behind answers under its own bulletin.** Blaming the edge, as first proposed, would have cured only the one that
