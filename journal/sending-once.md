@@ -64,6 +64,8 @@ The limit is the line's time for a player's download and the studio's own, or th
 Before, the line was the limit. Now it is only for a first publish on a thin line. In the other three, the upload takes what the origins' processor time does:
 27, 32 and 222 s over their CPUs. On hosts of their own, each with as many CPUs, that would be a third. This was not measured.
 
+0 A.D.'s patch ran once, with twenty CPUs for the nodes. Of its 137 s, downloading the base took 30, comparing 53 and uploading 49, one after the other.
+
 What stands in the way:
 
 - **Origins pack every block that a patch touches,** at about 25 ns a byte, and each does it again. Letting one pack and the others fetch would save two thirds of that, and add a step.
