@@ -58,7 +58,7 @@ a faster line. A line's capacity now grows only by bytes that have arrived on th
 
 ## On real processes
 
-[The launch's page](../docs/performance/launch.md#figures) has the table. The last player over the limit went from 1.14 to 1.10-1.14 when
+[The launch's page](../docs/performance/launch.md#on-one-machine) has the table. The last player over the limit went from 1.14 to 1.10-1.14 when
 calm, from 2.0 to 1.18-1.22 in one region, from 1.4 to 1.10-1.12 with no `uplink_mbit`, and from 1.3 to 1.15 with a real patch.
 
 With 600 members, most fresh installs took over 3 s to their first half megabyte, which did not show with 25 edges. Each page of the table
