@@ -87,3 +87,17 @@ Earlier builds of 0.6 gave these, beside 0.5.0 on one machine. Pairs are peace a
 | `target/10000`, flooded, Gbit/s | 1 | 23.2 | 22.7, invalid |
 | `target/library`, Gbit/s | 2 | 12.2; 8.2-8.7 | 12.0; 5.4-6.0 |
 | `flood/cold`, % kept | 3 | 53-54, and 88 after a slow peace | 49-64 |
+
+## `296e1f1c`, in turn with 0.5.0
+
+Only the relays differ, and 0.5.0 ran first each time. Every trial was valid. Pairs are peace and flood.
+
+| Row | Relays | Runs | Gbit/s | First byte p99, s | Failed |
+|---|---|--:|--:|--:|--:|
+| `target/mixed` | 0.5.0 | 3 | 52.1-52.9; 50.4-52.1 | 0.69-0.98; 1.27-1.37 | 0; 0 |
+| | `296e1f1c` | 3 | 52.0-52.8; 51.8-52.2 | 1.23-1.36; 1.27-1.33 | 1; 0 |
+| `target/2000` | 0.5.0 | 3 | 61.2; 57.4-58.3 | 0.47-0.90; 0.98-1.17 | 0; 0 |
+| | `296e1f1c` | 2 | 61.2; 56.8-57.9 | 0.91; 0.57-0.63 | 0; 0 |
+
+So neither rate has moved. The first byte of `mixed` in peace is later than 0.5.0's in all three pairs, and its cause is not known.
+A time limit ended the third run of `2000`, and all three of `target/library`.
