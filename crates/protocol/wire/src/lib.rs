@@ -10,6 +10,7 @@ pub mod datagram;
 pub mod discovery;
 pub mod follow;
 pub mod frame;
+pub mod mirror;
 mod path;
 pub mod served;
 mod voucher;
