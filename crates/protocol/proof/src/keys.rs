@@ -183,6 +183,16 @@ impl<T: Record> Signed<T> {
         Signed { body: self.body, signature: self.signature, record: PhantomData }
     }
 
+    /// Bytes that nobody has signed as a whole, for a row of the table of keys that is no key.
+    pub(crate) fn wrapping(body: Vec<u8>) -> Self {
+        Self { body, signature: Signature([0; 64]), record: PhantomData }
+    }
+
+    /// The bytes, unchecked.
+    pub(crate) fn body(&self) -> &[u8] {
+        &self.body
+    }
+
     /// Parses without checking: to learn who should have signed, or to read what was checked before.
     pub fn peek_unverified(&self) -> Result<T, Invalid> {
         codec::decode(&self.body)

@@ -93,6 +93,18 @@ pub const PAYWALL_BYTES_MAX: usize = 12 << 10;
 /// The same for all publishers together, so that the tables still fit one frame.
 pub const PAYWALLS_BYTES_MAX: usize = 2 << 20;
 
+/// The mirrors in force. The registry refuses a new one past it.
+pub const MIRRORS_MAX: usize = 16;
+
+/// The addresses that a mirror may be known by.
+pub const MIRROR_ADDRESSES_MAX: usize = 16;
+
+/// The longest URL of a mirror.
+pub const MIRROR_URL_BYTES_MAX: usize = 255;
+
+/// The longest encoding of the mirrors in force, so that they and their hash path fit a record of 16 KiB.
+pub const MIRRORS_BYTES_MAX: usize = 12 << 10;
+
 /// How long a bulletin is trusted, counted from the drawing of the nonce in it.
 pub const LEASE: Duration = Duration::from_secs(8);
 

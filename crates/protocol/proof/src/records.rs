@@ -165,6 +165,10 @@ impl Row for KeyRow {
     fn key(&self) -> KeyId {
         self.id
     }
+
+    fn is_aside(&self) -> bool {
+        self.id == crate::Mirrors::ROW
+    }
 }
 
 /// A row of the channel table.

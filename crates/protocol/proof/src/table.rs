@@ -35,6 +35,12 @@ pub trait Row: Clone + Debug + Serialize + DeserializeOwned {
     fn is_deletion(&self) -> bool {
         false
     }
+
+    /// Whether this row is of another kind than the rest. It is copied and proved like them, and only
+    /// [`Table::aside`] shows it.
+    fn is_aside(&self) -> bool {
+        false
+    }
 }
 
 /// What a bulletin says of a table.
@@ -92,12 +98,17 @@ impl<R: Row> Table<R> {
 
     /// Finds a row.
     pub fn get(&self, key: &R::Key) -> Option<&R> {
-        self.position(key).map(|at| &self.slots[at].row)
+        self.position(key).map(|at| &self.slots[at].row).filter(|row| !row.is_aside())
+    }
+
+    /// Finds a row that [is aside](Row::is_aside).
+    pub fn aside(&self, key: &R::Key) -> Option<&R> {
+        self.position(key).map(|at| &self.slots[at].row).filter(|row| row.is_aside())
     }
 
     /// The rows, in key order.
     pub fn rows(&self) -> impl Iterator<Item = &R> {
-        self.slots.iter().map(|slot| &slot.row).filter(|row| !row.is_deletion())
+        self.slots.iter().map(|slot| &slot.row).filter(|row| !row.is_deletion() && !row.is_aside())
     }
 
     /// The next version, with `row` added or replaced. `None` if the table is full.

@@ -10,7 +10,7 @@ use crate::{
 /// Everything that the registry orders, apart from the catalogue. Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct Tables {
-    /// Grants and revocations.
+    /// Grants and revocations, and the row of the [`Mirrors`](crate::Mirrors).
     pub keys: Table<KeyRow>,
     /// Where each channel points.
     pub channels: Table<ChannelRow>,

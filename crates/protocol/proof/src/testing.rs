@@ -11,9 +11,9 @@ use crate::limits::{RUN_SEGMENTS, SEGMENT_BYTES, TREE_LEAVES_MAX};
 use crate::merkle::{Frontier, Tree};
 use crate::{
     Addresses, Attestation, Binding, BoundFile, Branch, Bulletin, Certificate, Era, FileId, Grant,
-    GrantedKey, Hash, KeyRow, Kind, Label, Member, Name, NoncePath, PayloadHash, ProvenRun,
-    Revocation, Role, Seating, SecretKey, SignedRoot, SignedSeating, Standing, Stretch, Tables,
-    VerifiedRoot, encode_proof, era, segment_count,
+    GrantedKey, Hash, KeyRow, Kind, Label, Member, Mirror, MirrorAction, MirrorOrder, Mirrors,
+    Name, NoncePath, PayloadHash, ProvenRun, Revocation, Role, Seating, SecretKey, SignedRoot,
+    SignedSeating, Standing, Stretch, Tables, VerifiedRoot, encode_proof, era, segment_count,
 };
 
 /// The key of whoever is called `owner`.
@@ -78,6 +78,20 @@ impl Default for Member {
     fn default() -> Self {
         member("node", Role::Registry, ([127, 0, 0, 1], 0).into())
     }
+}
+
+/// A mirror of one folder.
+pub fn mirror(url: &str, folder: &str, share: u8) -> Mirror {
+    let url = url.parse().expect("a valid URL");
+    Mirror { url, folders: vec![folder.to_owned()], share, addresses: Vec::new(), secret: None }
+}
+
+/// The row of the table of keys that puts these mirrors in force.
+pub fn mirrors_row(mirrors: &[Mirror]) -> KeyRow {
+    let sign = |mirror| {
+        operator().sign(&MirrorOrder { serial: 1, era: 0, action: MirrorAction::Add(mirror) })
+    };
+    Mirrors::row(mirrors.iter().cloned().map(sign).collect())
 }
 
 /// A bulletin of era 0 with an empty catalogue.

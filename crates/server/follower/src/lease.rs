@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use ridgeline_proof::catalogue::{Head, Signers};
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Branch, Bulletin, Confirmed, GrantedKey, KeyId, PublicKey, Role, Seats, SignedSeating, Tables,
-    Time, era, lab,
+    Branch, Bulletin, Confirmed, GrantedKey, KeyId, Mirrors, PublicKey, Role, Seats, SignedSeating,
+    Tables, Time, era, lab,
 };
 use ridgeline_wire::Refusal;
 use ridgeline_witness::State;
@@ -120,6 +120,7 @@ pub struct Permits {
     keys: Arc<HashMap<KeyId, Option<GrantedKey>>>,
     /// For each key that has just been revoked, the end of the last lease under which it was valid.
     last_leases: Arc<HashMap<KeyId, Time>>,
+    mirrors: Mirrors,
 }
 
 impl Permits {
@@ -137,6 +138,11 @@ impl Permits {
             Some(Some(granted)) => Ok(granted),
             None => Err(Refusal::Busy),
         }
+    }
+
+    /// The mirrors in force. Like the keys, they hold only while the lease does.
+    pub fn mirrors(&self) -> &Mirrors {
+        &self.mirrors
     }
 
     /// Whether a node that had not heard of this key's revocation would still be using it.
@@ -359,6 +365,7 @@ impl Lease {
         });
         let revoked = self.revoked.iter().map(|&key| (key, None));
         self.permits.keys = Arc::new(live.chain(revoked).collect());
+        self.permits.mirrors = Mirrors::of(tables, &self.anchor);
     }
 
     fn extend(&mut self) {
