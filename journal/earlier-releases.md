@@ -1,7 +1,259 @@
-# The full notes of 0.3.1 and earlier
+# The full notes of 0.5.0 and earlier
 
 These are the notes as each version shipped, with every change of behaviour, every fix and what the fixes cost.
 The [changelog](../CHANGELOG.md) has the steps in short.
+
+## 0.5.0
+
+### Upgrading from 0.4
+
+1. Upgrade every node to 0.4.0 first. This version refuses nodes of 0.3, though it opens what they stored.
+2. Take a `ridgeline registry backup`, and finish any `registry redo`. Replicas and origins cannot go back to 0.4.0. Let replicas reach the origins' publish ports,
+   which `--remove-group` now needs.
+3. [Upgrade the nodes](../docs/guides/upgrade.md) one at a time, beginning with the replicas. Until all replicas are done, take a rollout's steps with the command of 0.4.0.
+4. With the new command, and while every replica and origin runs, run `ridgeline overlay seat`. That cannot be undone, and the command of 0.4.0 can sign no seating afterwards.
+   With the root key offline, submit its file and then run `ridgeline overlay seat --in-force`. Give publishers, nodes and launchers the new `seats.toml`. Until then the witnesses bear only a minority of the
+   witnessing origins, and commands believe one replica's tables and logs.
+5. With several origin groups, run `ridgeline overlay sync` while all origins run. It spreads the witnesses over the groups.
+6. Check your scripts against the lists below, and upgrade the commands and launchers. Run `key undo`, `key resign`, `registry redo` and rollbacks only with the new command.
+   Until a publisher is upgraded, `retire --now` can fail its publish of a file that shares bytes with the deleted one. A rerun works.
+   A buyer's session is safe from onlookers once its launcher, and every edge and cache, is upgraded.
+7. If a file that you gave to `publisher set --ticket-keys` held more than the public key, as `openssl -pubout -text` writes it, that text was public. Replace that login key.
+8. Upgrade the caches, and then run `ridgeline publisher set NAME` for each publisher. Until then anyone can read its quotas and the names of its paid folders from an edge.
+   With the root key offline, that command must repeat the whole account: its quotas, groups, ticket keys, and paid and spread folders.
+   A cache of 0.4.0 serves no publisher whose account was added or set after step 4, and `publisher set` of 0.4.0 makes an account readable again.
+
+### Changes for operators
+
+- With three replicas and nine origins or more, a revocation is not acknowledged while two replicas are down. After a power cut to all, three replicas
+  beside seven or eight origins need every witness back, and beside more origins every replica.
+- `registry recover` pauses expiries, as `restore` does. `registry backup` exits 1 if it cannot read the figures of `usage`, and keeps the rest in `FILE.without-usage`.
+- After a restore, delivery also waits for `registry redo` if an undo, a new channel, a rollout or a spread folder was lost, or an origin has an empty disk.
+  The redo needs `--force` unless two upgraded origins remember the state before. It deletes again what had been deleted.
+- Between a restore and its redo, these exit 5: publishers' moves of channels, a publish with `--channel`, a rollout's steps but the root key's abort, `key undo`, recursive retires and undos, and commands
+  that find nothing to change. Afterwards a lost release that had been rolled back or aborted needs `--revive`.
+- Until the redo, spread folders cannot change, and one whose spread was lost takes no upload. Publish what the redo lacks without `--channel`.
+- `registry redo --dry-run` exits 1 if the redo would lack a release or content. The redo exits 1 while names are offline through a lost `key resign`.
+- The redo exits 1 while a release that it gives back to a channel has lost its label. With delivery resumed, it also does if it brings a name back under a replaced key, or makes a revoked key's change after a forced redo.
+  It keeps what was published with `--revive` since the restore. Until it has run, `publish --each --revive` exits 5 if it finds a file published.
+- `overlay apply` expels the last origins of a removed group, one in each run. It and `expel` take an origin of an unused group only while no redo is awaited, and every group in use has an origin with every tree.
+  Before a redo, one that is gone for good needs `--force`.
+- A command whose order has gone stale, as in a restore, exits 5 instead of 1. As root, `lab check` refuses a `--dir` that another user controls.
+- Origins find a registry that is restored on new hosts. So keep a rehearsed restore from reaching their publish ports, or they will follow it during an outage.
+- With the root key offline, every `publisher set` must repeat the earlier `--remove-group` options.
+- `registry restore`, `recover --force` and `begin-era` ask the origins for their seats, and refuse a folder that has missed a change of a replica or witness. `--missed ID` goes on.
+- `overlay add` and `apply` refuse an origin whose addition would stop changes while witnesses are down.
+- Commands that read the registry exit 5 unless most seats confirm the answer.
+- `expel`, `rotate`, `drain` and `apply` refuse a step that leaves too few witnesses. `status --check` fails while no player is served, or every origin has lost held content.
+- `overlay export` searches its whole folder for stray private keys.
+- `key undo` exits 1 in more cases, and says what to do: a stopped expiry, a hidden file, a revived build, or dates that seem wrong.
+- `key resign` exits 1 if the new key is too narrow for what the old one has. With `--all` and no `--trust`, it also does if another valid key keeps a name in the new key's folder.
+  Its JSON adds `staying` and `paused_expiries`. A folder's key that takes over an expiry can change it only once the earlier key is revoked. Any key that took one over hands it back if it is revoked itself.
+- `retire --undo` and `key undo` sign again what they bring back under a key that is being replaced, and exit 1 if that machine cannot.
+- `retire --now` of a secret release lists every other secret release as one that may have its files.
+- `retire --undo --recursive` exits 3 if the folder's last retire cannot come back whole, after it has brought back the rest. It lists older deleted names.
+- `publisher set --require-ticket` exits 2 for a channel to free releases, a stray space or the wrong case. With the root key offline, `overlay submit` does so after its commit.
+  Submit as an origin or a replica, since a relay cannot check that.
+- Every witness sets 512 KiB of its disk aside, and an origin 4 MiB of its reserve. An origin's index keeps up to 64 MiB of erased files' fingerprints. During a drain, an heir needs room for a second copy of the catalogue.
+- The alert `RidgelineParentDoubted` and the gauge `ridgeline_relay_doubted_parents` are gone. Such a parent is shunned.
+- A busy edge [rations the checks of tickets](../docs/internals/floods.md#tickets-are-rationed) by address.
+- `cache` closes only `cache/` within `--dir` to other users. If 0.4.0 has closed a shared folder, open it again with `chmod o+rx`. It refuses a folder with another program's file `owner`.
+
+### Changes for publishers
+
+- Name the release in `rollout set CHANNEL RELEASE` and `rollout finish CHANNEL RELEASE`. Once a channel has had another release's rollout, a finish, or a step that would reach more
+  installs, exits 2 without it. To roll one release out a second time, as after an abort, give its steps `--attempt 2`.
+- `channel set` to a channel's present release aborts its rollout. A move to a release with another `--game` label needs `--allow-kind-change`.
+  If a revoked key has made such a move, `publish --channel` needs `--game`.
+- A key for one folder cannot publish a new name under another key's release, nor an add-only key under its own.
+- `publish` exits 2 for a free release with a `--channel` in a paid folder, and for a new release at an expiry's own name.
+- `publish --follow` begins no stream with a playlist that is over a minute old or has another stream's video, unless it changes within `--timeout`. `touch` it meanwhile to
+  publish a recording. It refuses symbolic links in the stream's folder.
+- On NFS, SMB or FUSE, `publish --each` watches new files for `--unchanged-for`, and does not trust their dates. Give 0 if files get their names only when complete.
+- `ingest` answers 422 to a body of just 64 hex digits, 412 to `If-Match`, and 503 to a token that holds half of its connections or temporary space.
+- On Windows, scripts and programs for Linux and macOS are marked executable. Such a build that 0.4.0 published from Windows needs a new name to be published again.
+  So does a secret release of 0.4.0 in which a part became required or a default.
+- A publish fails if it commits under a key that is being replaced, and cannot sign its names again. Run `key resign` again.
+- `publish --each` publishes new files and exits 5 while the group of its older ones is down.
+- From Rust: `Rollout::start` and `set` take no `Publisher`, `State::from` is no `Option`, `Client::channels` replaces `channel_and_optional`, `LooseFiles::paths` is a map,
+  `Gateway::keys` is a `watch::Receiver`, `Fault::Outdated` is gone, `Operator::begin_era` takes `EraTerms`, `ridgeline_overlay::pace` takes the unneeded groups,
+  `Origins::check_stored` takes the registry's client, and `Error`, `LiveError`, `Resigned`, `Revived` and `Recovered` have new variants or fields.
+
+### Changes for players and HTTP clients
+
+- A resume through a channel, or of a freed name, gets 428 unless it [names its version](../docs/guides/http.md). Resume by the release's own name. `CHANNEL/PATH` is 404 if the channel points to a single file.
+- Through a channel, only browsers and [known players](../docs/guides/http.md) may seek without naming a version. Give another player the release's own name, or the header `Sec-Fetch-Dest: video`.
+- An install's own `--game` label decides what is another game. If a game gets a new label, installs must update by their own channel before they can switch to another.
+- As root, `update`, `verify`, `restore` and `get` of a release exit 1 if other users may write the install's folder, one above it, or one in which something must change.
+  Run `chmod go-w` or `chmod +t`, mount NTFS with `umask=022`, or run as an ordinary user. A launcher that runs as root needs a umask of 022.
+- As root, `get` of one file follows no link that another user may have made.
+- On NFS, SMB, FUSE and any file system that is not known, long files are built whole, so an update needs room for them.
+- A part that is new or renamed goes to every player who has one of its files.
+- An unchanged `once` file is displaced if its release's key is revoked, and that release is not served under another.
+- Each update asks a second edge about a rollout. `--via tcp` turns `find_caches` off.
+- A preload with no secret and `--with` a further part downloads the whole release, if it fits.
+
+### Fixed
+
+- An acknowledged revocation outlasts the disks of any minority of all origins. Delivery outlasts their crash, and changes the loss of one group.
+- `registry redo` accounts for undos, purges and rollbacks that a compaction had hidden, and for spread folders' groups. No hold ends before it, and no lost job's rerun takes a channel back after it. No group is removed with a file's last copies.
+- A cancelled command's change no longer lands after the one that reverses it.
+- A channel, its rollout and the share change in one commit, so no undo, redo or repeated job gives players the wrong release.
+- A failed update removes nothing that the player wrote. Bytes whose sync failed are written again. New or renamed parts delete no file.
+- Private keys, files outside a folder and forgotten secrets are no longer published, and no replay or piece of video is dropped in silence.
+- A revived name stays with the group that acknowledged it. Rebuilding an index keeps a rotten tree's good segments.
+- Unfinished uploads, reruns, restores and absent peers no longer keep purged bytes on origins.
+- A sale or new ticket keys stop HTTP responses under way, and tickets cannot stop an edge.
+- Waiting commands find a far leader beside a stopped replica.
+- Someone who sees a buyer's session can fetch no other name. Tickets work behind a proxy with several addresses.
+- Downloads leave UDP that loses bursts or is held to a trickle, and pass slow virus scanners and paths that drop large packets.
+- A frozen or draining origin group stops no download from another, and publishes pass over one that is full, down or removed.
+- An edge that has stood still lets its own players in again, and they return to datagrams.
+- A flipped bit in the header of a replica's log no longer drops its last commit.
+- Caches erase a retired name within seconds, without being asked for it.
+- `publish --follow` publishes again what a restore has lost, and a second one takes no playlist back.
+- A file of token or ticket keys that cannot be read holds back no change of another.
+- `key undo` keeps a retire that the owner has repeated. A publish goes on with a later key at whatever step its own is revoked.
+- A backup from a leader with a new disk has another replica's figures of `usage`, or says that its own are partial.
+- A hand-over outlasts any number of retires.
+- After a redo, a job that is run again ships no release that had been superseded, aborted or rolled back. What a redo cannot replay keeps its author, so that `key undo` finds it.
+- After a second restore, the redo goes by the origins that know most of the time before the first. A second redo brings back a rollout that the first could not.
+- `registry recover --force` works on a disk that has moved to a replica with a new id, and refuses a folder of another overlay.
+- `key undo` keeps a `retire --undo` that a valid key has repeated. A rollout that it puts back goes on as the same attempt.
+- A preload without the secret keeps its delta after a hotfix. An update warns when it cannot rescue a restorable file.
+- `key resign` and `retire --undo` outlast a `--remove-group` that lands while they run. `retire --older-than` says when no name is that old.
+- In a flood, players on slow lines no longer wait for seconds for one lost frame.
+- A download by TCP from three edges or more outlasts a new address, or a path that begins to drop large packets.
+- `usage` counts a frame once if its repair was served before the original.
+- After a restore, `status` names the edges that still serve. It and cores no longer miss a group that no publisher uses.
+
+[journal/bugs/](bugs) has each of these and the smaller ones.
+
+## 0.4.0
+
+### Upgrading
+
+Launchers of 0.3.1 keep working, and all that any earlier version stored still opens.
+
+1. Upgrade every node and every publisher's command to 0.3.1 first. Older nodes cannot share an overlay with this version.
+2. Take a `ridgeline registry backup`. Replicas and origins cannot go back to 0.3.1.
+3. Open each edge's data port (7402) for UDP too. Let replicas, origins and edges reach the origins' control ports.
+4. Install the new `ridgeline@.service`, `ridgeline.nft` and `alerts.yml`.
+5. [Upgrade the nodes](../docs/guides/upgrade.md) one at a time, beginning with the registry's replicas.
+6. Once `ridgeline status --check` passes, run `ridgeline overlay seat`, which cannot be undone. With the root key offline, submit the file
+   that it writes. Do this soon: until then, no node follows a restore.
+7. Copy each node's `seats.toml` to its host, in case it loses its disk. Export launchers again, and ship their `seats.toml`.
+8. Check your scripts and launchers against the lists below. Then upgrade the commands, which need upgraded replicas, and the launchers.
+9. Once every publisher is upgraded, run `ridgeline overlay seat --signed-changes`. Commands and origins of 0.3.1 can change nothing
+   afterwards. Until then, a stolen leader can retire names and move channels.
+
+### Operators may have to act
+
+- `registry restore` and `recover --force` need the root key. Give `--config`, or [use `registry begin-era`](../docs/runbooks/restore-registry.md).
+- After a restore or a recovery, delivery waits for most replicas and for `registry redo`. After a restore, set every expiry again.
+- If all replicas but one lose their disks, they no longer copy that one by themselves. Run `registry recover` on it.
+- An HTTP response's line in the access log is written when it ends, and `unix_ms` is that time.
+- A new replica votes only once every origin has stored its seat. After a power cut to all replicas, most origins must be back too.
+- When [replicas change](../docs/guides/change-nodes.md#add-or-replace-a-replica), copy `seats.toml` with `seeds.toml`. With the root key offline, also run `overlay seat --in-force`.
+- An operator's folder from a backup that has missed a change of replicas can still expel, but changes no seat.
+- A change needs all but two [witnesses](../docs/internals/witnesses.md). So with all three origins down, `retire`, `channel set` and `key revoke` exit 5.
+  After expelling several that are down, or giving a lone replica a new key, run [`overlay stopped`](../docs/internals/witnesses.md#when-witnesses-leave).
+- After adding several origins at once, start them and run `overlay sync`, so that they can become witnesses.
+- A replica that is [far behind](../docs/known-issues.md#outages-and-slowdowns) catches up only while most of the others run.
+- An origin with a new or emptied disk counts toward no publish's majority until it has caught up.
+- Once every origin is upgraded, run `retire --now` again for any name of which it said "withdrew".
+- `publisher abort-uploads` leaves content that a later backup may list. Add `--spared` to delete that too.
+- With `outbox` set, `publish`, `channel set` and `retire` exit 1. Use settings without an outbox for those.
+- Upgrade every origin and relay before you give any account `--ticket-keys`. One of 0.3.1 would stop serving.
+- Upgrade every relay before the catalogue has over 262,144 gaps. One of 0.3.1 cannot copy such a catalogue.
+- A ticket key checks only what its `alg`, `use` and `key_ops` allow, and a file with no usable key stops an edge from starting. Try `ticket check` first.
+- `node --check` also tries the data folder, the access log, the addresses and the cache's size. Run it on the node's host.
+- The filter drops UDP at the HTTP ports. If the host forwards UDP on those ports, move that to another address.
+- A replica's `learned/` and a node's `known-replicas` may be deleted after `overlay seat`.
+
+### Publishers may have to act
+
+- Upgraded replicas refuse `retire --older-than` and `key undo` from a command of 0.3.1, and its publish of a retired name. After `overlay seat` they refuse its `retire --now` too.
+- `publish` refuses a name that is retired or deleted. Add `--revive`, or call `with_revival` from Rust.
+- `key undo` exits 1 while it lists any name as not brought back. Publish those again, or read `not_restored` from `--dry-run`.
+- A rerun of `publish --if-at` no longer overwrites a rollback. Use `channel set` for that.
+- No channel can be made under one that points to a release. Move any that you have, since it hides that release's files over HTTP.
+- Nothing can be published under a secret release, and `--allow-public-files` is gone. Publish add-ons beside it. A command of 0.3.1 says "already bound to other content".
+- If you have a name under a secret release, launchers of 0.3.1 get the release's file at that path. Retire one of the two.
+- Once a publisher has had a secret, the first public file of a new folder may need `--public`.
+- A channel needs `--allow-kind-change` to go from public to secret, or between a secret file and a release. A channel of secret single files needs it once after the upgrade.
+- To put a secret from before 0.4 in another secret's place, `channel set` and `rollout start` need `--secret` or `--allow-kind-change`. A rollback needs neither.
+- A public release gets no delta from a secret one. If you made one with `--previous-secret`, it leaks part of the secret build: delete it with `retire --now`.
+- `key undo` signs only what this machine's record has. Add `--trust-older` to sign all older names as before, or `--keep NAME`.
+- `key undo --discard` discards nothing, and exits 1 if it would have. Use `--discard-under NAME`, or `--discard-under /PUBLISHER` for all.
+- A key for one folder cannot change or undercut another key's expiry, or add a delta to its release. After replacing such a key, run `key resign` first.
+
+### Launchers may have to change
+
+- With a secret, `RELEASE/path` as one name is refused, also by `SecretFile::find`. [Give the two separately](../docs/guides/secret-builds.md#reading-one-file).
+- To read a name that lies under a secret release, give `--path .`, or `"."` as the file in Rust and C.
+- `verify` mends disk rot in a long file in place, and lists that file as `restorable`, not `displaced`.
+- As root in or under another user's folder, `update`, `verify`, `restore` and `get` of a release become that user, and the libraries refuse.
+  That user must be able to reach the install. If root has left files there, run `chown -R USER DIR` once. Run a launcher as that user.
+- Through a channel, edges redirect wget to the release's own name, and answer its resume with 428. Resume by that name.
+- On a disk without locks, an update fails unless it can lock a file in `TMPDIR`.
+- A Rust program that matches on `Via` needs an arm for `Via::Tcp`.
+- A launcher of 0.3.1 refuses a release with parts, and a config with `caches`, `find_caches` or `outage_wait_seconds`. Ship the new launcher first.
+- An older launcher still works on an install that this version has updated, but displaces each file the first time that it replaces it.
+- Give the same `--game` to channels that players switch between. Otherwise `update` keeps a copy of what it replaces.
+
+### New
+
+- Launchers download by [UDP](../docs/internals/client.md#datagrams-and-tcp) where it gets through, which costs edges far less. `--via tcp` turns that off.
+- Delivery and `key revoke` [go on while the registry is down](../docs/internals/witnesses.md). Edges serve cached files while every core relay is down.
+- Most replicas must [sign each state](../docs/internals/registry.md#seats), and each change is signed by its author. So one stolen replica can make up neither.
+- [`diagnose`](../docs/guides/slow-downloads.md), and a `report` of bytes, timing and transports in the JSON of `get` and `update`.
+- Edges have histograms of first byte and rate, shown on the live page and in a [Grafana dashboard](../docs/guides/monitor.md#grafana).
+- `--secret` may be repeated, and `update --background` gives way to a running game.
+- [Parts](../docs/guides/parts.md): `publish --parts`, and `update --with`, `--without`, `--first-parts` and `--complete`.
+- [Staged rollouts](../docs/guides/rollouts.md): `ridgeline rollout`.
+- [Paid folders](../docs/guides/paid.md): `publisher set --require-ticket`. Without a ticket, a command exits 6, C gives 8, and HTTP 403.
+  `--delete-deltas` [deletes earlier deltas](../docs/guides/paid.md#selling-what-has-been-free) that would show parts of the folder.
+- [LAN caches](../docs/guides/caches.md): `ridgeline cache`.
+- [Replays](../docs/guides/replays.md): `publish --each`, `ridgeline ingest`, `key add --add-only` and several origin groups for a publisher.
+- [Live video](../docs/guides/live-video.md): `publish --follow`.
+- `publish --game LABEL` keeps `update` from replacing one game with another.
+- `update` patches [long files](../docs/internals/updates.md#long-files) in place, or one at a time. `publish` says what players will write and need free.
+- `ridgeline installed` says what a folder holds, with no network. `ridgeline restore` brings back a replaced file that may have been a mod.
+- `outage_wait_seconds` has an update wait out an outage.
+- A browser can show a ticket, and a launcher can renew its own during a download.
+- `relay.parent_dscp` gives parents [a receive queue](../docs/guides/floods.md#a-queue-for-parents) that a flood does not fill.
+- `status` says how many more failures delivery can bear.
+- The metrics `ridgeline_udp_*`, and the alerts `RidgelineFewWitnesses` and `RidgelineParentDoubted`.
+- For Rust: the crate `ridgeline-retiring`, `ridgeline_publisher::channel`, `Publisher::with_statement` and `Client::report`.
+- `lab rows` measures named workloads, and exits 1 below their floors. `lab bench` says when the rig was the limit.
+
+### Changed and fixed
+
+- An edge that starts is not healthy until it has reached a core relay, nor a new relay until it can take names.
+- `publish` takes far fewer round trips, and makes a pack's delta several times faster.
+- `publish` hashes its sources again before the commit, so a build that is overwritten meanwhile is never mixed with the next.
+- `ls` no longer counts a release's neighbours as its files, and those can be retired while it is live.
+- `retire` needs no edge. `retire --older-than` is not misled by a wrong date or a full history.
+- `retire --now` also erases a file from shared trees, second copies and unfinished uploads, and deletes the deltas from a release.
+- `key resign` takes over the old key's expiries. With `--trust`, that key's retires can still be undone.
+- `key undo` finds a thief's names that `key resign --trust` has signed, and puts back expiries.
+- Racing publishes cannot pass a quota together, and one publisher cannot fill a disk that others share.
+- A channel's moves give their history back, so live video no longer uses up the quota.
+- An origin takes any number of slow uploads at once, and repairs from a distant peer without BBR.
+- A replica whose disk fills stays up, and goes on by itself once 32 MiB are free.
+- `update` plans a large game and installs many files faster, writes nothing when there is nothing to do, and follows a rollback that retires its release.
+- `update` works in containers, on disks without locks, and behind slow virus scanners. Run as root, it leaves the install to its owner.
+- Progress never falls within a step, and `bytes_downloaded` includes what came twice.
+- `usage` counts one download for each finished `update` or `get` of a release, and none for a dry run.
+- `registry backup` has the figures of `usage`, and a restore brings them back.
+- A full edge refuses a newcomer, and no longer resets an HTTP response that is being read.
+- A distant HTTP download that has begun seldom stalls when a flood displaces its acknowledgements.
+- A crowd of HTTP players no longer overwhelms an edge's receiving CPUs. More players get in beside bots at their address.
+- HTTP knows more content types, and an invalid `Host` gets 400. Through a channel, the address's extension decides the type.
+- `node --take-over` tries the new settings before the running process stops.
+- An idle relay's `/healthz` notices frozen parents. `status --check` passes while a drained edge is switched off.
+- `status` and the live page no longer take a crowd at one address for a flood.
 
 ## 0.3.1
 

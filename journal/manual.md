@@ -31,6 +31,17 @@ Running the steps exactly as written found two more bugs. `ingest` refused the k
 `registry redo` that came at once after the replicas' start exited 0 and resumed delivery without the lost rollback. Both showed only
 once the examples used an exported key and had something to lose, so give each example a check that can fail.
 
+## Guides that had grown again
+
+Two versions later the guides had 19,700 words, since each fix had added its exception where the feature was taught. The known issues
+mixed bugs with limits and missed goals, and older versions were named on 20 pages.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where do exceptions go? | Seven pages of the reference, by subject. Each guide ends with a link, and the guides now have 11,000 words | One page for each guide would double the index. Deleting them would drop promises |
+| Where do older versions go? | Two tables on the page on upgrading: what they left, and how their programs behave | The changelog is read once, and stored data outlives that |
+| What is a bug? | Whatever breaks a promise, or loses or leaks data under default settings. What is so by design is in `docs/limits.md` | One page with two parts: no reader could tell how many bugs are open |
+
 ## What is not tested
 
 No container engine has built the Containerfile. The Rust and Python examples are not compiled, and the figures and time-outs that the
