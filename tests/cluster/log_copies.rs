@@ -14,13 +14,6 @@ fn metric(overlay: &Overlay, node: &str, name: &str) -> f64 {
     overlay.metrics(node).unwrap().sum(name)
 }
 
-fn wait_for_copies(overlay: &Overlay) {
-    eventually("every copy has the whole log", || {
-        let applied = metric(overlay, overlay.leader(&REPLICAS), "registry_sequence");
-        ORIGINS.iter().all(|origin| metric(overlay, origin, "log_copy_last_entry") == applied)
-    });
-}
-
 /// Publishes so many empty files as one release. Each name is longer by `padding` folders of 200 bytes.
 fn publish_names(overlay: &Overlay, release: &str, count: usize, padding: usize) {
     let folder = overlay.path(release).join(format!("{}/", "x".repeat(200)).repeat(padding));
@@ -64,13 +57,13 @@ fn copies_follow_new_leaders_lost_disks_and_long_logs() {
     overlay.wipe("origin-0");
     overlay.publish("/studio/b", b"b");
     [leader, "origin-0"].iter().for_each(|id| overlay.revive(id));
-    wait_for_copies(&overlay);
+    overlay.wait_for_copies(&REPLICAS, &ORIGINS);
 
     // One is away while more is logged than a tail holds.
     overlay.kill("origin-2").unwrap();
     (0..6).for_each(|number| publish_names(&overlay, &format!("long-{number}"), 3500, 4));
     overlay.revive("origin-2");
-    wait_for_copies(&overlay);
+    overlay.wait_for_copies(&REPLICAS, &ORIGINS);
     for origin in ORIGINS {
         let tail = overlay.node(origin).unwrap().data_dir.join("registry-log/tail");
         eventually("a checkpoint has cut the tail", || tail.metadata().unwrap().len() < 16 << 20);
@@ -109,5 +102,5 @@ fn relays_fetch_only_the_entries_that_they_lack_after_a_recovery() {
         let since = fetched(&overlay, id) - before;
         assert!(since < 10_000.0, "{id} has fetched {since} bytes");
     }
-    wait_for_copies(&overlay);
+    overlay.wait_for_copies(&REPLICAS, &ORIGINS);
 }

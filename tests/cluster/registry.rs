@@ -311,11 +311,26 @@ fn such_a_replica_acknowledges_nothing_and_leases_no_relay_until_another_calls()
 
 #[test]
 fn no_node_follows_a_second_founding_even_after_its_own_restart() {
+    found_again_and_restore(true);
+}
+
+#[test]
+fn an_origin_that_has_no_copy_of_the_log_takes_none_from_a_second_founding() {
+    found_again_and_restore(false);
+}
+
+fn found_again_and_restore(has_copy: bool) {
     let mut overlay = one_replica();
     overlay.publish("/studio/kept", b"kept");
+    overlay.wait_for_copies(&["registry-0"], &["origin-0"]);
     overlay.line("registry backup backup").succeeds();
     let file = node_file(&overlay, "registry-0");
     overlay.wipe("registry-0");
+    if !has_copy {
+        overlay.kill("origin-0").unwrap();
+        let disk = &overlay.node("origin-0").unwrap().data_dir;
+        fs::remove_dir_all(disk.join("registry-log")).unwrap();
+    }
     overlay.restart("registry-0").unwrap();
     let log = overlay.path("cluster/logs/registry-0.log");
     eventually("it says why it waits", || fs::read_to_string(&log).unwrap().contains("any state"));
@@ -331,6 +346,10 @@ fn no_node_follows_a_second_founding_even_after_its_own_restart() {
         eventually("it refuses", || overlay.metrics(id).is_ok_and(|it| refusals(it) > 0.0));
         assert_eq!(overlay.metrics(id).unwrap().sum("follower_leased"), 0.0);
     }
+    let log = overlay.path("cluster/logs/origin-0.log");
+    eventually("it refuses the log", || {
+        fs::read_to_string(&log).unwrap().contains("the log of a second founding")
+    });
 
     overlay.wipe("registry-0");
     overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();

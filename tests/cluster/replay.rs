@@ -34,14 +34,9 @@ fn start_replicas(overlay: &mut Overlay) {
 }
 
 fn wait_for_copies(overlay: &Overlay, origins: &[&str]) {
-    let metric = |id, name| overlay.metrics(id).unwrap().sum(name);
-    eventually("the copies have the whole log", || {
-        // Its gauge may lag behind the copies.
-        let last = metric(overlay.leader(&REPLICAS), "registry_sequence");
-        origins.iter().all(|id| {
-            metric(id, "log_copy_last_entry") == last && metric(id, "log_copy_is_whole") == 1.0
-        })
-    });
+    let is_whole = |id: &&str| overlay.metrics(id).unwrap().sum("log_copy_is_whole") == 1.0;
+    eventually("the copies are whole", || origins.iter().all(is_whole));
+    overlay.wait_for_copies(&REPLICAS, origins);
 }
 
 fn names(overlay: &Overlay, options: &str) -> Vec<String> {

@@ -120,6 +120,15 @@ impl Overlay {
         leaders[0]
     }
 
+    /// Waits until these origins' copies of the log end where the leader's does.
+    pub fn wait_for_copies(&self, replicas: &[&'static str], origins: &[&str]) {
+        let metric = |id, name| self.metrics(id).unwrap().sum(name);
+        eventually("the copies have the whole log", || {
+            let last = metric(self.leader(replicas), "registry_sequence");
+            origins.iter().all(|id| metric(id, "log_copy_last_entry") == last)
+        });
+    }
+
     /// Issues a node with these options of `overlay add`, starts it and waits until it is healthy.
     pub fn add_node(&mut self, id: &str, options: &str) {
         self.add_node_at(id, "127.0.0.1", options);

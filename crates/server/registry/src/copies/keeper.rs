@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, OUTGOING, within};
 use ridgeline_durable::{blocking, is_out_of_room};
 use ridgeline_metrics::{Counter, Gauge, metrics};
+use ridgeline_proof::era::are_rivals;
 use ridgeline_proof::{PublicKey, Role, lab};
 use ridgeline_witness::Witness;
 
@@ -179,6 +180,10 @@ impl Keeper {
                 }
                 Request::Entries(entries) => pending.add(entries)?,
                 Request::Milestone(milestone) => pending.milestone = Some(*milestone),
+                Request::Checkpoint(era) if self.is_rival(followed().heard, era) => {
+                    OUTGOING.warn(format_args!("{} offers the log of a second founding", peer.id));
+                    return Err(LinkError::Stranger);
+                }
                 Request::Checkpoint(era) => self.take_checkpoint(witness, &mut link, era).await?,
                 Request::Describe => {
                     let description = self.describe(witness, followed().heard).await;
@@ -194,10 +199,18 @@ impl Keeper {
         }
     }
 
+    /// Whether `era` is that of a second founding. A witness without a seat stores nothing, so after a
+    /// restart it takes the first founding that it hears of.
+    fn is_rival(&self, followed: Option<Heard>, era: u64) -> bool {
+        let known = [followed.map(|it| it.era), self.synced.lock().map(|end| end.era)];
+        known.into_iter().flatten().any(|known| are_rivals(known, era))
+    }
+
     async fn describe(&self, witness: &Witness, followed: Option<Heard>) -> Description {
         let pledge = self.pledge.lock().await;
         let store = self.store.clone();
-        let witnessed = witness.held_bulletin().map(|held| Heard {
+        let held = witness.held_bulletin().filter(|held| !self.is_rival(followed, held.era));
+        let witnessed = held.map(|held| Heard {
             era: held.era,
             sequence: held.sequence,
             catalogue_size: held.catalogue.size,
@@ -286,7 +299,7 @@ impl Keeper {
         era: u64,
     ) -> Result<(), LinkError> {
         let ready = async {
-            // A second founding has signed checkpoints too, which must not take the copy's place.
+            // A replica's word alone begins no era.
             witness.until_in_era(era).await;
             Ok(self.logs.clone().lock_owned().await)
         };
