@@ -23,7 +23,7 @@ use super::intake::{self, Received};
 use super::paid_bases::AccountsSeen;
 use super::right_of_way::RightOfWay;
 use super::secrecy::UnmarkedSecrets;
-use super::staged::{self, Awaited};
+use super::staged::{self, Awaited, TakingsBack};
 use super::witnessing::{Duty, shows_changes};
 use super::{Lines, expiry, outlook, send_backup, served};
 use crate::announce::Unwitnessed;
@@ -112,6 +112,7 @@ pub(super) struct Desk {
     /// An upload has begun to bind its staged commits, or has ended that.
     pub(super) has_staged: Notify,
     pub(super) has_bound: Notify,
+    pub(super) takings_back: TakingsBack,
     pub(super) unmarked: UnmarkedSecrets,
     pub(super) accounts_seen: AccountsSeen,
     right_of_way: RightOfWay,
@@ -129,6 +130,7 @@ impl Desk {
             channels: Lines::default(),
             has_staged: Notify::new(),
             has_bound: Notify::new(),
+            takings_back: TakingsBack::default(),
             unmarked: Mutex::default(),
             accounts_seen: Mutex::default(),
             right_of_way: RightOfWay::default(),
@@ -266,6 +268,7 @@ impl Desk {
             }
             Request::Change(..) | Request::Confirmed(..) => Arc::default(),
         };
+        let takings_back = self.takings_back.of(&looked_up);
         self.settle(asker, &looked_up).await?;
         let answer = match request {
             Request::Query(query) => self.query(asker, &ledger, query).await,
@@ -301,7 +304,10 @@ impl Desk {
             }
         }?;
         self.settle(asker, &looked_up).await?;
-        Ok(answer)
+        // A name may have been bound, read and taken back between the two looks.
+        (self.takings_back.of(&looked_up) == takings_back)
+            .then_some(answer)
+            .ok_or(NotLeading.into())
     }
 
     /// The seats are asked while the witnesses are, so their word adds no round trip.

@@ -1,11 +1,12 @@
 //! Binds the commits that publishers have [staged](crate::state::rules::staging), while this replica leads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use ridgeline_control::Peer;
 use ridgeline_proof::{KeyId, Label, Name, Role, UploadId, random_bytes};
 use ridgeline_registry_client::limits::NAMES_MAX;
@@ -67,6 +68,17 @@ pub(super) fn looked_up(query: &Query, asker: &Asker) -> Arc<[Name]> {
     match (query, &asker.peer) {
         (Query::LookUp(names) | Query::Outlook(names), Peer::Publisher(_)) => names[..].into(),
         _ => Arc::default(),
+    }
+}
+
+/// For each publisher, how many commits this replica has begun to take back.
+#[derive(Default)]
+pub(super) struct TakingsBack(Mutex<BTreeMap<Label, u64>>);
+
+impl TakingsBack {
+    /// The count of the publisher that has these names.
+    pub(super) fn of(&self, names: &[Name]) -> Option<u64> {
+        self.0.lock().get(&names.first()?.publisher()).copied()
     }
 }
 
@@ -178,6 +190,7 @@ impl Desk {
         // As for any retire.
         let _alone = self.node.publishers.alone(staging.publisher.clone()).await;
         let _in_log = self.backlog.enter(Some(staging.publisher.clone()), NAMES_MAX).await;
+        *self.takings_back.0.lock().entry(staging.publisher.clone()).or_default() += 1;
         let dropping = Encoded::new(&proposal(None, Step::DropStaged(upload)));
         Ok(self.node.propose(ledger, dropping).await??)
     }

@@ -150,12 +150,18 @@ async fn no_publish_finds_a_name_live_that_is_then_taken_back() {
     }
     group.operator().purge(&[base.name]).await.unwrap();
     let other = group.publisher(&group.key);
+    let first = [all[0].name.clone()];
+    // It looks all the time, so it cannot miss the moments in which the name is live.
     let find = async {
-        eventually(async || (count_bound(&group, &all[..1]).await == 1).then_some(())).await;
-        other.look_up_to_bind(&[all[0].name.clone()]).await.unwrap()
+        loop {
+            match other.look_up_to_bind(&first).await.unwrap().remove(0) {
+                NameState::Unknown => {}
+                found => break found,
+            }
+        }
     };
     let (_, found) = tokio::join!(stage(&group, &all, COMMITS - 1), find);
-    assert!(!matches!(found[0], NameState::Bound(_)), "{found:?}");
+    assert!(matches!(found, NameState::Retired(_)), "{found:?}");
 }
 
 #[tokio::test]
