@@ -1,7 +1,7 @@
 //! An edge whose conduct a test chooses.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +18,12 @@ use ridgeline_wire::{Ask, Refusal};
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpSocket;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 
+use crate::clock;
 use crate::overlay::{Answer, End, Overlay, SEGMENT};
 
 /// `None` holds the ask for ever.
@@ -57,11 +59,14 @@ struct Relay {
     overlay: Overlay,
     conduct: Mutex<Box<Conduct>>,
     state: Mutex<State>,
+    stop: CancellationToken,
 }
 
 pub struct TestEdge {
     pub edge: Edge,
     relay: Arc<Relay>,
+    listeners: Vec<TcpListener>,
+    /// Its own, in a test that has none.
     runtime: Option<Runtime>,
 }
 
@@ -70,23 +75,32 @@ impl TestEdge {
         Self::start_on(overlay, id, Ipv4Addr::LOCALHOST.into())
     }
 
-    /// An honest edge, in a region of its own name.
+    /// An honest edge, in a region of its own name. It puts an `async` test on the [`clock`].
     pub fn start_on(overlay: &Overlay, id: &str, host: IpAddr) -> Self {
         // The edges of all tests that run at once hold more than the usual limit of 1,024.
         rlimit::increase_nofile_limit(u64::MAX).unwrap();
         let conduct = Mutex::new(Box::new(honestly) as Box<Conduct>);
-        let relay = Arc::new(Relay { overlay: overlay.clone(), conduct, state: Mutex::default() });
-        let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-        let listen = |upgraded: bool, tls: Option<TlsAcceptor>| {
+        let (state, stop) = Default::default();
+        let relay = Arc::new(Relay { overlay: overlay.clone(), conduct, state, stop });
+        let own = || Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+        let runtime = Handle::try_current().is_err().then(own);
+        if runtime.is_none() {
+            clock::start();
+        }
+        let handle = runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
+        let mut listeners = Vec::new();
+        let mut listen = |upgraded: bool, tls: Option<TlsAcceptor>| {
             let listener = TcpListener::bind((host, 0)).unwrap();
             let address = listener.local_addr().unwrap();
-            runtime.spawn(relay.clone().accept(listener, upgraded, tls));
+            listeners.push(listener.try_clone().unwrap());
+            let accept = relay.clone().accept(listener, upgraded, tls);
+            handle.spawn(relay.stop.clone().run_until_cancelled_owned(accept));
             address
         };
         let (udp, http) = (listen(false, None), listen(true, None));
         let https = Some(listen(true, Some(acceptor())));
         let edge = Edge { id: label(id), region: label(id), udp, http, https };
-        Self { edge, relay, runtime: Some(runtime) }
+        Self { edge, relay, listeners, runtime }
     }
 
     pub fn behave(&self, conduct: impl FnMut(&Overlay, &Ask) -> Reply + Send + 'static) {
@@ -110,9 +124,11 @@ impl TestEdge {
 
 impl Drop for TestEdge {
     fn drop(&mut self) {
-        // On another thread, since a test's own may not block.
-        let runtime = self.runtime.take();
-        std::thread::spawn(move || drop(runtime)).join().unwrap();
+        self.relay.stop.cancel();
+        drop(self.runtime.take());
+        for listener in self.listeners.drain(..) {
+            let _ = socket2::SockRef::from(&listener).shutdown(Shutdown::Both);
+        }
         // Its ports go on refusing, where another test's edge might have taken them.
         for address in [self.edge.udp, self.edge.http].into_iter().chain(self.edge.https) {
             let hold = |socket: TcpSocket| {
@@ -192,13 +208,13 @@ impl Relay {
         let listener = tokio::net::TcpListener::from_std(from).unwrap();
         while let Ok((stream, _)) = listener.accept().await {
             let (relay, tls) = (self.clone(), tls.clone());
-            tokio::spawn(async move {
+            tokio::spawn(self.stop.clone().run_until_cancelled_owned(async move {
                 stream.set_nodelay(true)?;
                 match tls {
                     Some(tls) => relay.serve(tls.accept(stream).await?, upgraded).await,
                     None => relay.serve(stream, upgraded).await,
                 }
-            });
+            }));
         }
     }
 

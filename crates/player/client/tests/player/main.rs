@@ -1,6 +1,7 @@
 //! The client against mock edges on loopback.
 
 mod channels;
+mod clock;
 mod discovery;
 mod dishonest;
 mod edge;

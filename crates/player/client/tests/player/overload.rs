@@ -1,9 +1,10 @@
 //! Edges that are slow, stopped or full, and connections that a forger spoils.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ridgeline_client::{Client, Error, Reader, Via};
 use ridgeline_wire::{Ask, Refusal};
+use tokio::time::Instant;
 
 use crate::edge::{TestEdge, client, config, fetch, honestly, impatient, until};
 use crate::overlay::{End, Overlay};

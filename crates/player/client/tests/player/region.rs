@@ -1,6 +1,6 @@
 //! Several edges of one region: who is asked for what.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use ridgeline_client::limits::STRIPE_ROUND_TRIPS_MIN;
 use ridgeline_client::{Client, Config, Error};
@@ -8,6 +8,7 @@ use ridgeline_proof::Name;
 use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::testing::label;
 use ridgeline_wire::{Ask, Refusal, STRIPE_RUNS};
+use tokio::time::Instant;
 
 use crate::edge::{TestEdge, block, client, config, fetch, honestly};
 use crate::overlay::{Overlay, SEGMENT};
@@ -36,15 +37,13 @@ async fn players_take_a_file_from_one_edge_and_from_the_same_other_when_that_is_
     let overlay = Overlay::default();
     let ((edges, config), (name, bytes)) =
         (region(&overlay, 6), overlay.publish("/studio/f", 9999));
-    // On a loaded machine an edge can be late, and is then rightly passed over.
     let usual = async || {
         let mut firsts = Vec::new();
         for _ in 0..9 {
             firsts.push(sources(&config, &name, &bytes).await.remove(0));
         }
-        firsts.sort();
-        assert!(firsts.iter().filter(|&edge| *edge == firsts[4]).count() >= 7, "{firsts:?}");
-        firsts.remove(4)
+        assert!(firsts.iter().all(|edge| *edge == firsts[0]), "{firsts:?}");
+        firsts.remove(0)
     };
     let first = usual().await;
     let busy = edges.iter().find(|edge| edge.edge.id.as_str() == first).unwrap();
@@ -66,8 +65,8 @@ async fn a_large_file_comes_by_stripes() {
     let first = reader.next().await.unwrap().unwrap().bytes;
     let round_trip_max = began.elapsed();
 
-    // A download that is fast for its round trip stays with one edge, and a loaded machine makes the
-    // round trip long. This pause makes the download slow for any that the client can have measured.
+    // A download that is fast for its round trip stays with one edge. This pause makes it slow for any
+    // round trip that the client can have measured.
     let stripes = (bytes.len() / RUN_BYTES) as u32 / STRIPE_RUNS;
     tokio::time::sleep(round_trip_max * STRIPE_ROUND_TRIPS_MIN * stripes).await;
     let rest = reader.to_vec().await.unwrap();

@@ -8,6 +8,7 @@ use ridgeline_proof::{Time, codec};
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 use tokio::time::timeout;
 
+use crate::clock;
 use crate::edge::{TestEdge, client, config, fetch, honestly, impatient};
 use crate::overlay::{Answer, Overlay, SEGMENT};
 use crate::region::region;
@@ -101,52 +102,19 @@ async fn a_cache_that_withholds_one_run_and_sends_the_others_is_left() {
     assert!(cache.take_segments().contains(&0));
 }
 
-/// Runs `work` on a clock of its own, for less than a second of that. The clock all but stands still
-/// unless the client `waits_in_vain`, so the machine's speed does not count.
-async fn within_a_second<T>(
-    work: impl Future<Output = T>,
-    waits_in_vain: impl Fn() -> bool,
-) -> Option<T> {
-    let step = Duration::from_millis(10);
-    let clock = async {
-        for _ in 0..90 {
-            let real = Duration::from_millis(if waits_in_vain() { 1 } else { 500 });
-            // A paused runtime's clock does not move by itself during this.
-            tokio::task::spawn_blocking(move || std::thread::sleep(real)).await.unwrap();
-            Time::simulate(Some(Time::now() + step));
-            tokio::time::advance(step).await;
-        }
-    };
-    tokio::select! {
-        biased;
-        done = work => Some(done),
-        () = clock => None,
-    }
-}
-
-/// Has `edge` lose the path of its connection, so many times in a row.
-async fn lose_paths(overlay: &Overlay, edge: &TestEdge, client: &Client, times: usize) {
-    // Leases need a clock that has a past.
-    Time::simulate(Some(Time::ZERO + Duration::from_hours(1)));
-    let (name, bytes) = overlay.publish("/studio/f", 2 * SEGMENT);
-    let file = within_a_second(client.open(&name), || false).await.expect("it opens").unwrap();
-    for _ in 0..times {
-        let hellos = edge.state().hellos.len();
-        let links = client.usage().connections;
-        edge.state().loses_path = true;
-        let has_only_a_dead_link =
-            || !edge.state().loses_path && client.usage().connections == links;
-        let read = within_a_second(file.read(..).unwrap().to_vec(), has_only_a_dead_link).await;
-        assert!(read.expect("the dead connection is still in use").unwrap() == bytes);
-        assert_eq!(edge.state().hellos.len(), hellos + 1);
-    }
-}
-
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn each_of_four_new_addresses_costs_a_download_by_tcp_under_a_second() {
     let overlay = Overlay::default();
     let edge = TestEdge::start(&overlay, "a");
-    lose_paths(&overlay, &edge, &client(&[&edge]), 4).await;
+    let (name, bytes) = overlay.publish("/studio/f", 2 * SEGMENT);
+    let file = client(&[&edge]).open(&name).await.unwrap();
+    for _ in 0..4 {
+        let hellos = edge.state().hellos.len();
+        edge.state().loses_path = true;
+        let read = timeout(Duration::from_millis(900), file.read(..).unwrap().to_vec()).await;
+        assert!(read.expect("the dead connection is still in use").unwrap() == bytes);
+        assert_eq!(edge.state().hellos.len(), hellos + 1);
+    }
 }
 
 #[tokio::test]
@@ -226,8 +194,8 @@ async fn a_pause_of_the_player_itself_is_not_held_against_the_network() {
     edge.state().frozen = true;
     let sleep = async {
         tokio::time::sleep(Duration::from_millis(100)).await;
-        // This stops the whole runtime, for longer than the time-out.
-        std::thread::sleep(Duration::from_secs(3));
+        // It is longer than the time-out.
+        clock::jump(Duration::from_secs(3)).await;
         tokio::time::sleep(Duration::from_millis(100)).await;
         edge.state().frozen = false;
     };

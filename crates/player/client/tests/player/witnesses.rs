@@ -1,14 +1,15 @@
 //! One edge's word that a name is absent, revoked or still live, beside an edge that knows better.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use ridgeline_client::{Client, Config, Error};
 use ridgeline_proof::Hash;
 use ridgeline_proof::testing::name;
 use ridgeline_wire::{Ask, Refusal};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
+use crate::clock;
 use crate::edge::{Reply, TestEdge, client, fetch, honestly, impatient};
 use crate::overlay::{Overlay, SEGMENT};
 use crate::region::region;
@@ -224,8 +225,7 @@ async fn time_in_which_the_player_was_paused_is_not_held_against_the_second_edge
     honest.state().frozen = true;
     let pause = async {
         sleep(Duration::from_millis(500)).await;
-        // The client has no other thread.
-        std::thread::sleep(Duration::from_secs(4));
+        clock::jump(Duration::from_secs(4)).await;
         sleep(Duration::from_millis(100)).await;
         honest.state().frozen = false;
     };
