@@ -16,8 +16,8 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::GapProof;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, GrantedKey, Hash, KeyId, Label, Member, NameId, Role, SignedSeating, Tables, Time,
-    random_bytes,
+    Attestation, GrantedKey, Hash, KeyId, Label, Member, Mirrors, NameId, Role, SignedSeating,
+    Tables, Time, random_bytes,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
@@ -315,6 +315,11 @@ impl Follower {
     /// Like [`Follower::may_use`], and gives the key.
     pub fn granted(&self, now: Time, key: KeyId) -> Result<GrantedKey, Refusal> {
         self.0.published.permits().granted(now.counting_pauses(), key).cloned()
+    }
+
+    /// The mirrors in force at the last round. Takes no lock.
+    pub fn mirrors(&self) -> Mirrors {
+        self.0.published.permits().mirrors().clone()
     }
 
     /// The local copy of the catalogue. Trust it only up to [`Follower::applied`].

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
+use ridgeline_proof::{Mirror, Time};
 use ridgeline_wire::Priority;
 
 use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
@@ -80,11 +80,32 @@ impl Asker {
         self.review(now, Payer::Ticket(self.local.shared.hasher.hash_one(player)));
     }
 
-    /// From now on it is charged to its address again.
+    /// From now on it is charged to its address again, if it was to a player.
     pub fn count_as_stranger(&self, now: Time, peer: IpAddr) {
         if matches!(self.payer(), Payer::Ticket(_)) {
             self.review(now, Payer::at(peer));
         }
+    }
+
+    /// From now on it is charged to this mirror. With none, it is charged to no mirror.
+    pub fn count_as_mirror(&self, now: Time, peer: IpAddr, mirror: Option<&Mirror>) {
+        let payer = match mirror {
+            Some(mirror) => Payer::Mirror(self.local.shared.hasher.hash_one(mirror.url.as_str())),
+            None if self.is_mirror() => Payer::at(peer),
+            None => return,
+        };
+        if payer != self.payer() {
+            self.review(now, payer);
+        }
+    }
+
+    pub fn is_mirror(&self) -> bool {
+        matches!(self.payer(), Payer::Mirror(_))
+    }
+
+    /// Whether it fetches for a crowd of its own, as a child relay or a mirror does.
+    pub fn is_cache(&self) -> bool {
+        self.is_member() || self.is_mirror()
     }
 
     pub fn payer(&self) -> Payer {
@@ -104,7 +125,7 @@ impl Asker {
         match self.terms.get().payer {
             _ if self.is_debtor() => Priority::Newcomer,
             Payer::Child(_) => Priority::Member,
-            Payer::Ticket(_) => Priority::Ticketed,
+            Payer::Ticket(_) | Payer::Mirror(_) => Priority::Ticketed,
             Payer::Prefix(..) if self.content() > 0 => Priority::Proven,
             Payer::Prefix(..) => Priority::Newcomer,
         }
@@ -192,8 +213,10 @@ impl Asker {
 
     pub fn note_content(&self, bytes: usize) {
         self.credit.spend_on_content(bytes);
-        let shares = &self.local.turns.shares;
-        self.last_served.update(|last| shares.borrow_mut().note_content(last, bytes));
+        if !self.is_mirror() {
+            let shares = &self.local.turns.shares;
+            self.last_served.update(|last| shares.borrow_mut().note_content(last, bytes));
+        }
         self.content.update(|content| content + bytes as u64);
         self.conduct.borrow_mut().note_content(bytes as u64);
     }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use ridgeline_proof::Time;
+use ridgeline_proof::{Mirror, Mirrors, Time};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -69,7 +69,9 @@ impl Door {
             let ((socket, peer), now) = (accepted?, Time::now());
             let from = peer.as_socket().ok_or(ErrorKind::ConnectionAborted)?;
             let peer = from.ip().to_canonical();
-            match admit(local, now, peer) {
+            let is_mirror = !matches!(self.protocol, Protocol::Asks)
+                && mirror_at(&local.shared.relay.directory().mirrors(), peer).is_some();
+            match if is_mirror { Ok(()) } else { admit(local, now, peer) } {
                 Ok(()) => serve(socket.into(), peer),
                 Err(reason) => {
                     local.shared.filter.note_refused(self.port, from);
@@ -83,6 +85,11 @@ impl Door {
         }
         Ok(())
     }
+}
+
+/// The mirror that fetches from this address, by the operator's order.
+pub(crate) fn mirror_at(mirrors: &Mirrors, peer: IpAddr) -> Option<&Mirror> {
+    mirrors.iter().find(|mirror| mirror.addresses.iter().any(|it| it.to_canonical() == peer))
 }
 
 pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {

@@ -128,7 +128,36 @@ metrics! {
     }
 }
 
+metrics! {
+    /// Fetches of the addresses that mirrors keep. `mirror` is a URL, or "unknown" for any other caller.
+    pub(crate) struct MirrorMetrics {
+        /// Runs begun, by mirror.
+        runs: Family<[(&'static str, String); 1], Counter>,
+        /// The bytes of content in those, by mirror.
+        bytes: Family<[(&'static str, String); 1], Counter>,
+        /// Requests that got no run, by mirror and status.
+        refusals: Family<[(&'static str, String); 2], Counter>,
+    }
+}
+
+impl MirrorMetrics {
+    pub fn count_run(&self, url: Option<&str>, bytes: u64) {
+        let labels = [Self::label(url)];
+        self.runs.get_or_create(&labels).inc();
+        self.bytes.get_or_create(&labels).inc_by(bytes);
+    }
+
+    pub fn count_refusal(&self, url: Option<&str>, status: StatusCode) {
+        self.refusals.get_or_create(&[Self::label(url), ("status", status.as_str().into())]).inc();
+    }
+
+    fn label(url: Option<&str>) -> (&'static str, String) {
+        ("mirror", url.unwrap_or("unknown").into())
+    }
+}
+
 pub(crate) struct Metrics {
+    pub mirrors: MirrorMetrics,
     pub datagrams: DatagramMetrics,
     pub data_port: PortMetrics,
     http_ports: PortMetrics,
@@ -143,6 +172,7 @@ impl Metrics {
         let refusals = Labelled::default();
         registry.register("relay_refusals", "Asks that got no data, by reason", refusals.clone());
         Self {
+            mirrors: MirrorMetrics::register(registry.sub_registry_with_prefix("mirror")),
             datagrams: DatagramMetrics::register(registry.sub_registry_with_prefix("udp")),
             data_port: PortMetrics::register(registry.sub_registry_with_prefix("data")),
             http_ports: PortMetrics::register(registry.sub_registry_with_prefix("http")),

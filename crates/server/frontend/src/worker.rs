@@ -18,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::connection::Connection;
 use crate::datagrams::Port;
-use crate::door::Door;
+use crate::door::{self, Door};
 use crate::eviction::{self, Claim, Holder, Loss, Room};
 use crate::limits::{EVICTION_SAMPLE, SAMPLES_FOR_A_FIRST_PLACE, SWEEP_EVERY};
 use crate::local::Local;
@@ -143,6 +143,10 @@ impl Worker {
             return shared.metrics.port(&protocol).cut(Cut::NoRoom);
         };
         let connection = Rc::new(Connection::new(self.local.clone(), stream, peer, &protocol, now));
+        if connection.is_http.get() {
+            let mirrors = connection.directory().mirrors();
+            connection.count_as_mirror(now, door::mirror_at(&mirrors, peer));
+        }
         let mut table = self.table.borrow_mut();
         let slot = table.vacant_entry();
         let (key, this, own) = (slot.key(), self.clone(), connection.clone());

@@ -5,10 +5,12 @@ use std::sync::LazyLock;
 
 use bytes::BytesMut;
 use ridgeline_proof::limits::{FILE_BYTES_MAX, RUN_BYTES, SEGMENT_BYTES};
+use ridgeline_proof::testing::name;
 use ridgeline_proof::{Hash, Invalid, KeyId, NameId, Time};
 use ridgeline_relay::fetch::Fetcher;
 use ridgeline_relay::{Cache, Metrics};
 use ridgeline_wire::frame::{self, HEADER_BYTES, Header, Request};
+use ridgeline_wire::mirror::RunAddress;
 use ridgeline_wire::{Ask, BindingTag, Loan, Refusal, Span, Splitter, TicketProof};
 
 use super::Decoder;
@@ -20,6 +22,7 @@ pub const ALL: &[Decoder] = &[
     Decoder { name: "frames", samples: answers, feed: |bytes| frames(bytes, frame::decode_frame) },
     Decoder { name: "parent-stream", samples: answers, feed: parent_stream },
     Decoder { name: "ask-path", samples: ask_paths, feed: ask_path },
+    Decoder { name: "run-address", samples: run_addresses, feed: run_address },
     Decoder { name: "ask-body", samples: ask_bodies, feed: ask_body },
     Decoder { name: "http-range", samples: || vec![b"bytes=0-9, 500-, -20".into()], feed: range },
 ];
@@ -153,6 +156,22 @@ fn ask_path(bytes: &[u8]) -> bool {
         return false;
     };
     assert_eq!(Request::from_path(&request.to_path()), Some(request));
+    true
+}
+
+fn run_addresses() -> Vec<Vec<u8>> {
+    let address =
+        |text| RunAddress { name: name(text), run: 7, binding: BindingTag([9; 16]), copy: 1 };
+    ["/studio/a", "/studio/é/a b=.pak"].map(|text| address(text).to_path().into()).into()
+}
+
+/// An address has one spelling.
+fn run_address(bytes: &[u8]) -> bool {
+    let Some(address) = str::from_utf8(bytes).ok().and_then(RunAddress::from_path) else {
+        return false;
+    };
+    assert_eq!(address.to_path().as_bytes(), bytes);
+    assert_eq!(address.span().run(), address.run);
     true
 }
 

@@ -56,7 +56,7 @@ async fn answer(connection: &Rc<Connection>, id: u32, ask: Ask) -> Result<Body, 
     Ok(frame(Header { id, kind: Kind::Record, length: record.len(), last: true }, &record).into())
 }
 
-async fn run(
+pub(super) async fn run(
     connection: &Rc<Connection>,
     id: u32,
     name: NameId,

@@ -106,6 +106,11 @@ impl Body {
         Self { pieces: pieces.into(), runs: Some(runs), log_line: None }
     }
 
+    /// The bytes of the file that it has yet to give.
+    pub fn file_bytes(&self) -> u64 {
+        self.pieces.iter().filter(|piece| matches!(piece, Piece::File(_))).map(Piece::len).sum()
+    }
+
     pub(super) fn log_at_end(&mut self, line: LogLine) {
         self.log_line = Some(line.into());
     }

@@ -6,6 +6,7 @@ mod body;
 mod content_type;
 mod file;
 mod log_line;
+mod mirror;
 mod range;
 mod resolve;
 mod resuming;

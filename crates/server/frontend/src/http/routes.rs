@@ -11,10 +11,12 @@ use hyper::{Method, Request, StatusCode, Version};
 use percent_encoding::percent_decode_str;
 use ridgeline_proof::{Name, Time};
 use ridgeline_wire::frame::{ASKS_PATH, ASKS_PROTOCOL};
+use ridgeline_wire::mirror::RUNS_PATH;
 use ridgeline_wire::{ASK_PATH, Refusal};
 
 use super::body::Body;
 use super::log_line::LogLine;
+use super::mirror::{self, Caller};
 use super::{ask, file, resolve, ticket};
 use crate::connection::Connection;
 use crate::experience::Transport;
@@ -28,38 +30,60 @@ pub(crate) type Response = hyper::Response<Body>;
 
 pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incoming>) -> Response {
     let came = Time::now();
+    let mirrors = connection.directory().mirrors();
+    let caller = Caller::of(&mirrors, connection.peer, &request);
+    let is_for_mirrors =
+        matches!(caller, Caller::BySecret(_)) || request.uri().path().starts_with(RUNS_PATH);
+    connection.count_as_mirror(came, caller.mirror().filter(|_| is_for_mirrors));
     connection.note_heard();
     connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.note_request();
-    let shown = ticket::show(connection, &request);
+    let mut response = if is_for_mirrors && names_one_host(&request) {
+        ticket::show_none(connection);
+        mirror::respond(connection, (&mirrors, caller), &request).await
+    } else {
+        respond_to_player(connection, came, &request).await
+    };
+    connection.activity.kept_waiting.set(false);
+    // Anyone can send a false name through a mirror, which must not put the mirror's address in debt.
+    if response.status().is_client_error() {
+        connection.count_as_mirror(came, caller.mirror());
+    }
+    set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
+    if let Some(line) = LogLine::begin(connection, came, &request, &response) {
+        response.body_mut().log_at_end(line);
+    }
+    response
+}
+
+async fn respond_to_player(
+    connection: &Rc<Connection>,
+    came: Time,
+    request: &Request<Incoming>,
+) -> Response {
+    let shown = ticket::show(connection, request);
     let outcome = match (request.method(), request.uri().path()) {
-        _ if !names_one_host(&request) => Err(StatusCode::BAD_REQUEST),
+        _ if !names_one_host(request) => Err(StatusCode::BAD_REQUEST),
         _ if shown.is_err() => Err(StatusCode::SERVICE_UNAVAILABLE),
-        (&Method::GET, ASKS_PATH) => Ok(upgrade(&request)),
+        (&Method::GET, ASKS_PATH) => Ok(upgrade(request)),
         (&Method::GET, path) if path.starts_with(ASK_PATH) => {
             connection.meter.set_sends_notices(true);
             ask::respond(connection, path).await
         }
         (&Method::GET | &Method::HEAD, path) => match path.strip_prefix(CHANNELS_PATH) {
             Some(path) => channel(connection, path).await,
-            None => named_file(connection, came, &request).await,
+            None => named_file(connection, came, request).await,
         },
         (&Method::OPTIONS, _) => Ok(preflight()),
         _ => Err(StatusCode::METHOD_NOT_ALLOWED),
     };
-    connection.activity.kept_waiting.set(false);
     match outcome {
         Err(status) if status.is_server_error() => connection.asker.note_failure(),
         Err(_) => connection.asker.note_refusal(),
         Ok(_) => connection.asker.note_found(),
     }
-    let mut response = outcome.unwrap_or_else(failure);
-    set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
-    if let Some(line) = LogLine::begin(connection, came, &request, &response) {
-        response.body_mut().log_at_end(line);
-    }
-    response
+    outcome.unwrap_or_else(failure)
 }
 
 /// RFC 9112, section 3.2. Which host it is does not matter.
@@ -174,7 +198,7 @@ pub(crate) fn failure(status: StatusCode) -> Response {
 }
 
 /// No cache may keep these: a stored "not found" would hide a later publish.
-fn small(status: StatusCode, content_type: &'static str, bytes: Bytes) -> Response {
+pub(super) fn small(status: StatusCode, content_type: &'static str, bytes: Bytes) -> Response {
     let mut response = bare(status);
     *response.body_mut() = Body::from(bytes);
     set(&mut response, header::CONTENT_TYPE, content_type);

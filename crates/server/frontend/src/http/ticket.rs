@@ -29,6 +29,12 @@ pub(super) fn show<B>(connection: &Connection, request: &Request<B>) -> Result<(
     connection.show_request(now, &ticket, proof)
 }
 
+/// Leaves the connection with no ticket until the next request.
+pub(super) fn show_none(connection: &Connection) {
+    let shown = connection.show_request(Time::now(), &[], None);
+    debug_assert!(shown.is_ok(), "only a proof is rationed");
+}
+
 fn seal<B>(request: &Request<B>, ticket: &[u8]) -> Option<Signature> {
     let proof = request.headers().get(PROOF_HEADER)?.to_str().ok()?;
     let seal = request.headers().get(SEAL_HEADER)?;

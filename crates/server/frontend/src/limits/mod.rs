@@ -49,6 +49,13 @@ pub const ESTABLISHED_AFTER_BYTES: u64 = 256 * 1024;
 /// The longest request head: a fully percent-encoded name and ordinary headers. Past it, 431.
 pub const HEAD_BYTES_MAX: usize = 16 * 1024;
 
+/// How long a mirror's request waits for its proof. Fastly gives up after 15 s, and stores its own error.
+pub const MIRROR_ANSWER_WITHIN: Duration = Duration::from_secs(10);
+
+/// The most that a run's address and the keys that purge it take together. nginx keeps both in 4 KiB with
+/// the other headers. The longest address has about 3,150.
+pub const MIRROR_PATH_AND_KEYS_BYTES: usize = 3250;
+
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 

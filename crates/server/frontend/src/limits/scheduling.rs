@@ -127,6 +127,10 @@ pub const UNRATIONED_PARTS: u32 = 4;
 /// A ticket's share, against a network's.
 pub const TICKET_WEIGHT: u32 = 8;
 
+/// While a worker is full, all mirrors together get up to one part in this many, or a network's share if that
+/// is more. What they fetch serves a crowd, so it must not come at the pace of one player in that crowd.
+pub const MIRROR_PARTS: u32 = 4;
+
 /// Accounts of addresses, networks and tickets: a few for each connection that may be open.
 pub const ACCOUNTS_MAX: usize = 4 * super::CONNECTIONS_MAX;
 

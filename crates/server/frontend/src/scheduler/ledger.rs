@@ -206,6 +206,9 @@ impl Ledger {
 
     /// The terms on which `worker` serves a connection whose own record says `own`.
     pub fn terms(&mut self, now: Time, payer: Payer, own: Standing, worker: usize) -> Terms {
+        if let Payer::Mirror(_) = payer {
+            return Terms { payer, is_debtor: false, workers: 1 };
+        }
         let workers = self.with(payer.network(), |entry| {
             let [current, before] = entry.workers.at(now);
             *current |= 1 << (worker % 64);

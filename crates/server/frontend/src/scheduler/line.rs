@@ -40,6 +40,8 @@ struct Node {
     place: Option<Place>,
     /// The connections at or under it.
     seats: usize,
+    /// For a network, its payer's.
+    weight: u32,
     /// For a connection, its owner's number, and when it is overdue if it waits.
     flow: usize,
     due: Option<Time>,
@@ -61,13 +63,14 @@ pub(super) struct Line {
     waiting: usize,
     arrivals: u64,
     networks: usize,
+    weight: u32,
 }
 
 impl Default for Line {
     fn default() -> Self {
         let (children, by_due) = Default::default();
         let nodes = Slab::from_iter([(ROOT, Node::default())]);
-        Self { nodes, children, by_due, waiting: 0, arrivals: 0, networks: 0 }
+        Self { nodes, children, by_due, waiting: 0, arrivals: 0, networks: 0, weight: 0 }
     }
 }
 
@@ -76,9 +79,13 @@ impl Line {
     pub fn join(&mut self, payer: Payer, flow: usize) -> Seat {
         let mut parent = ROOT;
         for key in [payer.network(), payer] {
-            let new = || self.nodes.insert(Node { parent, ..Node::default() });
+            let new =
+                || self.nodes.insert(Node { parent, weight: key.weight(), ..Node::default() });
             let node = *self.children.entry((parent, key)).or_insert_with(new);
-            self.networks += usize::from(parent == ROOT && self.nodes[node].seats == 0);
+            if parent == ROOT && self.nodes[node].seats == 0 {
+                self.networks += 1;
+                self.weight += self.nodes[node].weight;
+            }
             self.nodes[node].seats += 1;
             parent = node;
         }
@@ -92,7 +99,10 @@ impl Line {
         self.nodes.remove(seat.0);
         self.nodes[address].seats -= 1;
         self.nodes[network].seats -= 1;
-        self.networks -= usize::from(self.nodes[network].seats == 0);
+        if self.nodes[network].seats == 0 {
+            self.networks -= 1;
+            self.weight -= self.nodes[network].weight;
+        }
         was_waiting
     }
 
@@ -178,6 +188,11 @@ impl Line {
     /// The networks that have a connection.
     pub fn networks(&self) -> usize {
         self.networks
+    }
+
+    /// The sum of their [weights](Payer::weight).
+    pub fn weight(&self) -> u32 {
+        self.weight
     }
 
     /// The connections of `seat`'s network.

@@ -39,7 +39,7 @@ pub use self::line::Places;
 use self::line::{Line, Seat};
 pub use self::payer::Payer;
 use crate::limits::{
-    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, SMALL_PART, TICKET_WEIGHT,
+    BURST, BYTES_PER_NANOSECOND, DEBT_FORGIVEN_IN, FETCHED_BYTE_COST, MIRROR_PARTS, SMALL_PART,
     TURN_BYTES_MIN, WASTE_ALLOWED,
 };
 
@@ -382,7 +382,10 @@ impl<T> Scheduler<T> {
             let rivals = terms.workers * self.players.networks().max(1) as u32;
             return self.debtors.charge(now, (seat, &mut self.flows[id].record), cost, rivals);
         }
-        let weight = if matches!(terms.payer, Payer::Ticket(_)) { TICKET_WEIGHT } else { 1 };
+        let weight = match terms.payer {
+            Payer::Mirror(_) => (self.players.weight() / (MIRROR_PARTS - 1)).max(1),
+            payer => payer.weight(),
+        };
         self.players.charge(seat, cost * terms.workers / weight);
         if !self.players.is_crowded() {
             self.players.advance(cost / self.players.networks() as u32);

@@ -2,6 +2,8 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use crate::limits::TICKET_WEIGHT;
+
 /// The prefix under which a NAT64 gateway shows IPv4 sources (RFC 6052).
 const NAT64: Ipv6Addr = Ipv6Addr::new(0x64, 0xff9b, 0, 0, 0, 0, 0, 0);
 
@@ -12,6 +14,9 @@ pub enum Payer {
     Child(u64),
     /// A player with a ticket, by a hash of its subject.
     Ticket(u64),
+    /// A mirror that the operator has named, by a hash of its URL. It is never in debt, since anyone can have
+    /// it ask for anything.
+    Mirror(u64),
     /// Everyone else in a prefix of this length.
     Prefix(IpAddr, u8),
 }
@@ -28,11 +33,21 @@ impl Payer {
     }
 
     /// The /24 or /48 around an address: the least that can be routed, and so has one owner. A child
-    /// or a ticket is a network of its own.
+    /// or a ticket is a network of its own, and all mirrors are one.
     pub fn network(self) -> Self {
         match self {
             Self::Prefix(address, _) => Self::prefix(address, 24, 48),
+            Self::Mirror(_) => Self::Mirror(0),
             named => named,
+        }
+    }
+
+    /// Its share, against a network's. That of mirrors follows from the others'.
+    pub(super) fn weight(self) -> u32 {
+        match self {
+            Self::Ticket(_) => TICKET_WEIGHT,
+            Self::Mirror(_) => 0,
+            Self::Child(_) | Self::Prefix(..) => 1,
         }
     }
 

@@ -121,6 +121,21 @@ proptest! {
 }
 
 #[test]
+fn mirrors_get_a_quarter_between_them_in_any_crowd() {
+    let mirror = |number: u64| Terms { payer: Payer::Mirror(number % 3), ..at(0, 1) };
+    let ticket = |number: u64| Terms { payer: Payer::Ticket(number), ..at(0, 1) };
+    let crowds: [Vec<_>; 3] =
+        [players(30).collect(), players(1000).collect(), (0..300).map(ticket).collect()];
+    for crowd in crowds {
+        for connections in [1, 200] {
+            let all = (0..connections).map(mirror).chain(crowd.iter().copied());
+            let share = Outcome::of(all).share(connections as usize);
+            assert!((0.22..0.27).contains(&share), "{connections} beside {}: {share}", crowd.len());
+        }
+    }
+}
+
+#[test]
 fn players_who_share_the_debt_of_bots_at_their_address_all_keep_moving() {
     let behind = (0..126).map(|_| Terms { is_debtor: true, ..at(0, 1) });
     let outcome = Outcome::of(behind.chain(players(1000)));

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{BoundFile, NameId, Role, Time, lab};
+use ridgeline_proof::{BoundFile, Mirror, Mirrors, NameId, Role, Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
 use ridgeline_wire::frame::IN_LINE_FOR;
@@ -54,6 +54,16 @@ pub(crate) struct Session {
     download: Download,
     /// The names whose demand it has added to, latest first. An ask that is repeated counts once.
     demanded: RefCell<Vec<NameId>>,
+    denial_of_mirrors: Cell<Denial>,
+}
+
+/// Every launcher asks once for the list of mirrors, which most overlays lack. That denial is no waste.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Denial {
+    #[default]
+    NotYet,
+    IsNext,
+    Given,
 }
 
 impl Session {
@@ -66,6 +76,7 @@ impl Session {
             reader: Reader::new(local.reader.clone()),
             download: Download::default(),
             demanded: RefCell::default(),
+            denial_of_mirrors: Cell::default(),
             local,
         }
     }
@@ -92,6 +103,11 @@ impl Session {
         Ok(())
     }
 
+    /// From now on it is charged to this mirror, or to none.
+    pub fn count_as_mirror(&self, now: Time, mirror: Option<&Mirror>) {
+        self.asker.count_as_mirror(now, self.peer, mirror);
+    }
+
     /// Answers any ask but one for a run.
     pub fn record(&self, now: Time, ask: Ask) -> Lookup<Bytes> {
         let record = match ask {
@@ -100,10 +116,16 @@ impl Session {
             Ask::Demand { name } => Ok(vec![self.others_demand(now, name)].into()).into(),
             _ => self.directory().record(now, ask, self.asker.priority()),
         };
-        if let (Ask::Entry { .. } | Ask::Channel { .. }, Lookup::Ready(Some(Ok(_)))) =
-            (ask, &record)
-        {
-            self.asker.note_look_up();
+        match (ask, &record) {
+            (Ask::Entry { .. } | Ask::Channel { .. }, Lookup::Ready(Some(Ok(_)))) => {
+                self.asker.note_look_up();
+            }
+            (Ask::Key { key: Mirrors::ROW, .. }, Lookup::Ready(Some(Err(Refusal::NotFound))))
+                if self.denial_of_mirrors.get() == Denial::NotYet =>
+            {
+                self.denial_of_mirrors.set(Denial::IsNext);
+            }
+            _ => {}
         }
         record
     }
@@ -157,7 +179,7 @@ impl Session {
         };
         let must_wait = self.asker.expected_wait() > patience
             || (is_miss_too_slow && !reader.has(&listed.file, span));
-        if must_wait && !self.asker.is_member() {
+        if must_wait && !self.asker.is_cache() {
             self.shared().metrics.serve.turned_away.inc_by((!self.asker.is_debtor()).into());
             return Err(Refusal::Busy);
         }
@@ -195,7 +217,7 @@ impl Session {
 
     fn observe(&self, sample: Option<Sample>) {
         if let Some(sample) = sample
-            && !self.asker.is_member()
+            && !self.asker.is_cache()
             && !self.asker.is_debtor()
         {
             self.shared().metrics.experience.observe(sample);
@@ -204,6 +226,9 @@ impl Session {
 
     /// Records that an ask is refused.
     pub fn note_refusal(&self, why: Refusal) {
+        if self.denial_of_mirrors.get() == Denial::IsNext {
+            return self.denial_of_mirrors.set(Denial::Given);
+        }
         match why {
             Refusal::Stale if self.asker.is_member() => self.asker.note_failure(),
             Refusal::Busy | Refusal::Unavailable => self.asker.note_failure(),
@@ -242,8 +267,8 @@ impl Session {
         };
         match () {
             _ if lab::switch("no-read-ahead") => up_to(1),
-            // A child relay's asks are paced by its own readers, so they are read as they come.
-            _ if self.asker.is_member() => {
+            // A cache's asks are paced by its own readers, so they are read as they come.
+            _ if self.asker.is_cache() => {
                 Allowance { ahead: READ_AHEAD_BYTES_MEMBER, piece: RUN_BYTES, is_on_trust: false }
             }
             _ if self.asker.is_debtor() => Allowance::default(),

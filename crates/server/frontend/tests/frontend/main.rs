@@ -7,6 +7,7 @@ mod files;
 mod full_table;
 mod harness;
 mod memory;
+mod mirrors;
 mod names;
 mod revocation;
 mod shelf;

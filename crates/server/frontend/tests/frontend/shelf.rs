@@ -10,7 +10,9 @@ use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use ridgeline_proof::testing::{TestFile, TestKey, name};
-use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
+use ridgeline_proof::{
+    BoundFile, GrantedKey, KeyId, Label, Mirrors, Name, NameId, Paywall, Tables, Time,
+};
 use ridgeline_relay::{Directory, Listed, Lookup, Store};
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
@@ -29,6 +31,7 @@ pub struct State {
     pub lease_lapsed: bool,
     /// That of every publisher.
     pub paywall: Option<Arc<Paywall>>,
+    pub mirrors: Mirrors,
     /// Acknowledged by the registry, and unknown here until the next round.
     pub unheard: Vec<Change>,
     /// Whether entries have arrived and are still being applied.
@@ -179,6 +182,10 @@ impl Directory for Shelf {
 
     fn paywall(&self, _: &Label) -> Option<Arc<Paywall>> {
         self.state().paywall.clone()
+    }
+
+    fn mirrors(&self) -> Mirrors {
+        self.state().mirrors.clone()
     }
 
     fn file(&self, _: Time, name: NameId) -> Lookup<Listed> {

@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use ridgeline_follower::{Follower, Scope, Signers};
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{
-    BoundFile, GrantedKey, Hash, KeyId, Label, Name, NameId, Paywall, Publisher, Role, Row,
-    RowProof, Table, Tables, Time, codec, lab,
+    BoundFile, GrantedKey, Hash, KeyId, Label, Mirrors, Name, NameId, Paywall, Publisher, Role,
+    Row, RowProof, Table, Tables, Time, codec, lab,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Priority, Refusal};
@@ -303,6 +303,10 @@ impl Directory for Followed {
 
     fn paywall(&self, publisher: &Label) -> Option<Arc<Paywall>> {
         self.follower.view()?.tables.publishers.get(publisher)?.paywall.clone()
+    }
+
+    fn mirrors(&self) -> Mirrors {
+        self.follower.mirrors()
     }
 
     fn file(&self, now: Time, name: NameId) -> Lookup<Listed> {

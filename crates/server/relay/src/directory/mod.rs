@@ -17,7 +17,9 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
+use ridgeline_proof::{
+    BoundFile, GrantedKey, KeyId, Label, Mirrors, Name, NameId, Paywall, Tables, Time,
+};
 use ridgeline_ticket::Held;
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Ask, Priority, Refusal};
@@ -81,6 +83,11 @@ pub trait Directory: Send + Sync + 'static {
     /// The same, if `name` needs a ticket. A cache can tell that, but its rules list no folders.
     fn paywall_over(&self, name: &Name) -> Option<Arc<Paywall>> {
         self.paywall(&name.publisher()).filter(|rules| rules.covers(name))
+    }
+
+    /// The mirrors that were in force at the last round.
+    fn mirrors(&self) -> Mirrors {
+        Mirrors::default()
     }
 
     /// Whether the name is known to have had other content.

@@ -1,0 +1,161 @@
+//! The addresses that mirrors fetch and keep: a run with its proof. journal/mirror-addresses.md has the
+//! reason for each header.
+//!
+//! Anyone may fetch them, on a player's terms. Only a caller that the operator's order identifies is
+//! charged as a mirror.
+
+use std::net::IpAddr;
+use std::rc::Rc;
+
+use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::{Method, Request, StatusCode};
+use ridgeline_proof::{Hash, Mirror, Mirrors, Name, Time};
+use ridgeline_wire::Refusal;
+use ridgeline_wire::mirror::{ASK_ID, CHECK_PATH, RunAddress, SECRET_HEADER, purge_prefix};
+use tokio::time::timeout;
+
+use super::ask;
+use super::body::Body;
+use super::routes::{Response, bare, set, small};
+use crate::asks::Wanted;
+use crate::connection::Connection;
+use crate::limits::{MIRROR_ANSWER_WITHIN, MIRROR_PATH_AND_KEYS_BYTES};
+
+/// A day bounds how long a cache keeps what nobody purges, and costs one more copy a day.
+const KEPT: &str = "public, max-age=86400, immutable, no-transform";
+
+/// Fastly heeds only the first.
+const NEVER_KEPT: &str = "private, no-store";
+
+const SURROGATE_KEY: HeaderName = HeaderName::from_static("surrogate-key");
+
+/// How a request is known to be a mirror's.
+#[derive(Clone, Copy)]
+pub(super) enum Caller<'a> {
+    /// It has that mirror's secret. It gets nothing but runs, since a CDN may keep whatever it is given.
+    BySecret(&'a Mirror),
+    /// Players may share that address.
+    ByAddress(&'a Mirror),
+    Unknown,
+}
+
+impl<'a> Caller<'a> {
+    pub fn of<B>(mirrors: &'a Mirrors, peer: IpAddr, request: &Request<B>) -> Self {
+        let shown = request.headers().get(SECRET_HEADER).map(|secret| Hash::of(secret.as_bytes()));
+        match mirrors.iter().find(|mirror| shown.is_some() && mirror.secret == shown) {
+            Some(mirror) => Self::BySecret(mirror),
+            None => crate::door::mirror_at(mirrors, peer).map_or(Self::Unknown, Self::ByAddress),
+        }
+    }
+
+    pub fn mirror(self) -> Option<&'a Mirror> {
+        match self {
+            Self::BySecret(mirror) | Self::ByAddress(mirror) => Some(mirror),
+            Self::Unknown => None,
+        }
+    }
+}
+
+pub(super) async fn respond<B>(
+    connection: &Rc<Connection>,
+    (mirrors, caller): (&Mirrors, Caller<'_>),
+    request: &Request<B>,
+) -> Response {
+    let url = caller.mirror().map(|mirror| mirror.url.as_str());
+    let path = request.uri().path_and_query().map_or("", |path| path.as_str());
+    let metrics = &connection.shared().metrics.mirrors;
+    let outcome = match RunAddress::from_path(path) {
+        _ if ![Method::GET, Method::HEAD].contains(request.method()) => Err(Refusal::NotFound),
+        _ if path == CHECK_PATH => return check(connection, url),
+        Some(address) if mirrors.carry(&address.name) => {
+            let body = timeout(MIRROR_ANSWER_WITHIN, run(connection, &address)).await;
+            body.unwrap_or(Err(Refusal::Unavailable)).map(|body| (address, body))
+        }
+        // Without a lease the list may lack a mirror.
+        Some(_) if !connection.directory().is_ready(Time::now()) => Err(Refusal::Unavailable),
+        _ => Err(Refusal::NotFound),
+    };
+    match outcome {
+        Ok((address, body)) => {
+            connection.asker.note_found();
+            if request.method() == Method::GET {
+                metrics.count_run(url, body.file_bytes());
+            }
+            let keys = purge_keys(&address.name, MIRROR_PATH_AND_KEYS_BYTES - path.len());
+            kept(body, keys)
+        }
+        Err(why) => {
+            connection.note_refusal(why);
+            let response = refusal(why);
+            metrics.count_refusal(url, response.status());
+            response
+        }
+    }
+}
+
+async fn run(connection: &Rc<Connection>, address: &RunAddress) -> Result<Body, Refusal> {
+    // No ticket opens these, since the cache would hand the bytes to anyone.
+    if connection.directory().paywall_over(&address.name).is_some() {
+        return Err(Refusal::NotFound);
+    }
+    connection.end_download();
+    connection.meter.set_sends_notices(true);
+    let wanted = Wanted { span: address.span(), binding: Some(address.binding), voucher: None };
+    ask::run(connection, ASK_ID, address.name.id(), wanted).await
+}
+
+/// It has no validator. A cache would renew a lying edge's copy by an honest edge's 304.
+fn kept(body: Body, purge_keys: String) -> Response {
+    let mut response = bare(StatusCode::OK);
+    let length = hyper::body::Body::size_hint(&body).lower();
+    response.headers_mut().insert(header::CONTENT_LENGTH, length.into());
+    *response.body_mut() = body;
+    set(&mut response, header::CONTENT_TYPE, "application/octet-stream");
+    set(&mut response, header::CACHE_CONTROL, KEPT);
+    set(&mut response, header::X_CONTENT_TYPE_OPTIONS, "nosniff");
+    // An edge sends the whole, so that the cache stores it. Without this nginx would cut no range from it.
+    set(&mut response, header::ACCEPT_RANGES, "bytes");
+    let keys = HeaderValue::try_from(purge_keys).expect("a prefix is printable");
+    response.headers_mut().insert(SURROGATE_KEY, keys);
+    response
+}
+
+/// The prefixes that purge `name`, widest first and as many as fit, for a cache that purges by key.
+fn purge_keys(name: &Name, bytes_max: usize) -> String {
+    let text = name.as_str();
+    let ends = text.match_indices('/').skip(1).map(|(at, _)| at).chain([text.len()]);
+    let mut keys = purge_prefix("");
+    for key in ends.map(|end| purge_prefix(&text[..end])) {
+        if keys.len() + key.len() >= bytes_max.min(1024) {
+            break;
+        }
+        keys = format!("{keys} {key}");
+    }
+    keys
+}
+
+/// CloudFront keeps a 503 for ten seconds whatever it is told, and never a 429.
+fn refusal(why: Refusal) -> Response {
+    let (status, text) = match why {
+        Refusal::Revoked => (StatusCode::GONE, "the key that signed this run is revoked\n"),
+        Refusal::Busy | Refusal::Unavailable => {
+            (StatusCode::TOO_MANY_REQUESTS, "this edge cannot serve that now; try again\n")
+        }
+        Refusal::NotFound | Refusal::PastEnd | Refusal::Stale | Refusal::NotEntitled => {
+            (StatusCode::NOT_FOUND, "no mirror carries a run at this address\n")
+        }
+    };
+    let mut response = small(status, "text/plain; charset=utf-8", text.into());
+    set(&mut response, header::CACHE_CONTROL, NEVER_KEPT);
+    if status == StatusCode::TOO_MANY_REQUESTS {
+        set(&mut response, header::RETRY_AFTER, "1");
+    }
+    response
+}
+
+fn check(connection: &Connection, url: Option<&str>) -> Response {
+    let json = serde_json::json!({ "edge": connection.shared().relay.member().id, "mirror": url });
+    let mut response = small(StatusCode::OK, "application/json", format!("{json}\n").into());
+    set(&mut response, header::CACHE_CONTROL, NEVER_KEPT);
+    response
+}
