@@ -32,6 +32,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Telling a stuck parent from a busy one](stalls.md) | Stands in part |
 | [A region is one cache](a-region-is-one-cache.md) | Stands in part |
 | [A cache is an edge whose parent is a launcher](caches.md) | Stands |
+| [How launchers learn of mirrors](mirrors-record.md) | Stands |
 | [The own region first](own-region-first.md) | Stands |
 | [What five real regions showed](five-regions.md) | Stands |
 | [When a player leaves an edge, and how it learns of others](leaving-an-edge.md) | Overtaken |

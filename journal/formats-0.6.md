@@ -40,7 +40,7 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit and its terms, whose statement names the move. They apply the existing rules in one draft |
 | Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, `Pull`, which an origin serves by the fetches of repair, and `Squeezed`. Receipts and stored trees do not change |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
-| Signed mirrors | A record that the root key signs, with a serial, in a section. A table's row would change what older launchers hash. So the seats sign its digest for a recent entry, rounds carry both as a last field, and a new ask gives them to launchers |
+| Signed mirrors | A `Change` with the root key's order, and a section. Those in force are [a row of the table of keys](mirrors-record.md) that 0.5 decodes, passes on and proves |
 | "Busy" with a wait | A notice of kind 6, by datagram and on a stream. A player of 0.5 skips it |
 | Relay links by datagrams | The data port's level 3. A child uses them only with a parent that has stated it |
 | A release's game and reclaimed files | Optional parts under `RELEASE/.ridgeline/`, each with a format byte. Older launchers never ask for them. Manifests and deltas do not change |

@@ -16,7 +16,9 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
-use ridgeline_proof::{Grant, Label, Member, Publisher, Revocation, Signed, SignedSeating};
+use ridgeline_proof::{
+    Grant, Label, Member, MirrorOrder, Publisher, Revocation, Signed, SignedSeating,
+};
 use ridgeline_registry_client::{AddOnlyGrant, Error, FullGrant, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +35,7 @@ pub enum Change {
     OfferSeating(SignedSeating),
     GrantAddOnly(Signed<AddOnlyGrant>),
     GrantFull(Signed<FullGrant>),
+    Mirror(Signed<MirrorOrder>),
 }
 
 /// Changes, in order, and where to take them. It holds no secret.
@@ -119,6 +122,7 @@ impl Parcel {
                 Change::Grant(grant) => client.grant(grant).await,
                 Change::GrantFull(grant) => client.grant_full(grant).await,
                 Change::GrantAddOnly(grant) => client.grant_add_only(grant).await,
+                Change::Mirror(order) => client.order_mirror(order).await,
                 Change::Revoke(signed) => {
                     revocation::deliver(client, &self.witnesses, &signed).await?;
                     Ok(())

@@ -17,6 +17,7 @@ mod installed;
 mod key;
 mod lineage;
 mod ls;
+mod mirror;
 #[cfg(unix)]
 mod node;
 mod overlay;
@@ -98,6 +99,8 @@ pub enum Command {
     Secret(secret::Args),
     /// Make and check the tickets that open paid folders, and give priority under a flood
     Ticket(ticket::Args),
+    /// Let a CDN take a launch's overflow, or a share of the players
+    Mirror(mirror::Args),
     /// Run a local cluster in the foreground
     #[cfg(unix)]
     Up(up::Args),
@@ -149,6 +152,7 @@ impl Command {
             Self::Publisher(args) => publisher::run(args, context),
             Self::Key(args) => key::run(args, context),
             Self::Secret(args) => secret::run(args),
+            Self::Mirror(args) => mirror::run(args, context),
             Self::Ticket(args) => ticket::run(args),
             #[cfg(unix)]
             Self::Up(args) => up::run(args, context),

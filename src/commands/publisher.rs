@@ -6,12 +6,13 @@ use anyhow::{Context as _, Result, anyhow, ensure};
 use futures_util::future::join_all;
 use indicatif::DecimalBytes;
 use ridgeline_proof::limits::CHANNEL_WINDOW;
-use ridgeline_proof::{Hash, KeyRow, Label, Member, Publisher, Tables};
+use ridgeline_proof::{Hash, KeyRow, Label, Member, Name, Publisher, Tables};
 use ridgeline_registry_client::limits::CHANNELS_PER_PUBLISHER_MAX;
 use ridgeline_registry_client::{Balance, Error, Quota, Refusal};
 use serde_json::json;
 
 use super::key;
+use super::mirror::book::{self, Holdings, Purges};
 use super::paywall::{PaywallArgs, set_all_but_paywall, set_deleting_deltas};
 use super::pool::PoolArgs;
 use super::spread::SpreadArgs;
@@ -149,6 +150,9 @@ fn set(
     let asked = paywall;
     let paywall = asked.apply(&name, old.map(|_| old_paywall.cloned().unwrap_or_default()))?;
     asked.check(paywall.as_ref(), tables.as_ref(), context)?;
+    if let Some(new) = &paywall {
+        book::check_paywall(old_paywall, new, context)?;
+    }
     let changes_paywall = paywall.as_ref() != old_paywall;
     for group in spread.groups() {
         choose_group(context, tables.as_ref(), Some(group.clone()))?;
@@ -183,6 +187,7 @@ fn set(
     }
     let root = context.config()?.root_key()?;
     let mut deleted = Vec::new();
+    let mut purges = Purges::default();
     let delivery = if deletes_deltas {
         let operator = registry::as_operator(context.config()?)?;
         let set = async {
@@ -192,6 +197,8 @@ fn set(
             set_deleting_deltas(&operator, &root, &account).await.map_err(failed)
         };
         deleted = context.block_on(set)?;
+        let finding = async { Ok(Holdings::find(context.config()?, Some(&operator)).await) };
+        purges = context.block_on(finding)?.purges(deleted.iter().map(Name::as_str));
         Delivery { parcel: None }
     } else {
         submit::send(context, vec![Change::SetPublisher(root.sign(&account))])?
@@ -211,9 +218,9 @@ fn set(
     let deltas = excerpt("These deltas are deleted:", &deleted);
     Ok(Report::new(
         format!(
-            "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{deltas}{delivery}"
+            "{name} may keep {quota_names} names, and {bytes} in {groups}{spread}{paid}{deltas}{purges}{delivery}"
         ),
-        json!({"publisher": shown, "parcel": delivery.parcel, "deleted_deltas": deleted}),
+        json!({"publisher": shown, "parcel": delivery.parcel, "deleted_deltas": deleted, "purge_at_mirrors": purges}),
     ))
 }
 

@@ -369,6 +369,10 @@ fn report(summary: &Summary, done: bool) -> Report {
         }
     };
     text.extend(summary.served_again.iter().map(describe_losses));
+    text += &excerpt(
+        "These mirrors are off, since a removal may be lost. Add again those that you want:",
+        &summary.mirrors_taken_off,
+    );
     Report::new(text + paused + usage + &next, json!({"done": done, "state": summary}))
 }
 

@@ -10,6 +10,7 @@ use ridgeline_retiring::{Depth, Error, Recorded, Remains, Retire, Retired, Reviv
 use serde_json::json;
 
 use super::expire::span;
+use super::mirror::book::{Holdings, Purges};
 use super::publish;
 use crate::context::Context;
 use crate::exit::Exit;
@@ -73,7 +74,13 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             _ => Depth::Retire,
         };
         let retired = Retire { name, depth, recursive, older_than, dry_run }.run(&client).await;
-        report(&args, &retired.map_err(failed)?)
+        let retired = retired.map_err(failed)?;
+        let mut purges = Purges::default();
+        if args.now {
+            let names = retired.withdrawal.changed().map(|item| &item.binding.name);
+            purges = Holdings::find(config, Some(&client)).await.purges_of(&args.name, names);
+        }
+        report(&args, &retired, &purges)
     })
 }
 
@@ -142,7 +149,7 @@ fn others_line(args: &Args, others: usize) -> String {
 }
 
 /// Fails if `--now` may have left some of the release's files served.
-fn report(args: &Args, retired: &Retired) -> Result<Report> {
+fn report(args: &Args, retired: &Retired, purges: &Purges) -> Result<Report> {
     let Retired { withdrawal, remains, counted_only, is_nothing_old } = retired;
     let name = &args.name;
     let total = Total::of(withdrawal.changed());
@@ -176,6 +183,7 @@ fn report(args: &Args, retired: &Retired) -> Result<Report> {
         text += &format!("{count} names stay, since they are in use. For one: {why}\n");
     }
     text += &describe(remains);
+    text += &purges.to_string();
     text += &excerpt(
         "These are left. The release's own publish is not known to have bound them, and its manifest \
          is unreadable or under a revoked key. Retire each that is one of its files, or give \
@@ -188,7 +196,7 @@ fn report(args: &Args, retired: &Retired) -> Result<Report> {
         "name": name, "names": total.names, "bytes": total.bytes, "other_names": withdrawal.others,
         "shared_names": withdrawal.spared.len(), "bytes_kept_by": remains.names,
         "bytes_may_be_on": Vec::from_iter(remains.origins.iter().map(|(origin, _)| origin)),
-        "dry_run": args.dry_run,
+        "purge_at_mirrors": purges, "dry_run": args.dry_run,
     });
     Ok(Report::new(text, json))
 }
@@ -242,7 +250,7 @@ fn report_undo(
     };
     let json = json!({
         "name": args.name, "names": total.names, "bytes": total.bytes, "other_names": revival.others,
-        "shared_names": 0, "bytes_kept_by": [], "bytes_may_be_on": [], "dry_run": args.dry_run,
+        "shared_names": 0, "bytes_kept_by": [], "bytes_may_be_on": [], "purge_at_mirrors": [], "dry_run": args.dry_run,
         "deleted_earlier": revival.gone_earlier.len(),
     });
     let earlier = excerpt("These were retired earlier, and are deleted:", &revival.gone_earlier);

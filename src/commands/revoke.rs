@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context as _, Result};
 use indicatif::DecimalBytes;
 use ridgeline_config::Config;
-use ridgeline_proof::{KeyId, Name, Revocation};
+use ridgeline_proof::{Grant, KeyId, Name, Revocation};
 use ridgeline_registry_client::{Life, RegistryClient};
 use serde::Serialize;
 use serde_json::json;
 use tokio::time::timeout;
 
+use super::mirror::book::{Holdings, Purges};
 use crate::context::Context;
 use crate::listing;
 use crate::output::{Report, excerpt};
@@ -45,14 +46,18 @@ struct Served {
 
 pub fn run(context: &Context, id: KeyId) -> Result<Report> {
     let (config, revocation) = (context.config()?, Revocation { key: id });
-    let mut served = None;
+    let (mut served, mut purges) = (None, None);
+    let purges_by_own_book = || context.block_on(async { Ok(find_purges(config, None, id).await) });
     let origins = revocation::witnessing_origins(config);
     let acknowledged = if config.root_key.is_some() {
         let signed = config.root_key()?.sign(&revocation);
         if config.outbox.is_some() {
             let delivery = submit::send(context, vec![Change::Revoke(signed)])?;
-            let json = json!({"key_id": id, "revoked": false, "parcel": delivery.parcel});
-            return Ok(Report::new(&delivery, json));
+            let purges = purges_by_own_book()?;
+            let json = json!({
+                "key_id": id, "revoked": false, "parcel": delivery.parcel, "purge_at_mirrors": purges,
+            });
+            return Ok(Report::new(format!("{purges}{delivery}"), json));
         }
         context.block_on(revocation::deliver(&registry::as_operator(config)?, &origins, &signed))?
     } else {
@@ -61,28 +66,65 @@ pub fn run(context: &Context, id: KeyId) -> Result<Report> {
         let signed = key.secret.sign(&revocation);
         let client = registry::as_key(config, key)?;
         context.block_on(async {
-            served = count_in_haste(&client, id).await;
+            let finding = timeout(FIRST_REQUEST_TIME_MAX, find_purges(config, Some(&client), id));
+            let (counted, found) = tokio::join!(count_in_haste(&client, id), finding);
+            (served, purges) = (counted, found.ok());
             revocation::deliver(&client, &origins, &signed).await
         })?
     };
     if acknowledged == Acknowledged::ByWitnesses {
+        let purges = purges.map_or_else(purges_by_own_book, Ok)?;
         let text = format!(
             "Key {id} is revoked: the witnesses have acknowledged it. The registry did not answer, and \
-             will log it by itself."
+             will log it by itself.\n{purges}"
         );
-        let json = json!({"key_id": id, "revoked": true, "logged": false, "parcel": null, "offline": null});
+        let json = json!({
+            "key_id": id, "revoked": true, "logged": false, "parcel": null, "offline": null,
+            "purge_at_mirrors": purges,
+        });
         return Ok(Report::new(text, json));
     }
     // Counting may take a while, and the revocation must not seem to be waiting for it.
     if !context.output().is_json() {
         context.output().report(&Report::new(format!("Key {id} is revoked."), json!({})))?;
     }
-    let served = served.or_else(|| context.block_on(count_with_another_key(config, id)).ok());
+    let (served, purges) = context.block_on(async {
+        let counting = async {
+            match served {
+                Some(served) => Some(served),
+                None => count_with_another_key(config, id).await.ok(),
+            }
+        };
+        let finding = async {
+            match purges {
+                Some(purges) => purges,
+                None => find_purges(config, registry::as_operator(config).ok().as_ref(), id).await,
+            }
+        };
+        Ok(tokio::join!(counting, finding))
+    })?;
     let unknown = "To see what that took offline, run `ls` with a valid key.";
-    Ok(Report::new(
-        served.as_ref().map_or(unknown.to_owned(), Served::to_string),
-        json!({"key_id": id, "revoked": true, "logged": true, "parcel": null, "offline": served}),
-    ))
+    let text = served.as_ref().map_or(unknown.to_owned(), Served::to_string);
+    let json = json!({
+        "key_id": id, "revoked": true, "logged": true, "parcel": null, "offline": served,
+        "purge_at_mirrors": purges,
+    });
+    Ok(Report::new(format!("{text}\n{purges}"), json))
+}
+
+/// What mirrors may have of all that the key could sign, or of any key if its grant is not at hand.
+async fn find_purges(config: &Config, client: Option<&RegistryClient>, id: KeyId) -> Purges {
+    let holdings = Holdings::find(config, client).await;
+    let mut grant = config.find_key(id).ok().flatten().map(|key| key.grant);
+    if let Some(client) = client.filter(|_| grant.is_none() && !holdings.is_empty()) {
+        grant = client.tables().await.ok().and_then(|it| Some(it.keys.get(&id)?.grant.clone()));
+    }
+    let path = grant.and_then(|grant| grant.peek_unverified().ok()).map(|grant| reach(&grant));
+    holdings.purges([path.unwrap_or_default().as_str()])
+}
+
+fn reach(grant: &Grant) -> String {
+    grant.folder.as_ref().map_or(format!("/{}", grant.publisher), Name::to_string)
 }
 
 async fn count_in_haste(client: &RegistryClient, id: KeyId) -> Option<Served> {
@@ -103,7 +145,7 @@ impl Served {
         let tables = client.tables().await?;
         let grant =
             tables.keys.get(&id).context("there is no such key")?.grant.peek_unverified()?;
-        let path = grant.folder.map_or(format!("/{}", grant.publisher), |it| it.to_string());
+        let path = reach(&grant);
         let mut intact: HashSet<_> = tables.channels.rows().map(|row| &row.release).collect();
         let mut served = Self::default();
         listing::visit(client, &path, u64::MAX, |known| {

@@ -157,9 +157,10 @@ fn replicas_for_each(parcels: &[(&PathBuf, Parcel)]) -> Vec<Vec<SocketAddr>> {
 enum Subject {
     Node(Label),
     Publisher(Label),
+    Mirror(String),
 }
 
-/// The serial of the last change that the files have for each node and publisher.
+/// The serial of the last change that the files have for each node, publisher and mirror.
 struct Serials<'a> {
     anchor: &'a PublicKey,
     last: HashMap<Subject, u64>,
@@ -181,7 +182,9 @@ impl<'a> Serials<'a> {
             Refusal::OldSeating(latest) => {
                 matches!(change, Change::OfferSeating(own) if own.number < *latest)
             }
-            Refusal::OldSerial { .. } => serial_of(change, self.anchor)
+            Refusal::OldSerial { .. }
+            | Refusal::MirrorChanged(_)
+            | Refusal::MirrorOfOtherEra(_) => serial_of(change, self.anchor)
                 .is_some_and(|(subject, serial)| self.last[&subject] > serial),
             _ => false,
         }
@@ -193,6 +196,9 @@ fn serial_of(change: &Change, anchor: &PublicKey) -> Option<(Subject, u64)> {
         Change::SetMember(it) => it.open(anchor).ok().map(|it| (Subject::Node(it.id), it.serial)),
         Change::SetPublisher(it) => {
             it.open(anchor).ok().map(|it| (Subject::Publisher(it.name), it.serial))
+        }
+        Change::Mirror(it) => {
+            it.open(anchor).ok().map(|it| (Subject::Mirror(it.url().base()), it.serial))
         }
         Change::Grant(_)
         | Change::GrantFull(_)

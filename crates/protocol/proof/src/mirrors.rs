@@ -21,7 +21,8 @@ use crate::{
 /// What the operator says of one URL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MirrorOrder {
-    /// Grows with each order for its URL, so that an old one cannot be replayed.
+    /// Grows with each addition and removal of its URL, so that an old one cannot be replayed. A word on a
+    /// purge has the serial of the last of those.
     pub serial: u64,
     /// The [`Seating::era_number`](crate::Seating::era_number) that it was signed in. A later era may have
     /// lost the orders that came after it.

@@ -15,6 +15,7 @@ mod facts;
 mod fence;
 pub mod limits;
 mod message;
+mod mirrors;
 mod order;
 mod outlook;
 mod quota;
@@ -40,6 +41,7 @@ pub use message::{
     Answer, Change, ChangeId, Commit, Deletion, Expiry, Known, Life, Listing, Log, Move, NameState,
     Part, Query, Reply, Request, Span, Survey, Total, UploadClaim, dates_log, starts_log,
 };
+pub use mirrors::{MirrorBook, MirrorEntry, is_all_paid};
 pub use order::{Moment, Order, SignedOrder};
 pub use outlook::Outlook;
 pub use quota::{Balance, Quota, Usage};

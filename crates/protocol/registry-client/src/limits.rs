@@ -11,6 +11,12 @@ use ridgeline_proof::{Binding, Name};
 /// larger request; at this size a revocation waits a few milliseconds behind a commit.
 pub const NAMES_MAX: usize = 4096;
 
+/// The folders of one mirror.
+pub const MIRROR_FOLDERS_MAX: usize = 64;
+
+/// The longest encoding of what the registry remembers of mirrors: over a thousand that were removed.
+pub const MIRROR_BOOK_BYTES_MAX: usize = 256 << 10;
+
 /// The names of a full retire may each be under this many folders, on average. The registry looks
 /// up every one, so it refuses a request with more in all; at this size that takes under a second.
 pub const FOLDERS_PER_NAME: usize = 16;

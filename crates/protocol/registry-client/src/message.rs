@@ -6,8 +6,8 @@ use std::ops::Range;
 use ridgeline_control::{Link, LinkError};
 use ridgeline_proof::catalogue::{Act, Entry};
 use ridgeline_proof::{
-    Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, Name, Publisher, Rank, Receipt,
-    Revocation, Seats, Signed, SignedSeating, TablesChanges, UploadId, codec,
+    Binding, Challenge, Grant, Hash, KeyId, Kind, Label, Member, MirrorOrder, Name, Publisher,
+    Rank, Receipt, Revocation, Seats, Signed, SignedSeating, TablesChanges, UploadId, codec,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -113,6 +113,7 @@ impl Change {
 impl Query {
     fn level(&self) -> u8 {
         match QueryKind::from(self) {
+            kind if kind > QueryKind::KeyStandings => 5,
             kind if kind > QueryKind::StartedOrigins => 4,
             kind if kind >= QueryKind::Records => 3,
             _ => 2,
@@ -223,6 +224,8 @@ pub enum Change {
     /// Binds the new file that the statement names and any loose files beside it, and moves the statement's
     /// channel to that file. The channel must be at the file that the statement says.
     PublishVersion(Commit, Terms),
+    /// Adds, changes or removes a mirror, or says that it is purged.
+    Mirror(Signed<MirrorOrder>),
 }
 
 /// Which of an upload's commits one is.
@@ -462,6 +465,8 @@ pub enum Query {
     },
     /// Asks for the [`Answer::KeyStandings`] of some of a publisher's keys.
     KeyStandings(Label, #[serde(deserialize_with = "batch")] Vec<KeyId>),
+    /// Asks for [`Answer::Mirrors`].
+    Mirrors,
 }
 
 /// What edges say that they have served of one publisher's content.
@@ -626,6 +631,8 @@ pub enum Answer {
     Read(bytes::Bytes, Confirmation),
     /// Those of the keys that the publisher has.
     KeyStandings(Vec<crate::KeyStanding>),
+    /// What has become of each mirror.
+    Mirrors(crate::MirrorBook),
 }
 
 /// One page of the names that stand for some content, in byte order.

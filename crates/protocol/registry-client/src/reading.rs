@@ -103,6 +103,7 @@ impl Query {
             | Self::OlderThan(_)
             | Self::Restrictions(_)
             | Self::KeyStandings(..)
+            | Self::Mirrors
             | Self::EarlierRuns(_)
             | Self::Placements { .. }
             | Self::Channel(_)

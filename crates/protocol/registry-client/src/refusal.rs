@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ridgeline_proof::{KeyId, Label, Name};
+use ridgeline_proof::{KeyId, Label, MirrorUrl, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::Usage;
@@ -26,8 +26,8 @@ pub enum Error {
     Unexpected,
     /// The change was not sent. See [`crate::RegistryClient::with_outbox`].
     #[error(
-        "nothing was changed: these settings have an `outbox`, and only accounts, keys and nodes \
-         can wait there. To make this change now, use settings without it"
+        "nothing was changed: these settings have an `outbox`, and only accounts, keys, nodes and \
+         mirrors can wait there. To make this change now, use settings without it"
     )]
     Outbox,
     /// A backup could not be written.
@@ -237,6 +237,21 @@ pub enum Refusal {
          all the same, pass --revive"
     )]
     Barred(Name),
+    #[error(
+        "{url} may have copies of {folder}, which anyone can fetch. Take the folder off it with \
+         `mirror remove` or `mirror add`, purge it as that says, and run `mirror purged {url}`"
+    )]
+    Mirrored { folder: String, url: MirrorUrl },
+    #[error("{0} needs a ticket, and a mirror would serve it to anyone")]
+    MirrorOfPaid(String),
+    #[error("this order about {0} does not follow the last that the registry has; sign it again")]
+    MirrorChanged(MirrorUrl),
+    #[error("this order about {0} was signed before the registry's last recovery; sign it again")]
+    MirrorOfOtherEra(MirrorUrl),
+    #[error("the shares of the mirrors of {folder} would add up to {percent}%; lower one first")]
+    SharesOverAll { folder: String, percent: u32 },
+    #[error("the list of mirrors is full: remove one, or give fewer and wider folders")]
+    TooManyMirrors,
 }
 
 fn describe_wait(waited: Duration) -> String {

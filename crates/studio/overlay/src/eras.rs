@@ -75,6 +75,11 @@ impl Operator {
         })
     }
 
+    /// The number of the latest era that this folder knows of, or zero.
+    pub fn era_number(&self) -> Result<u64> {
+        Ok(self.last_seating()?.map_or(0, |seating| seating.era_number()))
+    }
+
     /// The latest seating that origins have stored, or that the folder knows to have been in force.
     fn latest_seating(&self, stored: &[SignedSeating]) -> Result<Option<SignedSeating>> {
         let in_force = self.config().seating()?;

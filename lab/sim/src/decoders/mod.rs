@@ -9,6 +9,7 @@ mod control;
 mod datagrams;
 mod edges;
 mod files;
+mod mirrors;
 mod packets;
 mod paid;
 mod proofs;
@@ -45,7 +46,7 @@ pub fn all() -> impl Iterator<Item = Decoder> {
         .into_iter()
         .chain([datagrams::ALL, paid::ALL, witnesses::ALL])
         .chain(of_disks)
-        .chain([uploads::ALL])
+        .chain([uploads::ALL, mirrors::ALL])
         .flatten()
         .copied()
 }

@@ -19,8 +19,8 @@ use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
 use ridgeline_durable::{if_present, state_file};
 use ridgeline_proof::{
-    Branch, EraPermit, EraRequest, KeyId, Label, Member, Role, Seat, Signed, SignedSeating,
-    Standing, era, random_bytes,
+    Branch, EraPermit, EraRequest, KeyId, Label, Member, MirrorUrl, Role, Seat, Signed,
+    SignedSeating, Standing, era, random_bytes,
 };
 use serde::Serialize;
 
@@ -69,6 +69,8 @@ pub struct Summary {
     pub revoked: Vec<KeyId>,
     /// The folders whose expiry is paused, since a change of it may have been lost.
     pub paused_expiries: usize,
+    /// The mirrors that are no longer in force, since a removal may have been lost.
+    pub mirrors_taken_off: Vec<MirrorUrl>,
     /// Whether it came from a backup that lacks some or all of the sums of what was served.
     pub lacks_usage: bool,
     /// The other replicas that are not expelled.
@@ -95,6 +97,7 @@ impl Summary {
             keys: keys.rows().count(),
             revoked: keys.rows().filter(|row| row.is_revoked()).map(|row| row.id).collect(),
             paused_expiries: ledger.sections.paused_expiries.len(),
+            mirrors_taken_off: Vec::new(),
             lacks_usage: false,
             other_replicas: others.map(|other| other.id.clone()).collect(),
             replayed_from: None,
@@ -295,8 +298,11 @@ fn begin_era(
     if verdict == Verdict::Rewound {
         ledger.hold_back_delivery();
     }
+    let mut mirrors_taken_off = Vec::new();
     if verdict != Verdict::Whole {
         ledger.pause_expiries();
+        mirrors_taken_off.extend(ledger.mirrors().in_force().map(|mirror| mirror.url));
+        ledger.take_mirrors_off();
     }
     let silent = origins.all().filter(|it| it.answer.is_err());
     let silent =
@@ -306,6 +312,7 @@ fn begin_era(
         silent_origins: silent.map(|it| it.id.clone()).collect(),
         verdict: Some(verdict),
         served_again,
+        mirrors_taken_off,
         ..Summary::of(&ledger, &me)
     };
 

@@ -281,6 +281,7 @@ pub(super) fn names_in(change: &Change) -> Option<usize> {
         | Change::GrantAddOnly(_)
         | Change::GrantFull(_)
         | Change::Revoke(_)
+        | Change::Mirror(_)
         | Change::SettleEra(_)
         | Change::Incarnate(_) => return None,
         // Like a move, it may need a search of a folder.

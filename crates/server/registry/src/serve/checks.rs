@@ -80,6 +80,7 @@ impl Checker<'_> {
             | Query::AwaitedOrigins
             | Query::StartedOrigins
             | Query::Seats
+            | Query::Mirrors
             | Query::CheckSettled(_)
             | Query::CheckVoid { .. }
             | Query::Challenge
@@ -181,6 +182,7 @@ impl Checker<'_> {
                 let (row, publisher) = self.grant(self.open(&signed)?.0)?;
                 Ok(Action::GrantAddOnly(row, publisher))
             }
+            Change::Mirror(order) => self.open(&order).map(|_| Action::Mirror(order)),
             Change::Revoke(revocation) => self.revocation(revocation),
             other => Ok(Action::Dated(self.unix_seconds, self.step(other)?)),
         }
@@ -304,6 +306,7 @@ impl Checker<'_> {
             | Change::Grant(_)
             | Change::GrantAddOnly(_)
             | Change::GrantFull(_)
+            | Change::Mirror(_)
             | Change::Ordered(_)
             | Change::Revoke(_) => Err(Refusal::Malformed),
         }

@@ -176,7 +176,8 @@ impl Desk {
             let (answer, reassured) = tokio::join!(biased; answer, reassure);
             reassured?;
             let has_image = is_backup && answer.is_ok();
-            let reply = answer.unwrap_or_else(|why| codec::encode(&self.excuse(why)).into());
+            let reply =
+                answer.unwrap_or_else(|why| codec::encode(&self.excuse(why, link.level())).into());
             allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
             drop(turns);
             if has_image {
@@ -208,8 +209,11 @@ impl Desk {
         }
     }
 
-    fn excuse(&self, why: Unanswered) -> Reply {
+    fn excuse(&self, why: Unanswered, link_level: u8) -> Reply {
         match why {
+            Unanswered::Refused(Refusal::Mirrored { .. }) if link_level < 5 => {
+                Reply::Refused(Refusal::Forbidden)
+            }
             Unanswered::Refused(refusal) => {
                 self.node.metrics.count_refusal(&refusal);
                 Reply::Refused(refusal)
@@ -482,6 +486,7 @@ fn is_costly(request: &Request) -> bool {
 fn is_costly_query(query: &Query) -> bool {
     match query {
         Query::Tables
+        | Query::Mirrors
         | Query::Challenge
         | Query::Usage(_)
         | Query::Balance(_)
@@ -498,6 +503,7 @@ pub(super) fn read_ledger(ledger: &Ledger, query: &Query) -> Option<Answer> {
             Answer::AwaitedOrigins(ledger.awaited_origins().iter().cloned().collect())
         }
         Query::StartedOrigins => Answer::StartedOrigins(ledger.started_origins()),
+        Query::Mirrors => Answer::Mirrors(ledger.mirrors().clone()),
         Query::Voters => Answer::Voters(ledger.membership.voter_ids().collect()),
         Query::Expiries { prefix } => {
             let all = ledger.raised.expiries.iter().map(|(folder, it)| (folder.clone(), *it));

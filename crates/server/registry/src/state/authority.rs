@@ -40,7 +40,7 @@ impl Ledger {
         self.set_publisher(account)
     }
 
-    /// Whether the members, publishers, keys and seats of `next` follow from ours by signed records.
+    /// Whether the members, publishers, keys, mirrors and seats of `next` follow from ours by signed records.
     pub(crate) fn authorises(&self, next: &Self, anchor: &PublicKey) -> bool {
         let signatures = &next.sections.signatures;
         let is_member = |old: Option<&Member>, new: &Member| {
@@ -64,6 +64,7 @@ impl Ledger {
         let is_before_seats = self.applied.is_some() && self.seats().in_force.is_none();
         // With no seats yet, or no state, rows from before signatures were kept cannot be told from false ones.
         self.authorises_seats(next, anchor)
+            && self.authorises_mirrors(next, anchor)
             && (is_before_seats || follows(&self.tables.keys, &next.tables.keys, is_key))
             && (self.seats().in_force.is_none() || are_tables_signed())
     }

@@ -8,8 +8,8 @@ use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::{PAYWALL_BYTES_MAX, PAYWALLS_BYTES_MAX};
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{
-    Bulletin, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Role, Row, Signed,
-    Standing, Table, Tables, TablesChanges, UploadId, codec,
+    Bulletin, Hash, KeyId, KeyRow, Label, Member, Name, Paywall, Publisher, Revocation, Role, Row,
+    Signed, Standing, Table, Tables, TablesChanges, UploadId, codec,
 };
 use ridgeline_registry_client::{Balance, ChangeId, Expiry, Refusal, Restrictions, Usage};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -230,6 +230,10 @@ impl Ledger {
             old => {
                 if let Some(folder) = old.and_then(|old| account.forgotten_folder(old)) {
                     return Err(Refusal::PaidFolderLeftOut(folder.clone()));
+                }
+                if let Some(Paywall { folders, .. }) = account.paywall.as_deref() {
+                    self.mirrors()
+                        .check_paywall(old.and_then(|old| old.paywall.as_deref()), folders)?;
                 }
                 self.check_room_for_account(&account)?;
                 put(&mut self.tables.publishers, account)

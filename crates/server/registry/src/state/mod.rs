@@ -16,6 +16,7 @@ mod index;
 mod ledger;
 mod log_hash;
 mod logs;
+mod mirrors;
 mod names;
 mod orders;
 mod pages;

@@ -5,8 +5,8 @@ use std::{fmt, io};
 
 use bytes::Bytes;
 use ridgeline_proof::{
-    Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, Name, Publisher, Revocation, Signed,
-    SignedSeating, UploadId, codec,
+    Binding, ChannelRow, Hash, KeyId, KeyRow, Label, Member, MirrorOrder, Name, Publisher,
+    Revocation, Signed, SignedSeating, UploadId, codec,
 };
 use ridgeline_registry_client::{
     ChangeId, ChannelStart, Deletion, Expiry, Move, Part, SignedOrder, StateChange, Statement,
@@ -59,6 +59,7 @@ pub(crate) enum Action {
     Ordered(u64, SignedOrder),
     /// Like `Dated`, for a [`Step::Expire`], with the word of a quorum of seats on the names' age.
     Aged(u64, Step, Vec<Signed<Age>>),
+    Mirror(Signed<MirrorOrder>),
 }
 
 /// A change to names, channels or uploads. New variants go at the end.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::merkle::Frontier;
 use ridgeline_proof::{Hash, KeyId, Label, Name, NameId, Seats, UploadId};
+use ridgeline_registry_client::MirrorBook;
 use serde::{Deserialize, Serialize};
 
 use super::authority::Signatures;
@@ -46,6 +47,7 @@ pub(crate) struct Sections {
     pub(super) log_hash: Hash,
     /// The uploads whose commits are staged, and not all bound.
     pub(super) stagings: Arc<BTreeMap<UploadId, Staging>>,
+    pub(super) mirrors: Arc<MirrorBook>,
 }
 
 /// New variants go at the end.
@@ -65,6 +67,7 @@ enum Section {
     FreesKeptFrom(u64),
     LogHash(Hash),
     Stagings(Arc<BTreeMap<UploadId, Staging>>),
+    Mirrors(Arc<MirrorBook>),
 }
 
 impl Default for Sections {
@@ -84,6 +87,7 @@ impl Default for Sections {
             frees_kept_from: None,
             log_hash: Hash::ZERO,
             stagings: Arc::default(),
+            mirrors: Arc::default(),
         }
     }
 }
@@ -104,6 +108,7 @@ impl From<Vec<Section>> for Sections {
                 Section::FreesKeptFrom(size) => sections.frees_kept_from = Some(size),
                 Section::LogHash(hash) => sections.log_hash = hash,
                 Section::Stagings(stagings) => sections.stagings = stagings,
+                Section::Mirrors(mirrors) => sections.mirrors = mirrors,
                 Section::Seats(seats) => sections.seats = seats,
                 Section::Signatures(signatures) => sections.signatures = signatures,
                 Section::EntriesBeforeSeats(entries) => sections.entries_before_seats = entries,
@@ -154,6 +159,9 @@ impl From<Sections> for Vec<Section> {
         }
         if !sections.stagings.is_empty() {
             stored.push(Section::Stagings(sections.stagings));
+        }
+        if !sections.mirrors.entries().is_empty() {
+            stored.push(Section::Mirrors(sections.mirrors));
         }
         stored
     }

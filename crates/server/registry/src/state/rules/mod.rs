@@ -149,6 +149,7 @@ impl<'a> Draft<'a> {
                 Ok(self.ledger.set_signed_publisher(signed)?)
             }
             Action::OfferSeating(seating) => Ok(self.ledger.offer_seating(seating)?),
+            Action::Mirror(order) => Ok(self.ledger.order_mirror(&order)?),
             Action::CommitV1(stored) => self.commit_v1(stored, false),
             Action::SignAgainV1(stored) => self.commit_v1(stored, true),
             Action::AbortV1(upload) => self.abort(None, vec![upload]),
