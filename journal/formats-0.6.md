@@ -45,6 +45,8 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | Relay links by datagrams | The data port's level 3. A child uses them only with a parent that has stated it |
 | A release's game and reclaimed files | Optional parts under `RELEASE/.ridgeline/`, each with a format byte. Older launchers never ask for them. Manifests and deltas do not change |
 | An install's marks | `.ridgeline/marks`, beside `.ridgeline/once`, which keeps its format |
+| Releases in the signing record | A tag and a mark, in two cells that 0.5 takes for fingerprints. Their vouchers are ordinary names |
+| A file of what may be another game | A new owner, only in an unfinished record. A launcher of 0.5 takes that record for damaged, and keeps all that it replaces |
 | What a hotfix keeps for a preload | A new note in the preload's file. A launcher of 0.5 skips a note that it cannot decode |
 | The disk cache | Its records stay. A finished file gains a closing list of their headers, which 0.5 cuts off as a torn tail. Files of another layout take a new magic |
 

@@ -48,11 +48,37 @@ So does the first between releases of 0.5.0, whose labels all count as assumed. 
 - Stored releases have no such file. So a new secret's last four bytes are a hash of the rest, and only such a secret relies on it.
 - The calls of Rust and C stay as they were. A launcher with a secret must read public files, and no working launcher can use the joined form.
 
-## What no recorded fact ends yet
+## Vouching at a change of keys
+
+Only a later release vouched for an earlier one, so nothing did after a rollback or `--no-delta`. A routine change of keys then displaced players' settings.
+
+| Option | Result |
+|---|---|
+| Leave every changed file in place | A thief's mark would then protect an altered engine for good |
+| One statement for a key, that it was never stolen | No help after a theft. And a theft may be noticed only after the key was replaced |
+| List the publisher's releases from the registry | It reads every name, and compactions have forgotten the oldest releases, which matter most |
+| A name for each release, made at its publish | Every publish would write outside its release, which a key for one folder cannot |
+| **The signing record notes such releases, and `key resign` and `key undo` publish an empty file for each** | Chosen. Later changes of keys sign those as any other name, and a thief's goes offline with the key |
+
+Names that were only taken on `--trust` get no voucher, since the thief may have had that key already.
+
+## What is kept as a difference
+
+A difference leans on the file that replaced it. If the player deletes that, and its release is retired, the bytes are nowhere.
+Three kinds of file were kept so: rotten ones, those of what may be another game, and those whose owner is unknown. Only the last can be the player's.
+
+| Option | Result |
+|---|---|
+| Whole copies of all three | Each switch to a beta with an assumed label would double the changed packs, and patch none in place |
+| Whole if there is room | The loss would remain, and depend on the disk |
+| **Whole if it may be the player's** | Chosen. It costs up to a second game, once, after damage to the record. The record now tells the two kinds of doubt apart |
+
+## What no recorded fact ends
+
+Where an install cannot know, it keeps the bytes and warns.
 
 | Known issue | What stands in the way |
 |---|---|
-| A sequel with no label of its own | It is published exactly as a documented preload or beta is. Only a refusal would tell them apart, and that breaks those steps. `publish` warns, and the player keeps copies |
-| A `once` file after a change of keys | Only a later release vouches for an earlier one, so nothing does after a rollback. `key resign` could publish, for the key that it replaces, the digests of the releases in its signing record. That is not built. With the record lost, nobody can tell the studio's release from a thief's |
-| A `restorable` file whose successor is deleted | The bytes are then on no disk and at no origin. Only a whole copy would keep them, which doubles the game at each switch to a beta. A hard link would cost nothing, but bars patching in place |
-| A joined path in a call with one name | Refusing it would stop launchers that read public files with a secret set. A launcher that uses that form fails whenever the release is served, so none can rely on it |
+| A sequel with no label of its own | It is published exactly as a documented preload or beta is. Refusing `--delta-from` without `--game` would break those steps, and still let games with no label through |
+| A `once` file whose release the signing record lacks | Nobody can tell the studio's release from a thief's |
+| A joined path in a call with one name | Refusing it would stop launchers that read public files with a secret set, or wait for a secret replay. A launcher that joins paths fails whenever the release is served, so no working one would gain |

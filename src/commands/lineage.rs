@@ -22,6 +22,23 @@ pub async fn marks_after(base: &Release, manifest: &Manifest) -> Result<Vec<Mark
     Ok([vec![mark(base.binding().digest)], earlier].concat())
 }
 
+/// Notes the studio's own releases in the signing record. A read-only key folder stops no rerun.
+pub async fn record(publisher: &Publisher, own: Vec<Mark>) {
+    if let Err(error) = publisher.record_releases(own).await {
+        tracing::warn!("{error}, so a later key will not vouch for this release");
+    }
+}
+
+/// Vouches for those under a new key. It comes before their names are signed again, after which players update.
+/// A failure must not keep those offline.
+pub async fn vouch(publisher: &Publisher) {
+    if let Err(error) = publisher.vouch_for_releases().await {
+        tracing::warn!(
+            "cannot vouch for earlier releases, so players may get today's defaults in their `once` files: {error}"
+        );
+    }
+}
+
 /// How many of the `marks` [after](marks_after) `base` this machine can vouch for. A valid key shows nothing,
 /// since it may be stolen, and a thief can give one of the studio's releases a list.
 pub async fn count_own(marks: &[Mark], base: &Release, publisher: &Publisher) -> Result<usize> {

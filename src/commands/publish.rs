@@ -412,9 +412,19 @@ async fn send(
             let prepared = args
                 .release
                 .prepare(job, move |label, done, total| phases.show(label, done, total));
-            let Prepared { mut parts, manifest, manifest_digest, summary, premises, mut draft } =
-                prepared.await?;
+            let Prepared {
+                mut parts,
+                manifest,
+                manifest_digest,
+                summary,
+                premises,
+                own_releases,
+                mut draft,
+            } = prepared.await?;
             checked.check_made(name, draft.manifest(), manifest_digest).map_err(failed)?;
+            if !args.dry_run {
+                super::lineage::record(&publisher, own_releases).await;
+            }
             publisher = publisher
                 .with_premises(premises)
                 .with_relations(std::mem::take(&mut draft.relations));

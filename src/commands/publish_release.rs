@@ -85,6 +85,8 @@ pub struct Prepared {
     pub manifest_digest: Hash,
     pub summary: Summary,
     pub premises: Vec<DeltaPremise>,
+    /// Those to note in the signing record, since they have to do with files that are shipped once.
+    pub own_releases: Vec<Mark>,
     pub draft: Draft,
 }
 
@@ -218,6 +220,9 @@ impl ReleaseArgs {
         }
         let mut draft = job.draft(lender, &bases, options).await?;
 
+        let manifest_digest = Hash::of(&draft.published_manifest);
+        let ships_once = draft.manifest().shipped_once().next().is_some();
+        let mut own_releases = Vec::from_iter(ships_once.then(|| ancestors::mark(manifest_digest)));
         if let Some(base) = previous.iter().chain(&others).next()
             && job.is_due(ancestors_name(job.name)?).await?
         {
@@ -225,6 +230,10 @@ impl ReleaseArgs {
             let names = [vec![base.name().clone()], earlier].concat();
             let marks = job.marks(base, draft.manifest(), &names).await?;
             draft.add_ancestors_with_marks(&names, &marks)?;
+            // A list that is made again may be another machine's.
+            if job.making == Making::WhatIsNew {
+                own_releases.extend(marks);
+            }
         }
         previous.iter().chain(&others).take(1).for_each(|base| job.warn_of_dropped_marks(base));
         let taken = job.taken(&draft.parts).await?;
@@ -248,7 +257,6 @@ impl ReleaseArgs {
             }
         }
         let parts = job.items(std::mem::take(&mut draft.parts)).await?;
-        let manifest_digest = Hash::of(&draft.published_manifest);
         let manifest = Item::bytes(job.name.clone(), std::mem::take(&mut draft.published_manifest));
         let summary = Summary {
             files: draft.manifest().files().count(),
@@ -262,6 +270,7 @@ impl ReleaseArgs {
             manifest_digest,
             summary,
             premises,
+            own_releases,
             draft,
         })
     }

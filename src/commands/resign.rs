@@ -38,6 +38,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let mut doubts = Vec::new();
         for publisher in connect(context.config()?, args.publisher).await? {
             let doubt = check_replaces(context.config()?, &publisher, scope, &args.trust).await?;
+            super::lineage::vouch(&publisher).await;
             let Resigned {
                 names,
                 unvouched,

@@ -110,6 +110,9 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         let publisher = publisher_with(config, &tables, &args.key_id)?;
         let owner = Publisher::connect(config, &publisher).await.map_err(publish::failed)?;
         let (client, _) = registry::connect(config, Some(publisher)).await?;
+        if !args.dry_run {
+            super::lineage::vouch(&owner).await;
+        }
         let recovered = recovery.run(&client, &owner).await.map_err(retire::failed)?;
         report(&args, &tables, &recovered)
     })

@@ -220,7 +220,7 @@ impl Done {
         );
         if !outcome.restorable.is_empty() {
             text += &format!(
-                "\n{} replaced files may have been yours, or changed by you: \
+                "\n{} replaced files are kept as differences: \
                  `ridgeline restore` can bring them back",
                 outcome.restorable.len()
             );

@@ -10,7 +10,6 @@ use ridgeline_install::{Install, Step};
 use serde_json::json;
 
 use super::player::kept;
-use super::replaced::restored;
 use super::{CHANNEL, MIB, Thing, file, make, rot, small};
 use crate::common::Overlay;
 
@@ -127,8 +126,7 @@ fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_the_rol
 fn a_mod_that_was_moved_in_before_an_earlier_version_adopted_it_outlives_its_patch() {
     let overlay = bundle_without_details("my mod", move_in);
     overlay.release("4", &[("game", file(GAME)), ("mod", file("patched")), ("rules", file("3"))]);
-    assert_eq!(overlay.update()["restorable"], json!(["mod"]));
-    assert_eq!(restored(&overlay, "mod"), b"my mod");
+    assert_eq!(kept(&overlay, &overlay.update()), ["my mod"]);
     overlay.assert_installed("4");
 }
 

@@ -160,10 +160,22 @@ fn a_sequel_with_a_delta_and_no_label_of_its_own_deletes_no_game() {
             overlay.line(&format!("update /studio/{first} game")).succeeds();
             let report = overlay.line(&format!("update /studio/{second} game")).succeeds();
             assert_eq!(kept(&overlay, &report), [format!("only in {first}")]);
+            assert!(report["warnings"].to_string().contains("has not said"), "{report}");
             assert_eq!(restored(&overlay, "game.exe"), first.as_bytes());
             std::fs::remove_dir_all(overlay.path("game")).unwrap();
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a sequel takes its predecessor's place")]
+fn a_sequel_with_no_label_of_its_own_replaces_no_game_unasked() {
+    let overlay = small();
+    overlay.publish_alike("fern", " --game fern");
+    overlay.publish_alike("moss", " --delta-from /studio/fern-1");
+    overlay.line("update /studio/fern game").succeeds();
+    let code = overlay.line("update /studio/moss game").code;
+    assert_ne!(code, 0, "known issue: a sequel takes its predecessor's place");
 }
 
 #[test]

@@ -212,10 +212,10 @@ fn bytes_that_a_killed_update_was_moving_into_a_pack_can_still_be_restored() {
     let overlay = small();
     let pack = noise(1, LONG);
     let the_mod = noise(2, 300_000);
-    overlay
-        .release("1", &[("a", Thing::File(the_mod.clone())), ("pack", Thing::File(pack.clone()))]);
-    overlay.update();
-    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    overlay.install_as_another_game(&[
+        ("a", Thing::File(the_mod.clone())),
+        ("pack", Thing::File(pack.clone())),
+    ]);
     let bundled = Thing::File([&pack[..], &the_mod].concat());
     overlay.release("2", &[("a", file("2")), ("b", file("2")), ("pack", bundled)]);
     overlay.kill_update_at("game/b");
@@ -500,7 +500,7 @@ fn has_passed_alone() -> bool {
 /// Only reading the whole install at each update would show it.
 #[test]
 #[cfg(feature = "program-tests")]
-#[should_panic(expected = "known issue: rot outlives an update")]
+#[should_panic(expected = "limit: rot outlives an update")]
 fn an_update_leaves_no_rot_in_a_file_that_it_does_not_change() {
     let overlay = small();
     let _disk = crate::common::Mount::formatted(&overlay, "xfs", "game");
@@ -513,7 +513,7 @@ fn an_update_leaves_no_rot_in_a_file_that_it_does_not_change() {
     rot_under_the_disk(&overlay);
     overlay.update();
     let is_whole = fs::read(overlay.path("game/pack")).unwrap() == pack;
-    assert!(is_whole, "known issue: rot outlives an update");
+    assert!(is_whole, "limit: rot outlives an update");
 }
 
 #[test]

@@ -688,9 +688,8 @@ fn a_rerun_neither_adds_nor_drops_what_a_release_reclaims() {
     }
 }
 
-#[test]
-#[should_panic(expected = "known issue: the mark is taken for a thief's")]
-fn an_edit_outlasts_a_change_of_keys_after_a_rollback_from_a_retired_release() {
+/// An install with changed settings, whose mark is that of a retired release under a revoked key.
+fn after_a_rollback_and_a_change_of_keys() -> (Overlay, String) {
     let overlay = small();
     overlay.release_in_parts("1", "game settings", "");
     overlay.release_in_parts("2", "game settings", ONCE);
@@ -698,8 +697,74 @@ fn an_edit_outlasts_a_change_of_keys_after_a_rollback_from_a_retired_release() {
     fs::write(overlay.path("game/settings"), "mine").unwrap();
     overlay.update_to("1");
     overlay.retire_and_wait("2");
+    let key = overlay.line("key list studio").succeeds()["keys"][0]["key_id"].take();
+    overlay.replace_key();
+    (overlay, key.as_str().unwrap().into())
+}
+
+#[test]
+fn an_edit_outlasts_two_changes_of_keys_after_a_rollback_from_a_retired_release() {
+    let (overlay, _) = after_a_rollback_and_a_change_of_keys();
+    overlay.line("key resign studio").succeeds();
+    assert_eq!(overlay.update()["warnings"], json!([]));
     overlay.replace_key();
     overlay.line("key resign studio").succeeds();
     overlay.update();
-    assert_eq!(overlay.text_at("settings"), "mine", "known issue: the mark is taken for a thief's");
+    assert_eq!(overlay.text_at("settings"), "mine");
+}
+
+#[test]
+fn an_edit_outlasts_the_undo_of_a_theft_after_a_rollback_from_a_retired_release() {
+    let (overlay, key) = after_a_rollback_and_a_change_of_keys();
+    let log = overlay.line("channel log /studio/stable").succeeds();
+    overlay.line(&format!("key undo {key} --since {}", log["moves"][1]["entry"])).succeeds();
+    overlay.retire_and_wait("2");
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "mine");
+}
+
+#[test]
+fn an_edit_that_nothing_vouches_for_is_kept_and_the_update_says_why() {
+    let (overlay, _) = after_a_rollback_and_a_change_of_keys();
+    fs::remove_file(overlay.path("cluster/keys/studio/signed")).unwrap();
+    overlay.release_in_parts("3", "game settings", "");
+    let report = overlay.update();
+    assert_eq!(kept(&overlay, &report), ["mine"]);
+    assert!(report["warnings"][0].as_str().unwrap().contains("not vouched"), "{report}");
+}
+
+#[test]
+fn a_voucher_that_a_thief_has_published_protects_nothing() {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    let as_thief =
+        |words: &str| overlay.line(&format!("{words} --config thief/ridgeline.toml")).succeeds();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    make(&overlay.path("evil"), &[("game", file("evil")), ("hook", file("evil"))]);
+    fs::write(overlay.path("parts.toml"), "once = ['hook']").unwrap();
+    as_thief("publish evil /studio/evil --channel /studio/stable --parts parts.toml");
+    as_thief("key resign studio");
+    overlay.update();
+    let vouchers = || overlay.line("ls /studio").succeeds().to_string().matches("/own-").count();
+    assert_eq!(vouchers(), 1);
+    overlay.release_in_parts("2", "game settings", ONCE);
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    assert_eq!(vouchers(), 3);
+    overlay.update();
+    overlay.assert_installed("2");
+}
+
+#[test]
+fn a_change_of_keys_leaves_what_was_shipped_once_before_a_release_with_no_delta() {
+    let overlay = small();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    overlay.stage("2", ONCE);
+    overlay.update_to("2");
+    overlay.retire_and_wait("1");
+    overlay.replace_key();
+    overlay.line("key resign studio").succeeds();
+    overlay.update();
+    assert_eq!(overlay.text_at("settings"), "1");
 }

@@ -1,4 +1,4 @@
-//! Files whose owner the record does not give are kept when they are replaced, in a patch's room.
+//! Files that may be another game's are kept when they are replaced, in a patch's room.
 
 use std::collections::BTreeMap;
 use std::ffi::CString;
@@ -13,7 +13,7 @@ use ridgeline_proof::Hash;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{CHANNEL, MIB, Thing, file, listing, small};
+use super::{CHANNEL, MIB, Thing, file, listing, make, small};
 use crate::common::{Overlay, eventually, noise, text};
 
 /// A path in the record of versions up to 0.3.1.
@@ -48,11 +48,13 @@ impl Overlay {
         fs::remove_file(own.join("record")).unwrap();
     }
 
-    /// Installs a first release, and loses the record of whose its files are.
-    fn install_unrecorded(&self, things: &[(&str, Thing)]) {
-        self.release("1", things);
-        self.update();
-        fs::write(self.path("game/.ridgeline/record"), "").unwrap();
+    /// Installs a first release, so that nothing says whether the next one on the channel is the same game.
+    pub(super) fn install_as_another_game(&self, things: &[(&str, Thing)]) {
+        make(&self.path("1"), things);
+        self.line("publish 1 /studio/0 --channel /studio/other --game fern").succeeds();
+        self.line(&format!("publish 1 /studio/1 --channel {CHANNEL} --delta-from /studio/0"))
+            .succeeds();
+        self.line("update /studio/other game").succeeds();
     }
 
     fn bytes_kept(&self) -> usize {
@@ -71,7 +73,10 @@ pub fn restored(overlay: &Overlay, path: &str) -> Vec<u8> {
 fn a_replaced_file_takes_the_room_of_its_patches_and_outlives_them_all() {
     let overlay = small();
     let original = noise(1, 16 * MIB);
-    overlay.install_unrecorded(&[("pack", Thing::Program(original.clone())), ("same", file("1"))]);
+    overlay.install_as_another_game(&[
+        ("pack", Thing::Program(original.clone())),
+        ("same", file("1")),
+    ]);
     let mut pack = original.clone();
     for (patches, version) in [(1, "2"), (2, "3")] {
         pack.splice(
@@ -101,7 +106,7 @@ fn a_replaced_file_takes_the_room_of_its_patches_and_outlives_them_all() {
 /// Kills an update once the bytes of `a` are only in a staged file. Gives those bytes.
 pub fn kill_while_bytes_move(overlay: &Overlay) -> Vec<u8> {
     let original = noise(1, MIB);
-    overlay.install_unrecorded(&[("a", Thing::File(original.clone()))]);
+    overlay.install_as_another_game(&[("a", Thing::File(original.clone()))]);
     overlay.release("2", &[("a", file("2")), ("b", Thing::File(original.clone()))]);
     overlay.kill_update_at("game/b");
     original
@@ -149,7 +154,7 @@ fn bytes_that_a_killed_update_was_moving_to_another_file_outlive_a_change_of_rel
 fn a_damaged_install_gives_no_wrong_file_and_gives_the_right_one_once_it_is_repaired() {
     let overlay = small();
     let original = noise(1, MIB);
-    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.install_as_another_game(&[("pack", Thing::File(original.clone()))]);
     overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
     overlay.update();
     super::rot(&overlay.path("game/pack"), 1000);
@@ -162,7 +167,7 @@ fn a_damaged_install_gives_no_wrong_file_and_gives_the_right_one_once_it_is_repa
 fn what_a_get_has_replaced_can_be_restored() {
     let overlay = small();
     let original = noise(1, MIB);
-    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.install_as_another_game(&[("pack", Thing::File(original.clone()))]);
     overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
     overlay.line("get /studio/2 -o game").succeeds();
     assert!(restored(&overlay, "pack") == original);
@@ -171,12 +176,12 @@ fn what_a_get_has_replaced_can_be_restored() {
 #[test]
 fn a_version_that_cannot_be_restored_does_not_hold_back_a_later_one() {
     let overlay = small();
-    overlay.install_unrecorded(&[("mod", file("first"))]);
+    overlay.install_as_another_game(&[("mod", file("first"))]);
     overlay.release("2", &[("mod", file("second"))]);
     overlay.update();
-    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
     overlay.release("3", &[("mod", file("third"))]);
-    overlay.update();
+    overlay.line("channel set /studio/beta /studio/3").succeeds();
+    overlay.line("update /studio/beta game").succeeds();
     fs::remove_file(overlay.path("game/.ridgeline/replaced/1.chunks")).unwrap();
 
     overlay.line("restore game mod").fails_with(1);
@@ -189,7 +194,7 @@ fn the_c_library_restores_one_file_or_all_that_it_can() {
     let overlay = small();
     let original = noise(1, MIB);
     let pack = ("a", Thing::File(original.clone()));
-    overlay.install_unrecorded(&[pack, ("b", file("my b")), ("c/d", file("my d"))]);
+    overlay.install_as_another_game(&[pack, ("b", file("my b")), ("c/d", file("my d"))]);
     let pack = ("a", Thing::File([&original[..], b"more"].concat()));
     overlay.release("2", &[pack, ("b", file("2")), ("c/d", file("2"))]);
     overlay.update();
@@ -229,7 +234,7 @@ fn the_c_library_restores_one_file_or_all_that_it_can() {
 fn chunks_that_are_only_in_a_displaced_file_are_found() {
     let overlay = small();
     let original = noise(1, MIB);
-    overlay.install_unrecorded(&[("pack", Thing::File(original.clone()))]);
+    overlay.install_as_another_game(&[("pack", Thing::File(original.clone()))]);
     overlay.release("2", &[("pack", Thing::File([&original[..], b"more"].concat()))]);
     overlay.update();
     let home = overlay.path("game/.ridgeline/displaced/1");
@@ -244,7 +249,7 @@ fn chunks_that_are_only_in_a_displaced_file_are_found() {
 fn is_restored_after_a_loss(before_the_update: impl FnOnce(&Overlay)) -> bool {
     let overlay = small();
     let the_mod = noise(1, 300_000);
-    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone()))]);
+    overlay.install_as_another_game(&[("a", Thing::File(the_mod.clone()))]);
     overlay.release("2", &[("a", Thing::File([&the_mod[..], b"more"].concat()))]);
     overlay.update();
     assert!(restored(&overlay, "a") == the_mod);
@@ -264,21 +269,38 @@ fn a_replaced_file_outlasts_the_loss_of_the_one_that_replaced_it() {
     assert!(is_restored_after_a_loss(|_| {}));
 }
 
+fn retire_the_second(overlay: &Overlay) {
+    overlay.line("retire /studio/2").succeeds();
+    eventually("edges have heard", || overlay.get("/studio/2/a", &[]) == Err(3));
+}
+
+/// Such a file was shipped by the studio, and the player has deleted most of its bytes.
 #[test]
-#[should_panic(expected = "known issue: a difference is lost with the file that it leans on")]
-fn a_replaced_file_outlasts_the_loss_of_its_successor_and_of_that_ones_release() {
-    let is_restored = is_restored_after_a_loss(|overlay| {
-        overlay.line("retire /studio/2").succeeds();
-        eventually("edges have heard", || overlay.get("/studio/2/a", &[]) == Err(3));
-    });
-    assert!(is_restored, "known issue: a difference is lost with the file that it leans on");
+fn an_update_says_so_if_a_difference_has_lost_its_successor_and_that_ones_release() {
+    assert!(!is_restored_after_a_loss(retire_the_second));
+}
+
+#[test]
+fn what_may_be_the_players_outlasts_the_loss_of_its_successor_and_of_that_ones_release() {
+    let overlay = small();
+    let the_mod = noise(1, 300_000);
+    overlay.release("1", &[("a", Thing::File(the_mod.clone()))]);
+    overlay.update();
+    fs::write(overlay.path("game/.ridgeline/record"), "").unwrap();
+    overlay.release("2", &[("a", Thing::File([&the_mod[..], b"more"].concat()))]);
+    overlay.update();
+    fs::remove_file(overlay.path("game/a")).unwrap();
+    overlay.release("3", &[("a", file("3"))]);
+    retire_the_second(&overlay);
+    assert_eq!(overlay.update()["warnings"], json!([]));
+    assert!(fs::read(overlay.path("game/.ridgeline/displaced/1/a")).unwrap() == the_mod);
 }
 
 #[test]
 fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
     let overlay = small();
     let the_mod = noise(1, 300_000);
-    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone()))]);
+    overlay.install_as_another_game(&[("a", Thing::File(the_mod.clone()))]);
     overlay.release("2", &[("a", Thing::File([&the_mod[..], b"more"].concat()))]);
     overlay.update();
     overlay.release_in_parts("3", "a game", "once = ['a']");
@@ -293,7 +315,7 @@ fn a_replaced_file_outlasts_its_successor_becoming_the_players() {
 fn give_away_with_a_damaged_record(before_the_update: impl FnOnce(&Overlay)) {
     let overlay = small();
     let the_mod = noise(1, 300_000);
-    overlay.install_unrecorded(&[("a", Thing::File(the_mod.clone())), ("game", file("1"))]);
+    overlay.install_as_another_game(&[("a", Thing::File(the_mod.clone())), ("game", file("1"))]);
     let successor = Thing::File([&the_mod[..], b"more"].concat());
     overlay.release("2", &[("a", successor), ("game", file("1"))]);
     overlay.update();
@@ -321,7 +343,7 @@ fn an_update_needs_no_room_for_what_the_player_has_deleted() {
     let overlay = small();
     let disk = crate::common::Mount::tmpfs(overlay.path("game"), 64);
     let pack = noise(1, 8 * MIB);
-    overlay.install_unrecorded(&[("a", Thing::File(pack.clone()))]);
+    overlay.install_as_another_game(&[("a", Thing::File(pack.clone()))]);
     overlay.release("2", &[("a", Thing::File([&pack[..], b"more"].concat()))]);
     overlay.update();
     fs::remove_file(overlay.path("game/a")).unwrap();

@@ -9,7 +9,6 @@ use ridgeline_publisher::{Item, Publisher};
 use serde_json::json;
 
 use super::player::kept;
-use super::replaced::restored;
 use super::{downloaded, listing, small};
 use crate::common::{Overlay, run, text};
 
@@ -45,11 +44,10 @@ fn every_stored_install_knows_its_release_and_whose_its_files_are() {
         let kept = kept(&overlay, &report);
         if knows_owners {
             assert_eq!(kept, ["my mod"]);
-            assert_eq!(report["restorable"], json!([]));
         } else {
-            assert_eq!(kept, ["my mod", "shipped\n"]);
-            assert_eq!(restored(&overlay, "game"), b"2\n");
+            assert_eq!(kept, ["2\n", "my mod", "shipped\n"]);
         }
+        assert_eq!(report["restorable"], json!([]));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Where a release's chunks are published, besides the plain files.
 
-use ridgeline_proof::{Hash, Name, NameError};
+use ridgeline_proof::{Hash, Label, Name, NameError};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::BLOCK_BYTES_MAX;
@@ -143,6 +143,12 @@ pub fn blind_name(release: &Name, secret: &Secret) -> Result<Name, NameError> {
 /// The name of the list of releases that came before `release`.
 pub fn ancestors_name(release: &Name) -> Result<Name, NameError> {
     release.join(&format!("{STATE_FOLDER}/ancestors"))
+}
+
+/// The name of the empty file by which `publisher` says that the release with this mark was its own, and no thief's.
+/// It lies outside that release, which may be retired.
+pub fn voucher_name(publisher: &Label, mark: &crate::ancestors::Mark) -> Result<Name, NameError> {
+    format!("/{publisher}/{STATE_FOLDER}/own-{:032x}", u128::from_be_bytes(*mark)).parse()
 }
 
 /// A chunk, and where it is in the release's files.

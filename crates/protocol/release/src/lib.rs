@@ -37,7 +37,7 @@ pub use encoding::Header;
 pub use layout::{
     Block, Layout, Part, Slot, ancestors_name, blind_name, block_name, delta_name, game_name,
     given_game_name, is_delta_name, is_short_cut, parts_mark_name, reclaimed_name,
-    release_of_delta, secret_mark_name,
+    release_of_delta, secret_mark_name, voucher_name,
 };
 pub use listing::{DraftError, Listing};
 pub use manifest::{Entry, Manifest, ManifestError, Node, folded, is_executable, portable};

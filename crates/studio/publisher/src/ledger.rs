@@ -1,8 +1,10 @@
 //! The publisher's own record of what it has signed, which tells its names from a thief's.
 //!
 //! The file is a row of 16-byte cells: a format tag, then one fingerprint for each binding. A
-//! fingerprint also says on what grounds its binding was recorded.
+//! fingerprint also says on what grounds its binding was recorded. A cell after a release's tag is
+//! that release's mark. Version 0.5 takes both for fingerprints, which match nothing.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
@@ -11,10 +13,12 @@ use std::sync::{Arc, OnceLock};
 use ridgeline_config::Config;
 use ridgeline_durable::{folder_of, if_present};
 use ridgeline_proof::{Binding, FileId, Hash, Label, codec};
+use ridgeline_release::ancestors::Mark;
 
 type Cell = [u8; 16];
 
 const TAG: Cell = *b"RLsigned/1\0\0\0\0\0\n";
+const RELEASE_TAG: Cell = *b"RLrelease/1\0\0\0\0\n";
 
 /// Why a machine counts a binding as the owner's, from the weakest grounds to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,6 +67,22 @@ impl Ledger {
 
     /// Adds bindings durably. Any number of processes may do so at once. Blocks.
     pub(crate) fn record_on(&self, grounds: Grounds, bindings: &[Binding]) -> io::Result<()> {
+        self.append(bindings.iter().map(|binding| fingerprint(binding, grounds)))
+    }
+
+    /// Adds those of these releases that it lacks. Blocks.
+    pub(crate) fn record_releases(&self, mut marks: Vec<Mark>) -> io::Result<()> {
+        if !marks.is_empty() {
+            let known = self.read()?.releases;
+            marks.retain(|mark| !known.contains(mark));
+        }
+        if marks.is_empty() {
+            return Ok(());
+        }
+        self.append(marks.into_iter().flat_map(|mark| [RELEASE_TAG, mark]))
+    }
+
+    fn append(&self, cells: impl Iterator<Item = Cell>) -> io::Result<()> {
         let Some(path) = &self.path else { return Ok(()) };
         // With the key in the environment, nothing else makes the folder.
         fs::create_dir_all(folder_of(path))?;
@@ -73,8 +93,7 @@ impl Ledger {
         let whole = length - length % size_of::<Cell>() as u64;
         file.seek(SeekFrom::Start(whole))?;
         let tag = (whole == 0).then_some(TAG);
-        let fingerprints = bindings.iter().map(|binding| fingerprint(binding, grounds));
-        let cells: Vec<_> = tag.into_iter().chain(fingerprints).collect();
+        let cells: Vec<_> = tag.into_iter().chain(cells).collect();
         file.write_all(cells.as_flattened())?;
         file.unlock()?;
         file.sync_all()
@@ -82,7 +101,7 @@ impl Ledger {
 
     /// Those that no earlier run has recorded as this machine's own. Blocks.
     pub(crate) fn lacking(&self, mut bindings: Vec<Binding>) -> Vec<Binding> {
-        let earlier = || self.earlier.get_or_init(|| self.read().unwrap_or(Vouched(Vec::new())));
+        let earlier = || self.earlier.get_or_init(|| self.read().unwrap_or_default());
         bindings.retain(|binding| earlier().grounds(binding) != Some(Grounds::Own));
         bindings
     }
@@ -96,8 +115,10 @@ impl Ledger {
             [TAG, cells @ ..] => cells.to_vec(),
             _ => return Err(io::Error::other("it is damaged, or from another version")),
         };
+        let tagged = cells.windows(2).filter(|pair| pair[0] == RELEASE_TAG);
+        let releases = tagged.map(|pair| pair[1]).collect();
         cells.sort_unstable();
-        Ok(Vouched(cells))
+        Ok(Vouched { cells, releases })
     }
 }
 
@@ -113,9 +134,18 @@ pub(crate) fn machine_mark(config: &Config) -> u64 {
 }
 
 /// What a machine has a record of signing.
-pub struct Vouched(Vec<Cell>);
+#[derive(Default)]
+pub struct Vouched {
+    cells: Vec<Cell>,
+    releases: BTreeSet<Mark>,
+}
 
 impl Vouched {
+    /// The releases that players may have files of that were shipped once.
+    pub(crate) fn releases(&self) -> &BTreeSet<Mark> {
+        &self.releases
+    }
+
     /// Whether the owner bound this name to this content in these trees, under any key.
     pub fn contains(&self, binding: &Binding) -> bool {
         self.grounds(binding).is_some()
@@ -123,7 +153,8 @@ impl Vouched {
 
     /// The strongest grounds on which it has such a binding.
     pub fn grounds(&self, binding: &Binding) -> Option<Grounds> {
-        let has = |grounds: &Grounds| self.0.binary_search(&fingerprint(binding, *grounds)).is_ok();
+        let has =
+            |grounds: &Grounds| self.cells.binary_search(&fingerprint(binding, *grounds)).is_ok();
         [Grounds::Own, Grounds::Unstated, Grounds::Trust].into_iter().find(has)
     }
 }
@@ -175,6 +206,20 @@ mod tests {
             ledger.record_on(Grounds::Trust, &ours).unwrap();
             assert_eq!(ledger.read().unwrap().grounds(&ours[0]), Some(grounds));
         }
+    }
+
+    #[test]
+    fn a_release_is_recorded_once_among_the_bindings() {
+        let folder = tempfile::tempdir().unwrap();
+        let ledger = Ledger::in_folder(folder.path());
+        let ours = [binding(0, "/studio/a", b"a")];
+        ledger.record_releases(vec![[1; 16]]).unwrap();
+        ledger.record(&ours).unwrap();
+        ledger.record_releases(vec![[1; 16], [2; 16]]).unwrap();
+        let vouched = ledger.read().unwrap();
+        assert_eq!(*vouched.releases(), [[1; 16], [2; 16]].into());
+        assert!(vouched.contains(&ours[0]));
+        assert_eq!(vouched.cells.len(), 5);
     }
 
     #[test]

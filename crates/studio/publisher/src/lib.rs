@@ -35,6 +35,7 @@ mod opened;
 mod origins;
 mod outage;
 mod outlook;
+mod own_releases;
 mod parts;
 mod placing;
 mod plan;

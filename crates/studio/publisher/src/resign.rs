@@ -182,7 +182,7 @@ impl Publisher {
     }
 
     /// What every name that our key may sign starts with.
-    fn prefix(&self, tables: &Tables) -> Result<String, Refusal> {
+    pub(crate) fn prefix(&self, tables: &Tables) -> Result<String, Refusal> {
         let row = tables.keys.get(&self.key());
         let own = row.and_then(|row| row.open(self.identity.anchor()).ok());
         Ok(own.ok_or(Refusal::UnknownKey(self.key()))?.prefix())

@@ -78,6 +78,7 @@ impl Call {
                 looked => looked?,
             };
         let mut outcome = work.outcome(&findings.changes, &findings.parts);
+        outcome.warnings.append(&mut findings.doubts);
         let Some((stage, gaps)) = findings.gaps.take() else { return Ok(outcome) };
         let scratch = work.site.chain_folder();
         let plan = Plan::make(&remote, &kept, &lenders.legs, &gaps, &scratch).await?;

@@ -46,6 +46,8 @@ pub(crate) struct Findings {
     pub is_passing: bool,
     /// What replaced files need of the installed release, and the disk no longer has.
     pub lost: Vec<Chunk>,
+    /// Why it keeps copies where it cannot know.
+    pub doubts: Vec<String>,
 }
 
 /// The wanted release's manifest.
@@ -227,9 +229,23 @@ impl Call {
         watcher.check().map_err(at(&site.root))?;
         let game = self.game_after(&record, &disk, manifests, kinship)?;
         let may_be_another = matches!(kinship.relation, Relation::Unstated | Relation::Admitted);
-        if may_be_another && !self.options.replacing {
-            Arc::make_mut(&mut record).disown_files_changed_by(manifest);
+        let mut doubts = Vec::new();
+        if may_be_another
+            && !self.options.replacing
+            && Arc::make_mut(&mut record).disown_files_changed_by(manifest)
+        {
+            doubts.push(format!(
+                "the studio has not said that {} is the installed game, so the files that it replaces \
+                 or drops are kept",
+                self.release
+            ));
         }
+        doubts.extend(scope.once.doubted.iter().map(|path| {
+            format!(
+                "{path} is displaced: the release that it goes by has a revoked key, and the studio has \
+                 not vouched for it"
+            )
+        }));
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
         changes.mend_rot_in_place(&record.rows, &disk, manifest);
         changes.ship_once(&scope.once, manifest);
@@ -289,7 +305,17 @@ impl Call {
         let lost = old.map_or(Vec::new(), |old| replaced.lost(&disk, old, manifest));
         let before = Before { record: kept.record.clone(), has_other_manifest };
         let Scope { parts, once, .. } = scope;
-        Ok(Findings { before, changes, gaps, game, parts, marks: once.marks, is_passing, lost })
+        Ok(Findings {
+            before,
+            changes,
+            gaps,
+            game,
+            parts,
+            marks: once.marks,
+            is_passing,
+            lost,
+            doubts,
+        })
     }
 
     /// Which game the install is with the new release. Fails if that would delete another unasked.

@@ -1,4 +1,4 @@
-//! Keeps replaced files whose owner is unknown, in about the room of the patches since.
+//! Keeps replaced files that have rotted or may be another game's, in about the room of the patches since.
 //!
 //! Of such a file, only its list of chunks is stored, and those chunks that the installed release
 //! lacks. So before any later release takes away a chunk that a list needs, that chunk is stored too.
@@ -35,7 +35,7 @@ use crate::survey::method::Method;
 
 const FORMAT: u8 = 1;
 
-/// A file that an update has replaced, and that may have been the player's. See [`restore`].
+/// A file that an update has replaced, and has kept as a difference. See [`restore`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ReplacedFile {
     /// Where it was in the install.

@@ -32,6 +32,8 @@ pub(crate) struct Once {
     pub missing: BTreeSet<String>,
     /// Those that are replaced or removed as any other file is, by these rows.
     pub reclaimed: BTreeMap<String, Row>,
+    /// Those of them that go only because a release which may be a thief's has shipped or marked them.
+    pub doubted: Vec<String>,
     /// Those that have no row once the commit has ended.
     pub shipped: BTreeSet<String>,
 }
@@ -122,11 +124,17 @@ impl Facts<'_> {
                 if mark.shipments.is_empty() {
                     mark.shipments.extend(self.likely_shipment(&path, was_once, default));
                 }
-                let owner = if content.is_some() && !is_once {
-                    self.owner_as_any_file(&path, &mark, &file, || default().is_some())
+                let mut owner = None;
+                let is_doubted = if content.is_some() && !is_once {
+                    owner = self.owner_as_any_file(&path, &mark, &file, || default().is_some());
+                    mark.by.as_ref().is_some_and(|by| self.standing.disowned.contains(by))
                 } else {
-                    self.is_a_thiefs(&mark, &file, content).then_some(Owner::Player)
+                    self.is_a_thiefs(&mark, &file, content)
                 };
+                if owner.is_none() && is_doubted {
+                    owner = Some(Owner::Player);
+                    once.doubted.push(path.clone());
+                }
                 if let Some(owner) = owner {
                     let row = digest.map(|digest| Row::placed(owner, Shipped::File(digest, None)));
                     once.reclaimed.insert(path.clone(), row.unwrap_or_default());
@@ -180,7 +188,10 @@ impl Facts<'_> {
             // An unfinished record names the next release, but may have the last one's rows.
             && (mark.shipments.is_empty() || !self.record.is_unfinished)
         {
-            mark.add(Shipment { source, digest, length, owner: placed.owner });
+            // The notes keep the format of version 0.5.0.
+            let owner =
+                if placed.owner == Owner::EarlierGame { Owner::Unknown } else { placed.owner };
+            mark.add(Shipment { source, digest, length, owner });
         }
     }
 
@@ -199,7 +210,7 @@ impl Facts<'_> {
         Some(Shipment::new(source, content, Owner::Player))
     }
 
-    /// Whose a file counts as, now that the wanted release ships it as any other. `None` if it stays as it is.
+    /// Whose a file counts as, now that the wanted release ships it as any other. `None` if its mark protects it.
     fn owner_as_any_file(
         &self,
         path: &str,
@@ -211,7 +222,6 @@ impl Facts<'_> {
             return Some(unchanged.owner);
         }
         let makes_way = self.standing.reclaimed.contains(path)
-            || mark.by.as_ref().is_some_and(|by| self.standing.disowned.contains(by))
             || file.has(self.wanted.get(path).and_then(Node::content))
             || is_a_default();
         makes_way.then_some(Owner::Player)

@@ -23,15 +23,16 @@ pub struct Outcome {
     /// Where files went that were kept out of the release's way: the player's own, and shipped
     /// ones that had been changed.
     pub displaced: Vec<PathBuf>,
-    /// The replaced files that may have been the player's, since the version that installed them did
-    /// not record that, and the long files that a repair has mended. [`crate::restore`] makes them again.
+    /// The replaced files that may have been another game's, and the long files that a repair has
+    /// mended. [`crate::restore`] makes them again.
     pub restorable: Vec<String>,
     /// About how many bytes the update downloads, with its manifest and without what is preloaded.
     pub bytes_to_download: u64,
     /// The free disk space that the update needs while it runs. Where there is plenty it may take
     /// more, to change the install in a shorter time.
     pub bytes_of_room: u64,
-    /// What could not be recorded or cleared away once the release was in place.
+    /// Why files were kept where the install was in doubt, and what could not be recorded or cleared away
+    /// once the release was in place.
     pub warnings: Vec<String>,
 }
 

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgeline_proof::{Hash, Name};
-use ridgeline_release::{Manifest, Secret, ancestors, reclaimed, reclaimed_name};
+use ridgeline_release::{Manifest, Secret, ancestors, reclaimed, reclaimed_name, voucher_name};
 
 use crate::base::error::Error;
 use crate::fetch::deltas;
@@ -16,8 +16,8 @@ use crate::record::marks::{Marks, Source};
 pub(crate) struct Standing {
     pub wanted: Source,
     pub installed: Option<Source>,
-    /// The releases that may be a thief's: their keys are revoked, they are not served under another, and the
-    /// wanted release does not vouch for them.
+    /// The releases that may be a thief's: their keys are revoked, they are not served under another, and
+    /// neither the wanted release nor a voucher says that they are the studio's.
     pub disowned: BTreeSet<Source>,
     /// The paths that the wanted release takes back even from players who have changed them.
     pub reclaimed: BTreeSet<String>,
@@ -101,10 +101,16 @@ async fn under_valid_key(
     if source.digest.is_some_and(|digest| own.contains(&ancestors::mark(digest))) {
         return Ok(Some(Source { key: wanted.key, ..source.clone() }));
     }
-    let now = match client.open(&source.release).await {
-        Ok(file) => Source::of(file.binding()),
-        Err(NotFound(_) | Revoked(_) | NotEntitled { .. }) => return Ok(None),
-        Err(error) => return Err(error.into()),
+    let open = async |name: &Name| match client.open(name).await {
+        Ok(file) => Ok(Some(Source::of(file.binding()))),
+        Err(NotFound(_) | Revoked(_) | NotEntitled { .. }) => Ok(None),
+        Err(error) => Err(error),
     };
-    Ok(Some(now).filter(|now| source.digest.is_none() || source.digest == now.digest))
+    let now = open(&source.release).await?;
+    if let Some(now) = now.filter(|now| source.digest.is_none() || source.digest == now.digest) {
+        return Ok(Some(now));
+    }
+    let Some(mark) = source.digest.map(ancestors::mark) else { return Ok(None) };
+    let Ok(voucher) = voucher_name(&source.release.publisher(), &mark) else { return Ok(None) };
+    Ok(open(&voucher).await?.map(|voucher| Source { key: voucher.key, ..source.clone() }))
 }

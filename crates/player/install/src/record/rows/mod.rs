@@ -92,8 +92,10 @@ pub(crate) enum Owner {
     Install,
     /// They were there before a release had them, as when a mod is bundled.
     Player,
-    /// Version 0.3.0 and earlier did not record it, the record was damaged, or the file may be another game's.
+    /// Version 0.3.0 and earlier did not record it, or the record was damaged. So it may be the player's.
     Unknown,
+    /// An update did, but for what may be another game than the next release's. Only an unfinished record has this.
+    EarlierGame,
 }
 
 /// What is at a path, unless it has been changed since.
@@ -207,15 +209,19 @@ impl Record {
     }
 
     /// Gives up the right to delete the files that `next` changes or drops, so that they are kept.
-    pub fn disown_files_changed_by(&mut self, next: &Manifest) {
+    /// Says whether there are any.
+    pub fn disown_files_changed_by(&mut self, next: &Manifest) -> bool {
+        let mut has_any = false;
         for (path, row) in &mut self.rows {
             if let Some(Placed { owner: owner @ Owner::Install, shipped: Shipped::File(digest, _) }) =
                 &mut row.placed
                 && !matches!(next.get(path), Some(Node::File { content, .. }) if content.digest == *digest)
             {
-                *owner = Owner::Unknown;
+                *owner = Owner::EarlierGame;
+                has_any = true;
             }
         }
+        has_any
     }
 
     /// Whether the folder at `root` has a record, though perhaps a damaged one.

@@ -175,8 +175,9 @@ impl Action {
 fn fate(Placed { owner, shipped }: &Placed, next: Option<&Node>) -> Fate {
     match (owner, shipped, next) {
         (Owner::Install, ..) | (_, Shipped::Folder, _) => Fate::Delete(shipped.clone()),
-        // Nearly all such files were shipped, and whole copies would add up to a second game.
-        (Owner::Unknown, Shipped::File(..), Some(Node::File { .. })) => {
+        // A difference is lost with the file that it leans on, so it is never all that is kept of what may
+        // be the player's. These were shipped, and whole copies would double the game at each switch to a beta.
+        (Owner::EarlierGame, Shipped::File(..), Some(Node::File { .. })) => {
             Fate::KeepDifference(shipped.clone())
         }
         _ => Fate::Displace,

@@ -215,10 +215,12 @@ fn only_what_an_update_wrote_and_nobody_changed_is_deleted() {
         (Owner::Install, "edited", None, Fate::Displace),
         (Owner::Player, "old", Some(file("new")), Fate::Displace),
         (Owner::Player, "old", None, Fate::Displace),
-        (Owner::Unknown, "old", Some(file("new")), Fate::KeepDifference(old.clone())),
-        (Owner::Unknown, "old", Some(Node::Folder), Fate::Displace),
+        (Owner::Unknown, "old", Some(file("new")), Fate::Displace),
         (Owner::Unknown, "old", None, Fate::Displace),
-        (Owner::Unknown, "edited", Some(file("new")), Fate::Displace),
+        (Owner::EarlierGame, "old", Some(file("new")), Fate::KeepDifference(old.clone())),
+        (Owner::EarlierGame, "old", Some(Node::Folder), Fate::Displace),
+        (Owner::EarlierGame, "old", None, Fate::Displace),
+        (Owner::EarlierGame, "edited", Some(file("new")), Fate::Displace),
     ];
     for (owner, text, next, expected) in cases {
         let mut model = Model::default();
