@@ -1,7 +1,7 @@
 # What five real regions showed
 
 The choice of edge passed its simulation, and was then run on 90 machines, twice. The current figures and the
-method are in [the manual](../docs/performance/scale.md#across-machines). This is what only the real run found.
+method are in [the manual](earlier-scale-figures.md#across-machines). This is what only the real run found.
 
 | Seen | Cause | Change |
 |---|---|---|

@@ -46,7 +46,7 @@ otherwise retire every replay.
 
 ## What is left
 
-A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bugs/replica-memory-grows.md). A new one copies and indexes all of it. Figures are in [the manual](../docs/performance/scale.md#history).
+A replica's disk still grows by 2 MB a nightly, and its memory by 0.2 MB, which [the allocator keeps](bugs/replica-memory-grows.md). A new one copies and indexes all of it. Figures are in [the manual](earlier-scale-figures.md#history).
 
 ## More gaps than fit a reply
 

@@ -40,7 +40,7 @@ again with the tree. For three origins, calculated:
 | **16 KiB** | 0.6% | 0.4% | 1.0% |
 | 8 KiB | 0.3% | 0.7% | 1.0% |
 
-The goal was 2%, manifest included. [The measured figures](../docs/performance/publishing.md#publishing-again)
+The goal was 2%, manifest included. [The measured figures](earlier-scale-figures.md#publishing-again)
 agree with the third row.
 
 ## Hashing unchanged bytes again
