@@ -160,8 +160,9 @@ async fn no_publish_finds_a_name_live_that_is_then_taken_back() {
             }
         }
     };
+    let find = tokio::time::timeout(std::time::Duration::from_secs(120), find);
     let (_, found) = tokio::join!(stage(&group, &all, COMMITS - 1), find);
-    assert!(matches!(found, NameState::Retired(_)), "{found:?}");
+    assert!(matches!(found, Ok(NameState::Retired(_))), "{found:?}");
 }
 
 #[tokio::test]
