@@ -45,6 +45,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Congestion control at the receiver](congestion-control.md) | Overtaken |
 | [Links between relays: datagrams or TCP, and what to do with a bad parent](relay-links.md) | Overtaken |
 | [What gives way first](what-gives-way.md) | Overtaken |
+| [Addresses that a CDN can keep](mirror-addresses.md) | Stands |
 | [A hand of edges](a-hand-of-edges.md) | Stands in part |
 | [Shares and scouts](shares-and-scouts.md) | Stands |
 | [A disk of 10 TB](large-disks.md) | Stands |

@@ -7,8 +7,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use ridgeline_proof::Time;
 use ridgeline_proof::limits::SEGMENT_BYTES;
-use ridgeline_proof::{Mirror, Time};
 use ridgeline_wire::Priority;
 
 use crate::limits::{CONNECTION_COST, LAP_TIME, PROMPT_TURNS, REQUEST_BYTES, WASTE_ALLOWED};
@@ -87,25 +87,27 @@ impl Asker {
         }
     }
 
-    /// From now on it is charged to this mirror. With none, it is charged to no mirror.
-    pub fn count_as_mirror(&self, now: Time, peer: IpAddr, mirror: Option<&Mirror>) {
-        let payer = match mirror {
-            Some(mirror) => Payer::Mirror(self.local.shared.hasher.hash_one(mirror.url.as_str())),
-            None if self.is_mirror() => Payer::at(peer),
-            None => return,
+    /// From now on it is charged to the mirrors, or is not.
+    pub fn count_as_mirror(&self, now: Time, peer: IpAddr, is_mirror: bool) {
+        let own = Payer::at(peer);
+        let payer = match is_mirror {
+            true => Payer::Mirror(self.local.shared.hasher.hash_one(own.network())),
+            false if self.payer().is_mirror() => own,
+            false => return,
         };
         if payer != self.payer() {
             self.review(now, payer);
         }
     }
 
-    pub fn is_mirror(&self) -> bool {
-        matches!(self.payer(), Payer::Mirror(_))
+    /// Until its next request it is charged to [`Payer::Repeats`].
+    pub fn count_as_repeat(&self, now: Time) {
+        self.review(now, Payer::Repeats);
     }
 
     /// Whether it fetches for a crowd of its own, as a child relay or a mirror does.
     pub fn is_cache(&self) -> bool {
-        self.is_member() || self.is_mirror()
+        matches!(self.payer(), Payer::Child(_) | Payer::Mirror(_))
     }
 
     pub fn payer(&self) -> Payer {
@@ -127,7 +129,7 @@ impl Asker {
             Payer::Child(_) => Priority::Member,
             Payer::Ticket(_) | Payer::Mirror(_) => Priority::Ticketed,
             Payer::Prefix(..) if self.content() > 0 => Priority::Proven,
-            Payer::Prefix(..) => Priority::Newcomer,
+            Payer::Prefix(..) | Payer::Repeats => Priority::Newcomer,
         }
     }
 
@@ -187,9 +189,12 @@ impl Asker {
 
     /// Notes that it is given the proof of a name or a channel.
     pub fn note_look_up(&self) {
-        if self.content() == 0 {
-            self.conduct.borrow_mut().note_look_up();
-        }
+        self.conduct.borrow_mut().note_look_up();
+    }
+
+    /// Notes that it asks for a lease.
+    pub fn note_renewal(&self) {
+        self.conduct.borrow_mut().note_renewal();
     }
 
     /// Notes that a request was for something that is not there.
@@ -213,7 +218,7 @@ impl Asker {
 
     pub fn note_content(&self, bytes: usize) {
         self.credit.spend_on_content(bytes);
-        if !self.is_mirror() {
+        if !matches!(self.payer(), Payer::Mirror(_)) {
             let shares = &self.local.turns.shares;
             self.last_served.update(|last| shares.borrow_mut().note_content(last, bytes));
         }

@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind};
 use std::net::{IpAddr, TcpListener, TcpStream};
 use std::time::Duration;
 
-use ridgeline_proof::{Mirror, Mirrors, Time};
+use ridgeline_proof::{Mirror, Time};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -69,8 +69,7 @@ impl Door {
             let ((socket, peer), now) = (accepted?, Time::now());
             let from = peer.as_socket().ok_or(ErrorKind::ConnectionAborted)?;
             let peer = from.ip().to_canonical();
-            let is_mirror = !matches!(self.protocol, Protocol::Asks)
-                && mirror_at(&local.shared.relay.directory().mirrors(), peer).is_some();
+            let is_mirror = !matches!(self.protocol, Protocol::Asks) && has_mirror_at(local, peer);
             match if is_mirror { Ok(()) } else { admit(local, now, peer) } {
                 Ok(()) => serve(socket.into(), peer),
                 Err(reason) => {
@@ -87,9 +86,12 @@ impl Door {
     }
 }
 
-/// The mirror that fetches from this address, by the operator's order.
-pub(crate) fn mirror_at(mirrors: &Mirrors, peer: IpAddr) -> Option<&Mirror> {
-    mirrors.iter().find(|mirror| mirror.addresses.iter().any(|it| it.to_canonical() == peer))
+pub(crate) fn has_mirror_at(local: &Local, peer: IpAddr) -> bool {
+    local.shared.relay.directory().mirrors().iter().any(|mirror| fetches_from(mirror, peer))
+}
+
+pub(crate) fn fetches_from(mirror: &Mirror, peer: IpAddr) -> bool {
+    mirror.addresses.iter().any(|address| address.to_canonical() == peer)
 }
 
 pub(crate) fn admit(local: &Local, now: Time, peer: IpAddr) -> Result<(), Cut> {

@@ -138,6 +138,7 @@ impl Frontend {
             seals: Mutex::default(),
             ledger: Mutex::default(),
             demand: Mutex::default(),
+            fills: Default::default(),
             uplink: Arc::new(Uplink::new(serve.uplink_mbit)),
             inboxes,
             placement: Placement::new(workers),

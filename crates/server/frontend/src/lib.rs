@@ -34,6 +34,7 @@ mod demand;
 mod door;
 mod eviction;
 mod experience;
+mod fills;
 mod frontend;
 mod http;
 pub mod limits;

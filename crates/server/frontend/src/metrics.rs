@@ -135,6 +135,8 @@ metrics! {
         runs: Family<[(&'static str, String); 1], Counter>,
         /// The bytes of content in those, by mirror.
         bytes: Family<[(&'static str, String); 1], Counter>,
+        /// Requests for a run that the same host had just fetched twice, by mirror.
+        repeats: Family<[(&'static str, String); 1], Counter>,
         /// Requests that got no run, by mirror and status.
         refusals: Family<[(&'static str, String); 2], Counter>,
     }
@@ -145,6 +147,10 @@ impl MirrorMetrics {
         let labels = [Self::label(url)];
         self.runs.get_or_create(&labels).inc();
         self.bytes.get_or_create(&labels).inc_by(bytes);
+    }
+
+    pub fn count_repeat(&self, url: Option<&str>) {
+        self.repeats.get_or_create(&[Self::label(url)]).inc();
     }
 
     pub fn count_refusal(&self, url: Option<&str>, status: StatusCode) {

@@ -14,6 +14,7 @@ use tokio::sync::mpsc;
 
 use crate::access_log::AccessLog;
 use crate::demand::Demand;
+use crate::fills::Fills;
 use crate::limits::CONNECTIONS_MAX;
 use crate::metrics::Metrics;
 use crate::placement::Placement;
@@ -32,6 +33,7 @@ pub(crate) struct Shared {
     pub seals: Mutex<Seals>,
     pub ledger: Mutex<Ledger>,
     pub demand: Mutex<Demand>,
+    pub fills: Mutex<Fills>,
     pub uplink: Arc<Uplink>,
     pub inboxes: Vec<Inbox>,
     pub placement: Placement,

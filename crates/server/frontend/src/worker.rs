@@ -144,8 +144,7 @@ impl Worker {
         };
         let connection = Rc::new(Connection::new(self.local.clone(), stream, peer, &protocol, now));
         if connection.is_http.get() {
-            let mirrors = connection.directory().mirrors();
-            connection.count_as_mirror(now, door::mirror_at(&mirrors, peer));
+            connection.count_as_mirror(now, door::has_mirror_at(&self.local, peer));
         }
         let mut table = self.table.borrow_mut();
         let slot = table.vacant_entry();

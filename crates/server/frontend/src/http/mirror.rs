@@ -1,9 +1,9 @@
 //! The addresses that mirrors fetch and keep: a run with its proof. journal/mirror-addresses.md has the
 //! reason for each header.
 //!
-//! Anyone may fetch them, on a player's terms. Only a caller that the operator's order identifies is
-//! charged as a mirror.
+//! Only a caller that the operator's order identifies is charged as a mirror. Any other has a player's terms.
 
+use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::rc::Rc;
 
@@ -19,6 +19,7 @@ use super::body::Body;
 use super::routes::{Response, bare, set, small};
 use crate::asks::Wanted;
 use crate::connection::Connection;
+use crate::door::fetches_from;
 use crate::limits::{MIRROR_ANSWER_WITHIN, MIRROR_PATH_AND_KEYS_BYTES};
 
 /// A day bounds how long a cache keeps what nobody purges, and costs one more copy a day.
@@ -29,45 +30,58 @@ const NEVER_KEPT: &str = "private, no-store";
 
 const SURROGATE_KEY: HeaderName = HeaderName::from_static("surrogate-key");
 
-/// How a request is known to be a mirror's.
-#[derive(Clone, Copy)]
-pub(super) enum Caller<'a> {
-    /// It has that mirror's secret. It gets nothing but runs, since a CDN may keep whatever it is given.
-    BySecret(&'a Mirror),
-    /// Players may share that address.
-    ByAddress(&'a Mirror),
-    Unknown,
+/// The mirrors that a request may come from.
+pub(super) struct Caller<'a> {
+    all: &'a Mirrors,
+    /// Those that have its secret, or if it shows none, its address. Players may share that.
+    known_as: Vec<&'a Mirror>,
+    /// Such a request gets nothing but runs, since a CDN may keep whatever it is given.
+    pub shows_secret: bool,
 }
 
 impl<'a> Caller<'a> {
-    pub fn of<B>(mirrors: &'a Mirrors, peer: IpAddr, request: &Request<B>) -> Self {
+    pub fn of<B>(all: &'a Mirrors, peer: IpAddr, request: &Request<B>) -> Self {
         let shown = request.headers().get(SECRET_HEADER).map(|secret| Hash::of(secret.as_bytes()));
-        match mirrors.iter().find(|mirror| shown.is_some() && mirror.secret == shown) {
-            Some(mirror) => Self::BySecret(mirror),
-            None => crate::door::mirror_at(mirrors, peer).map_or(Self::Unknown, Self::ByAddress),
-        }
+        let fits = |mirror: &&Mirror| match shown {
+            Some(_) => mirror.secret == shown,
+            None => fetches_from(mirror, peer),
+        };
+        Self { all, known_as: all.iter().filter(fits).collect(), shows_secret: shown.is_some() }
     }
 
-    pub fn mirror(self) -> Option<&'a Mirror> {
-        match self {
-            Self::BySecret(mirror) | Self::ByAddress(mirror) => Some(mirror),
-            Self::Unknown => None,
+    pub fn is_mirror(&self) -> bool {
+        !self.known_as.is_empty()
+    }
+
+    fn url(&self) -> Option<&str> {
+        self.known_as.first().map(|mirror| mirror.url.as_str())
+    }
+
+    /// A purge names only the mirrors that carry a name, so no other may be given it. A caller that is not
+    /// known could be any of them.
+    fn may_keep(&self, name: &Name) -> bool {
+        if self.is_mirror() || self.shows_secret {
+            return self.known_as.iter().any(|mirror| mirror.carries(name));
         }
+        !self.all.is_empty() && self.all.iter().all(|mirror| mirror.carries(name))
     }
 }
 
 pub(super) async fn respond<B>(
     connection: &Rc<Connection>,
-    (mirrors, caller): (&Mirrors, Caller<'_>),
+    caller: &Caller<'_>,
     request: &Request<B>,
 ) -> Response {
-    let url = caller.mirror().map(|mirror| mirror.url.as_str());
+    let url = caller.url();
     let path = request.uri().path_and_query().map_or("", |path| path.as_str());
     let metrics = &connection.shared().metrics.mirrors;
     let outcome = match RunAddress::from_path(path) {
         _ if ![Method::GET, Method::HEAD].contains(request.method()) => Err(Refusal::NotFound),
         _ if path == CHECK_PATH => return check(connection, url),
-        Some(address) if mirrors.carry(&address.name) => {
+        Some(address) if caller.may_keep(&address.name) => {
+            if caller.is_mirror() {
+                note_fetch(connection, &address, url);
+            }
             let body = timeout(MIRROR_ANSWER_WITHIN, run(connection, &address)).await;
             body.unwrap_or(Err(Refusal::Unavailable)).map(|body| (address, body))
         }
@@ -90,6 +104,15 @@ pub(super) async fn respond<B>(
             metrics.count_refusal(url, response.status());
             response
         }
+    }
+}
+
+/// Anyone can make a cache fetch a run that it has, by a cookie or another `Host`. That fills nothing.
+fn note_fetch(connection: &Connection, address: &RunAddress, url: Option<&str>) {
+    let (shared, now) = (connection.shared(), Time::now());
+    if shared.fills.lock().is_repeat(now, shared.hasher.hash_one((connection.peer, address))) {
+        shared.metrics.mirrors.count_repeat(url);
+        connection.asker.count_as_repeat(now);
     }
 }
 

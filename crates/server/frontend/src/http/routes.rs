@@ -32,23 +32,22 @@ pub(crate) async fn respond(connection: &Rc<Connection>, request: Request<Incomi
     let came = Time::now();
     let mirrors = connection.directory().mirrors();
     let caller = Caller::of(&mirrors, connection.peer, &request);
-    let is_for_mirrors =
-        matches!(caller, Caller::BySecret(_)) || request.uri().path().starts_with(RUNS_PATH);
-    connection.count_as_mirror(came, caller.mirror().filter(|_| is_for_mirrors));
+    let is_for_mirrors = caller.shows_secret || request.uri().path().starts_with(RUNS_PATH);
+    connection.count_as_mirror(came, caller.is_mirror() && is_for_mirrors);
     connection.note_heard();
     connection.activity.kept_waiting.set(true);
     poll_fn(|cx| connection.poll_credit(cx, Time::now())).await;
     connection.note_request();
     let mut response = if is_for_mirrors && names_one_host(&request) {
         ticket::show_none(connection);
-        mirror::respond(connection, (&mirrors, caller), &request).await
+        mirror::respond(connection, &caller, &request).await
     } else {
         respond_to_player(connection, came, &request).await
     };
     connection.activity.kept_waiting.set(false);
     // Anyone can send a false name through a mirror, which must not put the mirror's address in debt.
     if response.status().is_client_error() {
-        connection.count_as_mirror(came, caller.mirror());
+        connection.count_as_mirror(came, caller.is_mirror());
     }
     set(&mut response, header::ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     if let Some(line) = LogLine::begin(connection, came, &request, &response) {

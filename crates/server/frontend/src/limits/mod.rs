@@ -56,6 +56,15 @@ pub const MIRROR_ANSWER_WITHIN: Duration = Duration::from_secs(10);
 /// the other headers. The longest address has about 3,150.
 pub const MIRROR_PATH_AND_KEYS_BYTES: usize = 3250;
 
+/// One host of a mirror gets the mirrors' share for so many fetches of one run within [`FILLED_FOR`].
+pub const FILL_TRIES: u8 = 2;
+
+/// See [`FILL_TRIES`].
+pub const FILLED_FOR: Duration = Duration::from_secs(600);
+
+/// The fetches that are remembered for that: 64 GiB of runs, in about 3 MiB. The least repeated are forgotten.
+pub const FILLS_REMEMBERED: usize = 1 << 16;
+
 /// Ranges in one request. With more, the header is ignored and the whole file sent.
 pub const RANGES_MAX: usize = 32;
 

@@ -1,7 +1,7 @@
 //! Which part of one connection's cost was useful, and which was waste.
 //!
 //! Cost is useful once the peer has taken content for it. Within a quota, it is also useful once the peer
-//! has looked up a true name, whose content it may take from a cache. All else is waste: connecting and
+//! has looked up a true name, whose content it may take from a cache or a mirror. All else is waste: connecting and
 //! saying nothing, asking for what is not there, never reading, and having bytes fetched only to drop them.
 
 use std::ops::DerefMut;
@@ -48,8 +48,11 @@ pub struct Conduct {
     /// All that it has earned.
     earned: f64,
     is_excused: bool,
-    /// Whether it has been given a proof, and no content, since it was last settled.
+    /// Whether it has been given a proof since it was last settled, and whether it ever has.
     has_looked_up: bool,
+    knows_a_name: bool,
+    /// Whether it has been handed content since it was last found to take some.
+    has_content_to_take: bool,
     /// Whether it has stalled with bytes fetched for it, and has taken no content since.
     has_dropped_fetch: bool,
     /// Its requests that have yet to be taken from the quota of look-ups, and those that it first took.
@@ -73,6 +76,8 @@ impl Default for Conduct {
             earned,
             is_excused: false,
             has_looked_up: false,
+            knows_a_name: false,
+            has_content_to_take: false,
             has_dropped_fetch: false,
             uncounted: REQUESTS_PER_CONNECTION,
             counted: 0,
@@ -90,13 +95,19 @@ impl Conduct {
     /// Notes content that was handed to the connection.
     pub fn note_content(&mut self, bytes: u64) {
         self.ahead = self.ahead.saturating_sub(bytes);
-        self.has_looked_up = false;
+        self.has_content_to_take = true;
     }
 
-    /// Notes that it was given the proof of a name or a channel, and has had no content. That is all that
-    /// launchers beside a cache want, and the cache shares their address.
+    /// Notes that it was given the proof of a name or a channel. That and a lease are all that launchers want
+    /// while a cache or a mirror serves them.
     pub fn note_look_up(&mut self) {
         self.has_looked_up = true;
+        self.knows_a_name = true;
+    }
+
+    /// Notes that it asks for a lease, which is of use only with a name.
+    pub fn note_renewal(&mut self) {
+        self.has_looked_up |= self.knows_a_name;
     }
 
     /// Notes an ask or an HTTP request.
@@ -135,11 +146,16 @@ impl Conduct {
         ledger: impl FnOnce() -> L,
     ) -> Progress {
         let has_looked_up = std::mem::take(&mut self.has_looked_up);
-        if progress == Progress::Taken && self.counted > 0 {
-            // Every download begins with look-ups, so a launch would otherwise use the quota up.
-            ledger().return_look_ups(payer, std::mem::take(&mut self.counted));
+        if progress == Progress::Taken {
+            self.has_content_to_take = false;
+            self.uncounted = 0;
+            if self.counted > 0 {
+                // Every download begins with look-ups, so a launch would otherwise use the quota up.
+                ledger().return_look_ups(payer, std::mem::take(&mut self.counted));
+            }
         } else if has_looked_up
-            && self.ahead == 0
+            && !self.has_content_to_take
+            && (self.ahead == 0 || progress == Progress::Paused)
             && progress != Progress::Forfeited
             && ledger().take_look_ups(now, payer, self.uncounted)
         {
@@ -211,6 +227,48 @@ mod tests {
         assert!(conduct.awaits_fetch() && !conduct.has_dropped_fetch());
         conduct.settle(Time::ZERO, Progress::Stalled);
         assert!(conduct.has_dropped_fetch());
+    }
+
+    /// The standing of an address after ten minutes in which each of 50 launchers there has renewed its lease.
+    fn after_renewals(begin: impl Fn(&mut Conduct) -> Progress, progress: Progress) -> Standing {
+        let (mut ledger, payer) = (Ledger::default(), Payer::at([10, 0, 0, 1].into()));
+        let mut settle = |conduct: &mut Conduct, now, progress| {
+            let progress = conduct.with_look_ups(now, progress, payer, || &mut ledger);
+            ledger.post(now, payer, conduct.settle(now, progress));
+            ledger.terms(now, payer, Standing::Unknown, 0).is_debtor
+        };
+        let mut launchers: [Conduct; 50] = std::array::from_fn(|_| Conduct::default());
+        let mut is_debtor = false;
+        for now in (0..200).map(|step| Time::ZERO + Duration::from_secs(3 * step)) {
+            for conduct in &mut launchers {
+                let progress = if now == Time::ZERO { begin(conduct) } else { progress };
+                conduct.note_request();
+                conduct.note_renewal();
+                conduct.note_cost(Duration::from_micros(30), 0);
+                is_debtor = settle(conduct, now, progress);
+            }
+        }
+        if is_debtor { Standing::Debtor } else { Standing::Good }
+    }
+
+    #[test]
+    fn leases_for_content_that_comes_from_elsewhere_are_no_waste() {
+        let looks_up = |conduct: &mut Conduct| {
+            conduct.note_look_up();
+            Progress::UnderWay
+        };
+        let is_sent = |progress| {
+            move |conduct: &mut Conduct| {
+                conduct.note_look_up();
+                conduct.note_cost(Duration::ZERO, 2 << 20);
+                conduct.note_content(1 << 20);
+                progress
+            }
+        };
+        assert_eq!(after_renewals(looks_up, Progress::Stalled), Standing::Good);
+        assert_eq!(after_renewals(is_sent(Progress::Taken), Progress::Paused), Standing::Good);
+        assert_eq!(after_renewals(is_sent(Progress::UnderWay), Progress::Paused), Standing::Debtor);
+        assert_eq!(after_renewals(|_| Progress::UnderWay, Progress::Stalled), Standing::Debtor);
     }
 
     #[test]

@@ -206,7 +206,7 @@ impl Ledger {
 
     /// The terms on which `worker` serves a connection whose own record says `own`.
     pub fn terms(&mut self, now: Time, payer: Payer, own: Standing, worker: usize) -> Terms {
-        if let Payer::Mirror(_) = payer {
+        if payer.is_mirror() {
             return Terms { payer, is_debtor: false, workers: 1 };
         }
         let workers = self.with(payer.network(), |entry| {

@@ -14,9 +14,10 @@ pub enum Payer {
     Child(u64),
     /// A player with a ticket, by a hash of its subject.
     Ticket(u64),
-    /// A mirror that the operator has named, by a hash of its URL. It is never in debt, since anyone can have
-    /// it ask for anything.
+    /// A mirror that the operator has named, by a hash of the network that it calls from.
     Mirror(u64),
+    /// All mirrors, for what they fetch again. That has one network's share.
+    Repeats,
     /// Everyone else in a prefix of this length.
     Prefix(IpAddr, u8),
 }
@@ -42,12 +43,17 @@ impl Payer {
         }
     }
 
+    /// Those are never in debt, since anyone can have a mirror ask for anything.
+    pub fn is_mirror(self) -> bool {
+        matches!(self, Self::Mirror(_) | Self::Repeats)
+    }
+
     /// Its share, against a network's. That of mirrors follows from the others'.
     pub(super) fn weight(self) -> u32 {
         match self {
             Self::Ticket(_) => TICKET_WEIGHT,
             Self::Mirror(_) => 0,
-            Self::Child(_) | Self::Prefix(..) => 1,
+            Self::Child(_) | Self::Repeats | Self::Prefix(..) => 1,
         }
     }
 

@@ -136,6 +136,13 @@ fn mirrors_get_a_quarter_between_them_in_any_crowd() {
 }
 
 #[test]
+fn what_mirrors_fetch_again_has_one_networks_share() {
+    let repeats = (0..20).map(|_| Terms { payer: Payer::Repeats, ..at(0, 1) });
+    let share = Outcome::of(repeats.chain(players(99))).share(20);
+    assert!((0.009..0.012).contains(&share), "{share}");
+}
+
+#[test]
 fn players_who_share_the_debt_of_bots_at_their_address_all_keep_moving() {
     let behind = (0..126).map(|_| Terms { is_debtor: true, ..at(0, 1) });
     let outcome = Outcome::of(behind.chain(players(1000)));

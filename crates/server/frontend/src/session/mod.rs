@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::RUN_BYTES;
-use ridgeline_proof::{BoundFile, Mirror, Mirrors, NameId, Role, Time, lab};
+use ridgeline_proof::{BoundFile, Mirrors, NameId, Role, Time, lab};
 use ridgeline_relay::limits::READ_AHEAD_BYTES_MAX;
 use ridgeline_relay::{Allowance, Directory, Listed, Lookup, Reader};
 use ridgeline_wire::frame::IN_LINE_FOR;
@@ -103,9 +103,9 @@ impl Session {
         Ok(())
     }
 
-    /// From now on it is charged to this mirror, or to none.
-    pub fn count_as_mirror(&self, now: Time, mirror: Option<&Mirror>) {
-        self.asker.count_as_mirror(now, self.peer, mirror);
+    /// From now on it is charged to the mirrors, or is not.
+    pub fn count_as_mirror(&self, now: Time, is_mirror: bool) {
+        self.asker.count_as_mirror(now, self.peer, is_mirror);
     }
 
     /// Answers any ask but one for a run.
@@ -120,6 +120,7 @@ impl Session {
             (Ask::Entry { .. } | Ask::Channel { .. }, Lookup::Ready(Some(Ok(_)))) => {
                 self.asker.note_look_up();
             }
+            (Ask::Certified { .. } | Ask::Bulletin { .. }, _) => self.asker.note_renewal(),
             (Ask::Key { key: Mirrors::ROW, .. }, Lookup::Ready(Some(Err(Refusal::NotFound))))
                 if self.denial_of_mirrors.get() == Denial::NotYet =>
             {

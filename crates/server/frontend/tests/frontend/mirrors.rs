@@ -115,6 +115,38 @@ fn an_address_ends_with_its_binding_its_key_its_name_or_its_mirror_and_no_refusa
 }
 
 #[test]
+fn no_mirror_is_given_what_only_another_carries() {
+    let edge = Edge::start();
+    let cdn = Mirror { secret: Some(Hash::of(b"open sesame")), ..mirror(CDN, "/studio", 0) };
+    let own = Mirror { addresses: vec![OWN_ADDRESS.into()], ..mirror(OWN, "/studio/game", 0) };
+    set_mirrors(&edge, &[cdn, own]);
+    let [of_both, of_the_cdn] = [FILE, "/studio/other"].map(|name| {
+        edge.publish(name, 10);
+        address(&edge, name, 0).to_path()
+    });
+    for (source, header, statuses) in [
+        ([127, 0, 0, 1], SECRET, [200, 200]),
+        (OWN_ADDRESS, "Via: own", [200, 404]),
+        ([127, 0, 0, 1], "Via: either", [200, 404]),
+        ([127, 0, 0, 1], "ridgeline-mirror: of one that was removed", [404, 404]),
+    ] {
+        let mut client = Client::over(dial_from(source, edge.http()));
+        let got = [&of_both, &of_the_cdn].map(|path| client.fetch("GET", path, &[header]).status);
+        assert_eq!(got, statuses, "{header}");
+    }
+}
+
+#[test]
+fn a_run_that_a_mirror_keeps_fetching_is_served_but_counts_as_no_fill() {
+    let edge = mirrored("/studio");
+    edge.publish(FILE, 1000);
+    for _ in 0..5 {
+        assert_eq!(edge.get(&address(&edge, FILE, 0).to_path(), &[SECRET]).status, 200);
+    }
+    assert_eq!(edge.metric(&format!("mirror_repeats_total{{mirror=\"{CDN}\"}}")), 3);
+}
+
+#[test]
 fn no_ticket_opens_the_address_of_a_paid_name() {
     let (edge, name) = (mirrored("/studio"), "/studio/dlc/a");
     edge.publish(name, 1000);
