@@ -27,8 +27,17 @@ use crate::output::Report;
 use crate::registry;
 
 /// The options that mean nothing for loose files.
-const LOOSE_CONFLICTS: [&str; 8] =
-    ["parts", "channel", "game", "dry_run", "secret", "delta_from", "no_delta", "progress"];
+const LOOSE_CONFLICTS: [&str; 9] = [
+    "parts",
+    "channel",
+    "game",
+    "dry_run",
+    "secret",
+    "delta_from",
+    "no_delta",
+    "previous_folder",
+    "progress",
+];
 
 /// How often `--revive` publishes a name that is retired meanwhile.
 const REVIVALS_MAX: u32 = 3;

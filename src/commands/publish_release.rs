@@ -52,6 +52,9 @@ pub struct ReleaseArgs {
     /// The secret of a release to make a delta from, if it has another. May be repeated
     #[arg(long, value_name = "FILE")]
     previous_secret: Vec<PathBuf>,
+    /// The previous release's build, or an install of it. What is there is not downloaded to make the delta
+    #[arg(long, value_name = "FOLDER")]
+    previous_folder: Option<PathBuf>,
 }
 
 /// What is being published, and where to.
@@ -164,6 +167,10 @@ impl ReleaseArgs {
         show: impl Fn(&'static str, u64, u64) + Send + Sync + 'static,
     ) -> Result<Prepared> {
         let secret = secret::load(self.secret.as_deref())?;
+        if let Some(folder) = self.previous_folder.as_ref().filter(|folder| !folder.is_dir()) {
+            return Err(Exit::Usage
+                .because(anyhow!("--previous-folder: {} is no folder", folder.display())));
+        }
         job.check_reclaimed().await?;
         let mut bases = Bases { job: &job, secrets: self.secrets()?, releases: None };
         let mut previous =
@@ -207,7 +214,9 @@ impl ReleaseArgs {
         });
         let paid = premises.iter().filter(|premise| paywall::access(premise) == Access::Paid);
         let paid_bases = paid.map(|premise| premise.base.clone()).collect();
-        let options = Options { secret, single_file: job.single_file, paid_bases, progress };
+        let previous_folder = self.previous_folder.clone();
+        let options =
+            Options { secret, single_file: job.single_file, paid_bases, previous_folder, progress };
         // Blocks are taken on trust, so not from a release that another key, perhaps a thief's, signed.
         let lender =
             previous.iter().chain(&others).find(|it| it.key() == job.publisher.key()).cloned();

@@ -41,6 +41,15 @@ impl Method {
     }
 }
 
+/// How much time a delta is worth.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Care {
+    /// It is short, so everything is tried.
+    Thorough,
+    /// Samples decide whether a source is used, and the [budget](crate::budget) which slow methods are.
+    Thrifty,
+}
+
 /// A quick patch, and what making it has shown.
 pub(crate) struct Quick {
     pub patch: Vec<u8>,
@@ -50,15 +59,22 @@ pub(crate) struct Quick {
 }
 
 /// `None` if no patch is worth having beside chunks that `cost` this much.
-pub(crate) fn quick(source: &[u8], target: &[u8], cost: u64, base_use: BaseUse) -> Option<Quick> {
+pub(crate) fn quick(
+    source: &[u8],
+    target: &[u8],
+    cost: u64,
+    base_use: BaseUse,
+    care: Care,
+) -> Option<Quick> {
     let trial = quickly(source, target);
     if !saves(trial.len() as u64, cost) {
         return None;
     }
+    let estimate = if source.is_empty() { trial.len() } else { estimate_frame(target) };
     // A trial that is far under a quick estimate without the source needs no closer comparison.
-    let estimate = estimate_frame(target);
-    let alone = (!is_under(trial.len(), CLEARLY_RESEMBLING_PERCENT, estimate))
-        .then(|| quickly(&[], target));
+    let is_unclear =
+        !source.is_empty() && !is_under(trial.len(), CLEARLY_RESEMBLING_PERCENT, estimate);
+    let alone = (is_unclear && care == Care::Thorough).then(|| quickly(&[], target));
     let alone_bytes = alone.as_ref().map_or(estimate, Vec::len);
     let (patch, uses_source) = match alone {
         Some(alone) if !is_under(trial.len(), RESEMBLING_PERCENT_MAX, alone_bytes) => {
@@ -131,7 +147,8 @@ mod tests {
     use super::*;
 
     fn best(source: &[u8], target: &[u8], cost: u64, base_use: BaseUse) -> Option<(Vec<u8>, bool)> {
-        let Quick { patch, uses_source, methods } = quick(source, target, cost, base_use)?;
+        let Quick { patch, uses_source, methods } =
+            quick(source, target, cost, base_use, Care::Thorough)?;
         let source = if uses_source { source } else { &[] };
         let others = slow(source, target, &methods, patch.len()).into_iter().map(|(_, it)| it);
         Some((others.chain([patch]).min_by_key(Vec::len)?, uses_source))

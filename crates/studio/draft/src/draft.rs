@@ -52,6 +52,8 @@ pub struct Options {
     pub single_file: bool,
     /// The bases that need a ticket. A delta from one holds no byte that only the base has.
     pub paid_bases: BTreeSet<Name>,
+    /// A folder with a base's files, or many of them. What it has of a base is not downloaded.
+    pub previous_folder: Option<PathBuf>,
     /// Hears of the bytes done in a stage, and of their total.
     pub progress: Arc<dyn Fn(Stage, u64, u64) + Send + Sync>,
 }
@@ -62,6 +64,7 @@ impl Default for Options {
             secret: None,
             single_file: false,
             paid_bases: BTreeSet::new(),
+            previous_folder: None,
             progress: Arc::new(|_, _, _| {}),
         }
     }
@@ -386,7 +389,12 @@ impl Scanned {
             return Ok(Ok(Vec::new()));
         }
         let old = Spool::new(&scratch).map_err(DraftError::Temporary)?;
-        let (gone, progress) = (changes.gone(), self.options.progress.clone());
+        let (mut gone, progress) = (changes.gone(), self.options.progress.clone());
+        if let Some(folder) = self.options.previous_folder.clone() {
+            let (old, manifest) = (old.clone(), base.manifest().clone());
+            let copied = blocking(move || old.copy((&manifest, &folder), &gone)).await;
+            gone = copied.map_err(DraftError::Temporary)?;
+        }
         let total = total_length(&gone);
         progress(Stage::Downloading, 0, total);
         let count = move |done| progress(Stage::Downloading, done, total);

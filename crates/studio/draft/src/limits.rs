@@ -37,6 +37,12 @@ pub const SHARED_PATCH_BYTES: u64 = 2 << 20;
 /// A patch's source has up to this many bytes for each byte of its target, and [`SOURCE_EXTRA_BYTES`].
 pub const SOURCE_FACTOR: u64 = 3;
 
+/// In a long delta it has no more than this for each byte that the samples show the target to share.
+pub const SOURCE_PER_SHARED_BYTE: u64 = 16;
+
+/// And it has no source if those are under this many hundredths of it.
+pub const SHARED_PERCENT_MIN: u64 = 1;
+
 /// Lets a short patch see the surroundings of its edit.
 pub const SOURCE_EXTRA_BYTES: u64 = 256 << 10;
 

@@ -7,30 +7,54 @@ use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, RwLock};
 
 use foldhash::HashMap;
+use rayon::prelude::*;
 use ridgeline_install::{Error, Release};
-use ridgeline_release::{Chunk, ChunkId, ChunkReader, Places, total_length};
+use ridgeline_release::{
+    Chunk, ChunkId, ChunkReader, Manifest, Places, ReadAt, placed, total_length,
+};
 
 use crate::limits::PROGRESS_STEP_BYTES;
 
-/// Downloaded chunks.
+const NO_PANIC: &str = "nothing panics under the lock";
+
+/// Chunks that were downloaded, or copied from an earlier build.
 pub(crate) struct Spool {
     folder: PathBuf,
-    spooled: Mutex<Spooled>,
-}
-
-struct Spooled {
     file: File,
-    offsets: HashMap<ChunkId, u64>,
+    /// Where each is. Whoever writes to the file holds this.
+    offsets: RwLock<HashMap<ChunkId, u64>>,
 }
 
 impl Spool {
     /// An empty one, on the disk of `folder`.
     pub fn new(folder: &Path) -> io::Result<Arc<Self>> {
-        let spooled = Spooled { file: tempfile::tempfile_in(folder)?, offsets: HashMap::default() };
-        Ok(Arc::new(Self { folder: folder.to_owned(), spooled: Mutex::new(spooled) }))
+        let file = tempfile::tempfile_in(folder)?;
+        Ok(Arc::new(Self { folder: folder.to_owned(), file, offsets: RwLock::default() }))
+    }
+
+    /// Adds those of the `chunks` of `manifest` that its files in `folder` still have. Gives the others. Blocks.
+    pub fn copy(
+        &self,
+        (manifest, folder): (&Manifest, &Path),
+        chunks: &[Chunk],
+    ) -> io::Result<Vec<Chunk>> {
+        let files = manifest.files().map(|(path, it)| (folder.join(path), placed(&it.chunks)));
+        // To open a pipe would be to wait for ever.
+        let places = Places::new(files.filter(|(path, _)| path.is_file()));
+        let copy = |chunks: &[Chunk]| {
+            let (mut reader, mut lacking) = (ChunkReader::default(), Vec::new());
+            for chunk in chunks {
+                match reader.find(&places, chunk) {
+                    Some(bytes) => self.add(chunk, bytes)?,
+                    None => lacking.push(*chunk),
+                }
+            }
+            Ok(lacking)
+        };
+        Ok(chunks.par_chunks(1024).map(copy).collect::<io::Result<Vec<_>>>()?.concat())
     }
 
     /// Adds these chunks of `release`. `count` hears now and then how many of their bytes have come.
@@ -53,25 +77,24 @@ impl Spool {
     }
 
     fn add(&self, chunk: &Chunk, bytes: &[u8]) -> io::Result<()> {
-        let mut spooled = self.lock();
-        let offset = spooled.file.seek(SeekFrom::End(0))?;
-        spooled.file.write_all(bytes)?;
-        spooled.offsets.insert(chunk.id(), offset);
+        let mut offsets = self.offsets.write().expect(NO_PANIC);
+        let offset = (&self.file).seek(SeekFrom::End(0))?;
+        (&self.file).write_all(bytes)?;
+        offsets.insert(chunk.id(), offset);
         Ok(())
     }
 
     pub fn read(&self, chunk: &Chunk) -> Option<Vec<u8>> {
         let mut bytes = vec![0; chunk.length.into()];
-        let mut spooled = self.lock();
-        let offset = *spooled.offsets.get(&chunk.id())?;
-        spooled.file.seek(SeekFrom::Start(offset)).ok()?;
-        spooled.file.read_exact(&mut bytes).ok()?;
-        drop(spooled);
+        let offsets = self.offsets.read().expect(NO_PANIC);
+        ReadAt { file: &self.file, offset: *offsets.get(&chunk.id())? }
+            .read_exact(&mut bytes)
+            .ok()?;
         chunk.is(&bytes).then_some(bytes)
     }
 
-    fn lock(&self) -> MutexGuard<'_, Spooled> {
-        self.spooled.lock().expect("nothing panics under the lock")
+    fn has(&self, chunk: &Chunk) -> bool {
+        self.offsets.read().expect(NO_PANIC).contains_key(&chunk.id())
     }
 }
 
@@ -82,7 +105,7 @@ pub(crate) struct Material<'a> {
 
 impl Material<'_> {
     pub fn has(&self, chunk: &Chunk) -> bool {
-        self.build.has(chunk) || self.downloaded.lock().offsets.contains_key(&chunk.id())
+        self.build.has(chunk) || self.downloaded.has(chunk)
     }
 
     /// The bytes of `chunks`, end to end. `None` if one of them is not where it should be.

@@ -15,10 +15,12 @@ use ridgeline_release::limits::{
 };
 use ridgeline_release::{Chunk, ChunkId, Manifest, Parts, Slot, split};
 
+use crate::diff::Care;
 use crate::limits::{
     DROPPED_FACTOR, LENT_PERCENT_MIN, NEARBY_SCORE, NOISE_PERCENT_MIN, NOISE_SWITCHES_MAX,
     OWN_PATCH_BYTES, PROBE_ONE_IN, PROBE_RUN_CHUNKS, PROBE_RUNS_MIN, SAMPLE_MATCHES_MAX,
-    SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES, SOURCE_EXTRA_BYTES, SOURCE_FACTOR,
+    SAMPLE_SPACING_MIN, SAMPLES_MAX, SHARED_PATCH_BYTES, SHARED_PERCENT_MIN, SOURCE_EXTRA_BYTES,
+    SOURCE_FACTOR, SOURCE_PER_SHARED_BYTE,
 };
 use crate::material::{Material, Spool};
 use crate::noise::is_noise;
@@ -137,22 +139,33 @@ impl Changes {
         let mut sorted: Vec<_> = self.gone.par_chunks(256).flat_map_iter(of_some).collect();
         sorted.par_sort_unstable();
         sorted.dedup();
-        Samples { sorted, spacing }
+        Samples::new(sorted, spacing)
     }
 
     /// The source for `target`, whose bytes are given, in ascending order: the old chunks that share
-    /// most samples with it, and then their neighbours, until the source is as long as it may be.
+    /// most samples with it, and then their neighbours, until the source is as long as it may be. With
+    /// [`Care::Thrifty`] that goes by how much they share, and is nothing if they share little.
     pub fn source(
         &self,
         target: &Target,
         bytes: &[u8],
         old: &Samples,
         material: &Material,
+        care: Care,
     ) -> Vec<Number> {
-        let mut ranked: Vec<_> = self.scores(target, bytes, old).into_iter().collect();
+        let (scores, shared_bytes) = self.scores(target, bytes, old);
+        let bytes_max = match care {
+            Care::Thorough => target.bytes * SOURCE_FACTOR,
+            Care::Thrifty if shared_bytes * 100 < target.bytes * SHARED_PERCENT_MIN => {
+                return Vec::new();
+            }
+            Care::Thrifty => {
+                (target.bytes * SOURCE_FACTOR).min(shared_bytes * SOURCE_PER_SHARED_BYTE)
+            }
+        };
+        let mut ranked = Vec::from_iter(scores);
         ranked.sort_unstable_by_key(|&(number, score)| (std::cmp::Reverse(score), number));
-        let mut left =
-            (target.bytes * SOURCE_FACTOR + SOURCE_EXTRA_BYTES).min(PATCH_SOURCE_BYTES_MAX);
+        let mut left = (bytes_max + SOURCE_EXTRA_BYTES).min(PATCH_SOURCE_BYTES_MAX);
         let mut queue: std::collections::VecDeque<_> = ranked.into_iter().map(|it| it.0).collect();
         let mut chosen = HashSet::default();
         while let Some(number) = queue.pop_front() {
@@ -178,16 +191,19 @@ impl Changes {
     }
 
     /// How many samples each old chunk shares with the target. A patch is of no use to a player who
-    /// has changed any file of its source, so files of other paths count only if they add much.
-    fn scores(&self, target: &Target, bytes: &[u8], old: &Samples) -> HashMap<Number, u64> {
+    /// has changed any file of its source, so files of other paths count only if they add much. Also gives about
+    /// how many of the target's bytes any old chunk has.
+    fn scores(&self, target: &Target, bytes: &[u8], old: &Samples) -> (HashMap<Number, u64>, u64) {
         let file_of = |number: Number| self.old[number as usize].1;
         let own: HashSet<_> = target.nearby.iter().copied().map(file_of).collect();
         let mut scores: HashMap<_, _> =
             target.nearby.iter().map(|&it| (it, NEARBY_SCORE)).collect();
         let mut lent = HashMap::<u32, u64>::default();
+        let (mut all, mut shared) = (0, 0);
         for sample in samples(bytes, old.spacing) {
-            let from = &old.sorted[old.sorted.partition_point(|it| it.0 < sample)..];
-            let found = from.iter().take_while(|it| it.0 == sample).map(|it| it.1);
+            let found = old.chunks_with(sample);
+            all += 1;
+            shared += u64::from(found.clone().next().is_some());
             if found.clone().nth(SAMPLE_MATCHES_MAX).is_none() {
                 let found = found.filter(|&number| self.comes_with(target, file_of(number)));
                 let is_own = found.clone().any(|number| own.contains(&file_of(number)));
@@ -204,7 +220,7 @@ impl Changes {
                 >= target.bytes.min((chunks * CHUNK_BYTES_AVERAGE) as u64) * LENT_PERCENT_MIN
         };
         scores.retain(|&number, _| own.contains(&file_of(number)) || adds_much(file_of(number)));
-        scores
+        (scores, (target.bytes * shared).checked_div(all).unwrap_or(target.bytes))
     }
 }
 
@@ -273,13 +289,36 @@ impl Target {
 /// Samples of old chunks, each with its chunk.
 pub(crate) struct Samples {
     sorted: Vec<(u32, Number)>,
+    /// For each value of a sample's first bits, where those begin. A search of them all would miss the cache at each step.
+    starts: Vec<u32>,
     spacing: u64,
 }
 
 impl Samples {
+    fn new(sorted: Vec<(u32, Number)>, spacing: u64) -> Self {
+        let mut samples = Self { sorted, starts: Vec::new(), spacing };
+        for (&(sample, _), at) in samples.sorted.iter().zip(0..) {
+            samples.starts.resize(samples.bucket(sample) + 1, at);
+        }
+        samples
+    }
+
+    fn bucket(&self, sample: u32) -> usize {
+        ((u64::from(sample) * (self.sorted.len() as u64 / 8)) >> 32) as usize
+    }
+
+    fn chunks_with(&self, sample: u32) -> impl Iterator<Item = Number> + Clone {
+        let start_of =
+            |bucket| self.starts.get(bucket).map_or(self.sorted.len(), |at: &u32| *at as usize);
+        let bucket = self.bucket(sample);
+        let near = &self.sorted[start_of(bucket)..start_of(bucket + 1)];
+        let from = &near[near.partition_point(|it| it.0 < sample)..];
+        from.iter().take_while(move |it| it.0 == sample).map(|it| it.1)
+    }
+
     /// How often `bytes` go from what old chunks have to what they lack, or back.
     fn switches(&self, bytes: &[u8]) -> usize {
-        let is_old = |sample| self.sorted.binary_search_by_key(&sample, |(old, _)| *old).is_ok();
+        let is_old = |sample| self.chunks_with(sample).next().is_some();
         let are_old = Vec::from_iter(samples(bytes, self.spacing).map(is_old));
         are_old.windows(2).filter(|pair| pair[0] != pair[1]).count()
     }

@@ -14,7 +14,7 @@ use ridgeline_release::{Chunk, DraftError, Patch, PatchEntry, Secret, Selection,
 
 use crate::blocks::saves;
 use crate::budget::{self, Offer};
-use crate::diff::{self, Method, Quick};
+use crate::diff::{self, Care, Method, Quick};
 use crate::disclosure::BaseUse;
 use crate::draft::Gauge;
 use crate::limits::THOROUGH_BYTES_MAX;
@@ -50,8 +50,8 @@ pub(crate) fn patches(
 ) -> Result<Vec<Made>, DraftError> {
     let bytes: u64 = changes.targets.iter().map(|target| target.bytes).sum();
     let samples = changes.sample(material.downloaded);
-    let is_thorough = bytes <= THOROUGH_BYTES_MAX;
-    let patcher = Patcher { changes, samples, material, secret, base_use, scratch, is_thorough };
+    let care = if bytes <= THOROUGH_BYTES_MAX { Care::Thorough } else { Care::Thrifty };
+    let patcher = Patcher { changes, samples, material, secret, base_use, scratch, care };
 
     // Longest first, so that the cores finish together.
     let mut targets = Vec::from_iter(&changes.targets);
@@ -111,8 +111,7 @@ struct Patcher<'a> {
     secret: Option<&'a Secret>,
     base_use: BaseUse,
     scratch: &'a Path,
-    /// The slow methods run at once, with no budget.
-    is_thorough: bool,
+    care: Care,
 }
 
 impl Patcher<'_> {
@@ -137,7 +136,8 @@ impl Patcher<'_> {
         }
         let (mut source, mut source_bytes) = self.source(&target, bytes)?;
         let cost = target.bytes + target.files * LOOK_UP_BYTES;
-        let Some(mut quick) = diff::quick(&source_bytes, bytes, cost, self.base_use) else {
+        let Some(mut quick) = diff::quick(&source_bytes, bytes, cost, self.base_use, self.care)
+        else {
             return Ok(None);
         };
         if !quick.uses_source {
@@ -145,7 +145,7 @@ impl Patcher<'_> {
             source_bytes.clear();
         }
         let mut offers = Vec::new();
-        if self.is_thorough {
+        if self.care == Care::Thorough {
             for (_, patch) in diff::slow(&source_bytes, bytes, &quick.methods, quick.patch.len()) {
                 quick.patch = std::cmp::min_by_key(quick.patch, patch, Vec::len);
             }
@@ -215,7 +215,7 @@ impl Patcher<'_> {
 
     /// The numbers of the old chunks to make `target` from, and their bytes.
     fn source(&self, target: &Target, bytes: &[u8]) -> Result<(Vec<u32>, Vec<u8>), DraftError> {
-        let source = self.changes.source(target, bytes, &self.samples, self.material);
+        let source = self.changes.source(target, bytes, &self.samples, self.material, self.care);
         let source_bytes = self.gather(&self.changes.old_chunks(&source))?;
         Ok((source, source_bytes))
     }
