@@ -5,9 +5,9 @@ use std::io;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::AsyncReadExt;
 
-use crate::LinkError;
 use crate::limits::SHORT_FRAME_BYTES_MAX;
 use crate::meter::Stream;
+use crate::{LinkError, squeezed};
 
 const LENGTH_BYTES: usize = size_of::<u32>();
 
@@ -16,34 +16,61 @@ const LENGTH_BYTES: usize = size_of::<u32>();
 pub(crate) struct Frames {
     pub(crate) stream: Stream,
     pub(crate) bytes_max: usize,
+    pub(crate) takes_squeezed: bool,
     buffer: BytesMut,
+}
+
+/// What the start of a frame says.
+#[derive(Clone, Copy)]
+pub(crate) struct Head {
+    /// That of its message.
+    pub(crate) length: usize,
+    /// The bytes that cross the link for it.
+    pub(crate) body_bytes: usize,
+    is_squeezed: bool,
 }
 
 impl Frames {
     pub(crate) fn new(stream: Stream) -> Self {
-        Self { stream, bytes_max: SHORT_FRAME_BYTES_MAX, buffer: BytesMut::new() }
+        Self {
+            stream,
+            bytes_max: SHORT_FRAME_BYTES_MAX,
+            takes_squeezed: false,
+            buffer: BytesMut::new(),
+        }
     }
 
-    pub(crate) async fn next_length(&mut self) -> Result<usize, LinkError> {
+    pub(crate) async fn next_head(&mut self) -> Result<Head, LinkError> {
         self.fill(LENGTH_BYTES).await?;
-        let length = (&self.buffer[..]).get_u32() as usize;
+        let stated = (&self.buffer[..]).get_u32();
+        let is_squeezed = self.takes_squeezed && stated & squeezed::FLAG != 0;
+        let body_bytes = if is_squeezed { stated & !squeezed::FLAG } else { stated } as usize;
+        let mut length = body_bytes;
+        if is_squeezed {
+            self.fill(2 * LENGTH_BYTES).await?;
+            let plain = squeezed::plain_length(&self.buffer[LENGTH_BYTES..], body_bytes);
+            length = plain.ok_or(LinkError::Malformed)?;
+        }
         if length > self.bytes_max {
             let message = format!("a message of {length} bytes is over {}", self.bytes_max);
             return Err(io::Error::new(io::ErrorKind::InvalidData, message).into());
         }
-        Ok(length)
+        Ok(Head { length, body_bytes, is_squeezed })
     }
 
     pub(crate) async fn next(&mut self) -> Result<Bytes, LinkError> {
-        let length = self.next_length().await?;
-        self.fill(LENGTH_BYTES + length).await?;
+        let Head { body_bytes, is_squeezed, .. } = self.next_head().await?;
+        self.fill(LENGTH_BYTES + body_bytes).await?;
         self.buffer.advance(LENGTH_BYTES);
-        let frame = self.buffer.split_to(length).freeze();
-        if length > SHORT_FRAME_BYTES_MAX {
+        let body = self.buffer.split_to(body_bytes).freeze();
+        if body_bytes > SHORT_FRAME_BYTES_MAX {
             // Or an idle link would keep the memory of its last long frame.
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
-        Ok(frame)
+        match is_squeezed {
+            true => squeezed::unsqueeze(&body).map(Bytes::from).ok_or(LinkError::Malformed),
+            false => Ok(body),
+        }
     }
 
     /// Reads at most a short frame's worth further than it must.

@@ -19,6 +19,7 @@ mod meter;
 #[cfg(feature = "testing")]
 pub mod simulated;
 mod slots;
+pub mod squeezed;
 #[cfg(target_os = "linux")]
 mod thin;
 mod tls;

@@ -1,5 +1,6 @@
 //! Bounds on control links.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 /// The longest frame: a batch of Raft entries, with room to spare. A longer one ends the link.
@@ -16,6 +17,18 @@ pub const PAGE_FRAME_BYTES_MAX: usize = 8 << 20;
 /// The longest frame before the peer has shown a credential, and on links that carry only short
 /// requests. A longer one ends the link.
 pub const SHORT_FRAME_BYTES_MAX: usize = 4096;
+
+/// The first level at which links to the registry, and uploads, carry [squeezed](crate::squeezed) messages.
+pub const SQUEEZING_LEVEL: u8 = 5;
+
+/// The lengths of the messages that may be squeezed.
+pub const SQUEEZED_BYTES: RangeInclusive<usize> = 2048..=REQUEST_FRAME_BYTES_MAX;
+
+/// One shrinks at most so many times, so that a short frame makes little work. The rest is padded.
+pub const SQUEEZE_FACTOR_MAX: usize = 32;
+
+/// A longer one is squeezed on another thread.
+pub const SQUEEZED_IN_PLACE_BYTES_MAX: usize = 64 << 10;
 
 /// For TCP, TLS and the greetings together: several round trips on the worst link.
 pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);

@@ -129,9 +129,9 @@ impl Stream {
         let _ = socket2::SockRef::from(self.0.lock().tls.get_ref().0).set_tcp_congestion(b"bbr");
     }
 
-    /// Writes and flushes a frame with its length.
-    pub(crate) async fn write_frame(&mut self, frame: &[u8]) -> io::Result<()> {
-        let length = (frame.len() as u32).to_be_bytes();
+    /// Writes and flushes a frame with its length, in which `flags` are set.
+    pub(crate) async fn write_frame(&mut self, frame: &[u8], flags: u32) -> io::Result<()> {
+        let length = (frame.len() as u32 | flags).to_be_bytes();
         let mut rest = length.chain(frame);
         #[cfg(target_os = "linux")]
         {

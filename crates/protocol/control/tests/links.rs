@@ -63,6 +63,28 @@ async fn flood(listener: &Listener, hosts: impl Iterator<Item = IpAddr>) {
 }
 
 #[tokio::test]
+async fn a_long_list_crosses_squeezed_and_counts_for_its_own_length() {
+    let names = Vec::from_iter((0..4000).map(|at| format!("/studio/game/1.4/maps/{at}.map")));
+    let length = ridgeline_proof::codec::encode(&names).len();
+    for (purpose, is_squeezed) in [(Purpose::Registry, true), (Purpose::Repair, false)] {
+        let (mut listener, _) = listen(anyone()).await;
+        let mut ours =
+            dial(&node("core-1", &operator()), listener.local_addr(), purpose).await.unwrap();
+        let mut theirs = listener.accept().await;
+        let (sent, received) = tokio::join!(ours.send(&names), async {
+            assert_eq!(theirs.next_length().await.unwrap(), length);
+            theirs.recv::<Vec<String>>().await
+        });
+        assert!(sent.is_ok() && received.unwrap() == names);
+        assert_eq!(theirs.meter().bytes().unwrap() < length as u64 / 4, is_squeezed);
+
+        theirs.take_only_short_frames();
+        let refusal = async move { theirs.recv::<Vec<String>>().await };
+        tokio::join!(ours.send(&names), refusal).1.unwrap_err();
+    }
+}
+
+#[tokio::test]
 async fn both_ends_learn_who_the_other_is_and_exchange_large_frames() {
     let (mut listener, _) = listen(anyone()).await;
     let key = TestKey::new("fern", 0);

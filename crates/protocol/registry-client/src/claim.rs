@@ -50,9 +50,11 @@ impl RegistryClient {
 
     /// Checks the names, and returns what those that are not live add up to.
     async fn check_free(&self, names: &[Name], bindings: &[Binding]) -> Result<Usage, Error> {
-        self.check_names(names).await?;
+        let (checked, states) =
+            tokio::join!(biased; self.check_names(names), self.look_up_to_bind(names));
+        checked?;
         let mut added = Usage::default();
-        for (ours, state) in bindings.iter().zip(self.look_up_to_bind(names).await?) {
+        for (ours, state) in bindings.iter().zip(states?) {
             match state {
                 NameState::Bound(theirs) | NameState::Retired(theirs)
                     if !theirs.same_content(ours) =>

@@ -149,9 +149,17 @@ impl RegistryClient {
     /// Like [`RegistryClient::look_up`], but among many names it takes the leader's word that one is unknown.
     /// That is enough for a caller who then commits it, since every replica judges the commit.
     pub async fn look_up_to_bind(&self, names: &[Name]) -> Result<Vec<NameState>, Error> {
+        let mut batches = Vec::new();
+        for batch in names.chunks(NAMES_MAX) {
+            batches.push(self.look_up_batch(batch));
+        }
+        stream::iter(batches).buffered(QUESTIONS_MAX).try_concat().await
+    }
+
+    async fn look_up_batch(&self, names: &[Name]) -> Result<Vec<NameState>, Error> {
         let mut states = Vec::with_capacity(names.len());
-        while let Some(batch) = names[states.len()..].chunks(NAMES_MAX).next() {
-            states.extend(self.until_confirmed(|| self.look_up_page(batch)).await?);
+        while let rest @ [_, ..] = &names[states.len()..] {
+            states.extend(self.until_confirmed(|| self.look_up_page(rest)).await?);
         }
         Ok(states)
     }

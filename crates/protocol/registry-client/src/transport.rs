@@ -57,7 +57,9 @@ impl Transport {
         patience: Duration,
     ) -> Result<Answer, Error> {
         // Unboxed, the futures of our callers would pass the compiler's default limit on depth.
+        let began = Instant::now();
         let (answer, link) = Box::pin(self.reach_leader(request, patience)).await?;
+        tracing::debug!(kind = request.kind(), took = ?began.elapsed(), "the registry has answered");
         self.keep(link);
         Ok(answer)
     }

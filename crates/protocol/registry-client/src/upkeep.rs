@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use futures_util::{StreamExt, TryStreamExt, stream};
 use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Label, Name, Rank, Seats, SignedSeating, UploadId};
 
-use crate::limits::{NAMES_MAX, PURGED_NAMES_MAX, name_batches};
+use crate::limits::{NAMES_MAX, PURGED_NAMES_MAX, QUESTIONS_MAX, name_batches};
 use crate::{
     Answer, Balance, Change, Error, Expiry, Known, Log, Query, Question, RegistryClient, Span,
     Survey, Total,
@@ -110,10 +111,14 @@ impl RegistryClient {
 
     /// Fails as a commit of these names would because of a channel or of the key's folder.
     pub async fn check_names(&self, names: &[Name]) -> Result<(), Error> {
+        let mut checks = Vec::new();
         for batch in name_batches(names) {
-            self.query(Query::CheckNames(batch.to_vec())).await?;
+            checks.push(self.query(Query::CheckNames(batch.to_vec())));
         }
-        Ok(())
+        stream::iter(checks)
+            .buffered(QUESTIONS_MAX)
+            .try_for_each(|_| std::future::ready(Ok(())))
+            .await
     }
 
     /// What the replica that answers knows to have been served since a time, in seconds since 1970.

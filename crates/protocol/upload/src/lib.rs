@@ -22,7 +22,6 @@ pub mod limits;
 mod messages;
 mod ranges;
 mod sketch;
-mod squeezed;
 
 pub use layout::{Layout, Run, Slot, leaves_of};
 pub use messages::{
@@ -30,4 +29,3 @@ pub use messages::{
 };
 pub use ranges::Ranges;
 pub use sketch::{Chunk, Fingerprint, Piece, RunSketch, Sketch};
-pub use squeezed::Squeezed;

@@ -35,15 +35,5 @@ pub const WEIGHED_TREES_MAX: usize = 16_384;
 /// The names of one [`crate::Request::Keeps`]. More are refused.
 pub const SOUGHT_NAMES_MAX: usize = 512;
 
-/// The first level of links that has [`crate::Request::Build`], [`crate::Request::Pull`] and
-/// [`crate::Request::Squeezed`].
+/// The first level of links that has [`crate::Request::Build`] and [`crate::Request::Pull`].
 pub const BUILDING_LEVEL: u8 = 5;
-
-/// A shorter request is not squeezed.
-pub const SQUEEZED_BYTES_MIN: usize = 2048;
-
-/// A longer one is not either, since no frame would carry it as it is.
-pub const SQUEEZED_BYTES_MAX: usize = 5 << 20;
-
-/// A request shrinks at most so many times, so that a short frame takes little memory.
-pub const SQUEEZE_FACTOR_MAX: usize = 16;

@@ -8,7 +8,7 @@ use ridgeline_proof::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Ranges, Sketch, Squeezed};
+use crate::{Layout, Ranges, Sketch};
 
 /// A tree that a publisher is about to send.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -166,8 +166,6 @@ pub enum Request {
         /// How long the fetch may take.
         time_max: Duration,
     },
-    /// Stands for another request. Since level 5.
-    Squeezed(Squeezed),
     /// Gets [`Success::Done`]. A publisher times it, to see whether this link is faster than a busy one. Since level 5.
     Ballast(#[serde(with = "serde_bytes")] Vec<u8>),
 }
@@ -188,8 +186,8 @@ pub struct Purged {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
 )]
 pub enum Kept {
-    /// It has begun.
-    #[error("is still erasing them")]
+    /// It has begun, or waits for an upload to end.
+    #[error("is still erasing them, or waits for an earlier upload that may have some of them")]
     Erasing,
     /// A header does not read, so what its tree holds is unknown.
     #[error("has a damaged tree that may have them, until it is repaired")]
@@ -197,9 +195,9 @@ pub enum Kept {
     /// Only an origin of 0.4 says this: a peer is older still, or has not been reached.
     #[error("cannot erase part of a tree until it has seen every origin of its group run 0.4")]
     OldPeer,
-    /// They are part of a name that a restore of the registry may have taken.
+    /// They are or may be part of a name that a restore of the registry may have taken.
     #[error(
-        "has them under another name, which a later backup of the registry may list, until you \
+        "may have them under another name, which a later backup of the registry may list, until you \
          run `publisher abort-uploads --spared`"
     )]
     Spared,

@@ -37,7 +37,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     let reading = async {
         let replies = replies;
         loop {
-            let request = session.reader.recv::<Request>().await?.unsqueezed()?;
+            let request = session.reader.recv::<Request>().await?;
             unanswered.fetch_add(1, Ordering::Relaxed);
             if !matches!(request, Request::Put(_) | Request::Build { .. } | Request::Pull { .. }) {
                 // Only trees overlap, so a publisher that reads no replies piles up no long ones.
@@ -65,7 +65,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
 /// The operator may ask what publishers store, free their unfinished uploads, and purge content.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
     loop {
-        let reply = match link.recv::<Request>().await?.unsqueezed()? {
+        let reply = match link.recv::<Request>().await? {
             Request::Offer { upload: None, trees, .. } => questions::lacking(replica, trees).await,
             Request::Manifest { name, root, offset } => {
                 questions::manifest(replica, name, root, offset).await
@@ -163,7 +163,6 @@ impl Session<'_> {
                 Err(refused) => Err(refused),
             },
             Request::Ballast(_) => Ok(Success::Done),
-            Request::Squeezed(_) => return Err(LinkError::Malformed),
             Request::Offer { upload, serial, trees } => self.offer(upload, serial, trees).await,
             Request::Weigh { trees, bytes } => self.weigh(trees, bytes).await,
             Request::Seal(bindings) => self.seal(bindings).await,

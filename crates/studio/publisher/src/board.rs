@@ -84,12 +84,20 @@ impl Board {
         }
     }
 
-    /// How `origin` should get a tree that it lacks.
-    pub(crate) fn way(&self, origin: Origin, tree: usize, now: Instant) -> Way {
+    /// How `origin` should get a tree that it lacks, if it is worth fetching only from those that are `helpers`.
+    pub(crate) fn way_among(
+        &self,
+        origin: Origin,
+        helpers: impl Fn(Origin) -> bool,
+        tree: usize,
+        now: Instant,
+    ) -> Way {
         let Some(Entry { holders, claims }) = self.trees.get(&tree) else { return Way::Send };
         let is_in_reach = |other: &Origin| {
             let failed = self.failures.get(&(origin, *other));
-            *other != origin && failed.is_none_or(|failed| now >= *failed + self.patience)
+            *other != origin
+                && helpers(*other)
+                && failed.is_none_or(|failed| now >= *failed + self.patience)
         };
         // The latest holder, so that the first does not pass it to all.
         if let Some(holder) = holders.iter().copied().rfind(is_in_reach) {
@@ -194,6 +202,12 @@ mod tests {
 
     const SECOND: Duration = Duration::from_secs(1);
 
+    impl Board {
+        fn way(&self, origin: Origin, tree: usize, now: Instant) -> Way {
+            self.way_among(origin, |_| true, tree, now)
+        }
+    }
+
     /// A board on which origin 0 has claimed tree 7 at the time that is given.
     fn claimed() -> (Board, Instant) {
         let start = Instant::now();
@@ -222,6 +236,16 @@ mod tests {
         assert_eq!(board.way(1, 7, now), Way::Pull(0));
         board.settle(1, 7, true);
         assert_eq!(board.way(2, 7, now), Way::Pull(1));
+    }
+
+    #[test]
+    fn an_origin_neither_waits_for_nor_fetches_from_one_that_is_no_help() {
+        let (mut board, now) = claimed();
+        let ways =
+            |board: &Board| [0, 2].map(|helper| board.way_among(1, |it| it == helper, 7, now));
+        assert_eq!(ways(&board), [Way::Wait, Way::Send]);
+        board.settle(0, 7, true);
+        assert_eq!(ways(&board), [Way::Pull(0), Way::Send]);
     }
 
     #[test]

@@ -110,6 +110,12 @@ pub const GROUP_PASSED_OVER: Duration = Duration::from_secs(60);
 /// A tree for which fewer bytes must be sent goes to each origin, which is quicker than passing it on.
 pub const SHARED_BYTES_MIN: u32 = 16 << 10;
 
+/// About what each of a tree's files adds to those bytes.
+pub const SENT_BYTES_PER_NAME: u32 = 64;
+
+/// If a recipe must make this much of such a tree, only one origin in each region follows it.
+pub const SHARED_MADE_BYTES_MIN: u32 = 1 << 20;
+
 /// The recipes and fetches that an origin is given ahead. Replies come in order, so more would delay the word that
 /// another tree can be fetched.
 pub const WORK_AHEAD_MAX: usize = 8;

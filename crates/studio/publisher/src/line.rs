@@ -9,7 +9,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use ridgeline_control::{Identity, LinkError, LinkReader, LinkWriter, Meter, Purpose, dial};
 use ridgeline_proof::{Label, Member, codec};
-use ridgeline_upload::limits::BUILDING_LEVEL;
 use ridgeline_upload::{Reply, Request, Success};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
@@ -88,9 +87,18 @@ pub(crate) struct Sender {
     is_torn: bool,
 }
 
-/// A request as a frame for a link of this level.
-pub(crate) fn encode(request: &Request, level: u8) -> Vec<u8> {
-    if level >= BUILDING_LEVEL { request.encode_squeezed() } else { codec::encode(request) }
+/// One frame of a request.
+pub(crate) enum Part {
+    /// The request itself, encoded.
+    Message(Vec<u8>),
+    /// Bytes that follow it, or that are to cross the link as they are.
+    Bytes(Vec<u8>),
+}
+
+impl Part {
+    pub(crate) fn of(request: &Request) -> Self {
+        Self::Message(codec::encode(request))
+    }
 }
 
 impl Sender {
@@ -99,9 +107,12 @@ impl Sender {
     }
 
     /// Sends a frame of a request, which is over with its `last` one.
-    pub(crate) async fn send(&mut self, frame: &[u8], last: bool) -> Result<(), LinkError> {
+    pub(crate) async fn send(&mut self, part: &Part, last: bool) -> Result<(), LinkError> {
         self.is_torn = true;
-        self.writer.send_bytes(frame).await?;
+        match part {
+            Part::Message(message) => self.writer.send_encoded(message).await?,
+            Part::Bytes(bytes) => self.writer.send_bytes(bytes).await?,
+        }
         (self.is_torn, self.requests) = (!last, self.requests + usize::from(last));
         Ok(())
     }
@@ -234,7 +245,7 @@ async fn exchange(
     moved: &Notify,
 ) -> Result<Vec<Reply>, LinkError> {
     for request in requests {
-        sender.send(&encode(request, sender.level), true).await?;
+        sender.send(&Part::of(request), true).await?;
     }
     let mut replies = Vec::new();
     for _ in requests {

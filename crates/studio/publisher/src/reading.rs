@@ -14,7 +14,7 @@ use crate::Error;
 use crate::derivations::{Derivation, Using};
 use crate::item::Source;
 use crate::limits::{CUT_SHARE, FRAMES_AHEAD_MAX, SAMPLE_BYTES, SAMPLES};
-use crate::line::encode;
+use crate::line::Part;
 use crate::plan::{Plan, PlannedTree};
 
 /// How a tree's bytes are brought to an origin. After a failure the next one is tried.
@@ -149,18 +149,14 @@ fn cut_run(run: &Run, source: &Source) -> Result<Vec<Chunk>, Error> {
 }
 
 /// A frame, and whether it is the last of its request.
-type Frame = (Vec<u8>, bool);
+type Frame = (Part, bool);
 
-/// The frames that bring a tree over a link of this level, read on a thread that ends when the receiver is dropped.
-pub(crate) fn frames_of(
-    plan: Arc<Plan>,
-    task: Task,
-    level: u8,
-) -> mpsc::Receiver<Result<Frame, Error>> {
+/// The frames that bring a tree, read on a thread that ends when the receiver is dropped.
+pub(crate) fn frames_of(plan: Arc<Plan>, task: Task) -> mpsc::Receiver<Result<Frame, Error>> {
     let (frames, receiver) = mpsc::channel(FRAMES_AHEAD_MAX);
     tokio::task::spawn_blocking(move || {
         let send = |frame| frames.blocking_send(Ok(frame)).or(Err(None));
-        if let Err(Some(error)) = send_tree(&plan, task, level, send) {
+        if let Err(Some(error)) = send_tree(&plan, task, send) {
             let _ = frames.blocking_send(Err(error));
         }
     });
@@ -171,7 +167,6 @@ pub(crate) fn frames_of(
 fn send_tree(
     plan: &Plan,
     Task { lacking, derivation, .. }: Task,
-    level: u8,
     send: impl Fn(Frame) -> Result<(), Option<Error>>,
 ) -> Result<(), Option<Error>> {
     let (tree, Derivation { recipe, sent, .. }) = (&plan.trees[lacking.tree], &*derivation);
@@ -183,14 +178,14 @@ fn send_tree(
         effort = effort.unless_wasted_on(&read_all(tree, &sample_of(sent))?);
     }
     if effort == Effort::None && recipe.steps.is_empty() {
-        send((encode(&Request::Put(put), level), sent.is_empty()))?;
-        return read_pieces(tree, sent, send);
+        send((Part::of(&Request::Put(put)), sent.is_empty()))?;
+        return read_pieces(tree, sent, |piece, last| send((Part::Bytes(piece), last)));
     }
     let parcel = Parcel::encode(recipe, &read_all(tree, sent)?, effort);
-    send((encode(&Request::Build { put, parcel_bytes: parcel.len() as u32 }, level), false))?;
+    send((Part::of(&Request::Build { put, parcel_bytes: parcel.len() as u32 }), false))?;
     let mut pieces = parcel.chunks(PIECE_BYTES).peekable();
     while let Some(piece) = pieces.next() {
-        send((piece.to_vec(), pieces.peek().is_none()))?;
+        send((Part::Bytes(piece.to_vec()), pieces.peek().is_none()))?;
     }
     Ok(())
 }
@@ -213,18 +208,18 @@ fn sample_of(ranges: &Ranges) -> Ranges {
 
 fn read_all(tree: &PlannedTree, ranges: &Ranges) -> Result<Vec<u8>, Option<Error>> {
     let mut bytes = Vec::with_capacity(ranges.bytes() as usize);
-    let add = |(piece, _): Frame| {
+    let add = |piece: Vec<u8>, _| {
         bytes.extend(piece);
         Ok(())
     };
     read_pieces(tree, ranges, add).map(|()| bytes)
 }
 
-/// Hands `take` these bytes of a tree, in frames.
+/// Hands `take` these bytes of a tree in pieces, each with whether it is the last.
 fn read_pieces(
     tree: &PlannedTree,
     ranges: &Ranges,
-    mut take: impl FnMut(Frame) -> Result<(), Option<Error>>,
+    mut take: impl FnMut(Vec<u8>, bool) -> Result<(), Option<Error>>,
 ) -> Result<(), Option<Error>> {
     let (mut unsent, mut piece, mut start) = (ranges.bytes() as usize, Vec::new(), 0);
     for (run, source) in tree.layout.runs().iter().zip(&tree.sources) {
@@ -238,7 +233,7 @@ fn read_pieces(
                 reader.fill(&mut piece[at..])?;
                 (left, unsent) = (left - more, unsent - more);
                 if piece.len() == PIECE_BYTES || unsent == 0 {
-                    take((std::mem::take(&mut piece), unsent == 0))?;
+                    take(std::mem::take(&mut piece), unsent == 0)?;
                 }
             }
         }

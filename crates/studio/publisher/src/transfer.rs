@@ -2,9 +2,8 @@
 //!
 //! | The origin gets | If |
 //! |---|---|
-//! | A recipe, from which it makes the tree | Little must be sent with it |
-//! | The word to fetch the tree from a peer | More must, and a peer has the tree |
-//! | The bytes, packed, with a recipe for the rest | No peer has it or is being sent it |
+//! | The word to fetch the tree from a peer | A peer has the tree, and [that is worth it](Sharing) |
+//! | A recipe, and the bytes that it does not make, packed | No such peer has it or is getting it |
 //!
 //! Whatever fails is [tried again by plainer means](Means), down to all of the tree's bytes as they are.
 
@@ -20,8 +19,12 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::timeout;
 
 use crate::board::{Probe, Way};
-use crate::limits::{BOARD_PAUSE, PULLS_MAX, SHARED_BYTES_MIN, WORK_AHEAD_MAX};
-use crate::line::{Line, Receiver, Sender, encode, unless_stalled};
+use crate::limits::{
+    BOARD_PAUSE, PULLS_MAX, SENT_BYTES_PER_NAME, SHARED_BYTES_MIN, SHARED_MADE_BYTES_MIN,
+    WORK_AHEAD_MAX,
+};
+use crate::line::{Line, Part, Receiver, Sender, unless_stalled};
+use crate::plan::Plan;
 use crate::reading::{Means, Task, frames_of};
 use crate::replica::{Event, Failure, Replica};
 
@@ -63,6 +66,30 @@ struct Flight {
 impl Flight {
     fn is_work(&self) -> bool {
         self.way != Way::Send || !self.task.derivation.recipe.steps.is_empty()
+    }
+}
+
+/// From which of its peers an origin had better fetch a tree than be sent it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sharing {
+    /// None, since little is sent and little is made.
+    None,
+    /// Those of its region, which spares it the work. To others the bytes would have far to go.
+    Region,
+    /// Any, which spares the publisher's line.
+    All,
+}
+
+impl Sharing {
+    fn of(task: &Task, plan: &Plan) -> Self {
+        let names = plan.trees[task.lacking.tree].layout.runs().len() as u32;
+        if task.derivation.sent.bytes() + names * SENT_BYTES_PER_NAME >= SHARED_BYTES_MIN {
+            Self::All
+        } else if task.lacking.need.ranges.bytes() >= SHARED_MADE_BYTES_MIN {
+            Self::Region
+        } else {
+            Self::None
+        }
     }
 }
 
@@ -178,12 +205,13 @@ impl Transfer<'_> {
         let Some(probe) = probe else { return Ok(()) };
         self.queue.lock().unanswered += 1;
         let _ = flights.send(Asked::Probe(probe));
-        Ok(sender.send(&codec::encode(&Request::Ballast(vec![0; probe.bytes])), true).await?)
+        let ballast = Part::Bytes(codec::encode(&Request::Ballast(vec![0; probe.bytes])));
+        Ok(sender.send(&ballast, true).await?)
     }
 
     /// Takes the first task that can go now.
     fn next(&self) -> Option<Flight> {
-        let Replica { board, number, plan, .. } = self.replica;
+        let Replica { board, number, plan, group, origin, .. } = self.replica;
         let queue = &mut *self.queue.lock();
         let mut at = 0;
         while let Some(task) = queue.waiting.get(at) {
@@ -198,10 +226,14 @@ impl Transfer<'_> {
             // Nobody waits to hear of a claim.
             board.send_if_modified(|board| {
                 let (tree, now) = (task.lacking.tree, Instant::now());
-                let is_shared = task.derivation.sent.bytes() >= SHARED_BYTES_MIN;
+                let sharing = Sharing::of(task, plan);
+                let is_shared = sharing != Sharing::None;
+                let helps =
+                    |other: usize| sharing == Sharing::All || group[other].region == origin.region;
                 let may_pull =
                     is_shared && task.lacking.means != Means::Raw && task.pulls < PULLS_MAX;
-                let way = if may_pull { board.way(*number, tree, now) } else { Way::Send };
+                let way =
+                    if may_pull { board.way_among(*number, helps, tree, now) } else { Way::Send };
                 let is_ready = match way {
                     Way::Send if task.derivation.recipe.steps.is_empty() => true,
                     _ if queue.working >= WORK_AHEAD_MAX => false,
@@ -234,16 +266,15 @@ impl Transfer<'_> {
             let bytes = u64::from(task.lacking.need.ranges.bytes()) * WORK_AHEAD_MAX as u64;
             let (root, from) = (plan.trees[task.lacking.tree].root, group[holder].id.clone());
             let pull = Request::Pull { root, from, time_max: board.borrow().time_to_pull(bytes) };
-            return Ok(sender.send(&encode(&pull, sender.level()), true).await?);
+            return Ok(sender.send(&Part::of(&pull), true).await?);
         }
-        let mut frames = frames_of(Arc::clone(plan), task, sender.level());
-        let mut is_payload = false;
+        let mut frames = frames_of(Arc::clone(plan), task);
         while let Some(frame) = frames.recv().await {
             let (frame, last) = frame.map_err(Failure::Fatal)?;
             sender.send(&frame, last).await?;
             self.moved.notify_one();
-            if std::mem::replace(&mut is_payload, true) {
-                report(Event::Sent(frame.len() as u64));
+            if let Part::Bytes(bytes) = frame {
+                report(Event::Sent(bytes.len() as u64));
             }
         }
         Ok(())

@@ -1,5 +1,6 @@
-//! What a publisher sends in place of a tree's bytes, and in place of a long request.
+//! What a publisher sends in place of a tree's bytes, and in place of a long message.
 
+use ridgeline_control::squeezed::{squeeze, unsqueeze};
 use ridgeline_proof::{Hash, codec};
 use ridgeline_recipe::{Effort, Input, Operation, Output, Pantry, Parcel, Recipe, Step};
 use ridgeline_release::{Filter, patch};
@@ -14,7 +15,11 @@ pub const ALL: &[Decoder] = &[
         feed: recipe,
     },
     Decoder { name: "parcel", samples: parcels, feed: parcel },
-    Decoder { name: "squeezed-request", samples: squeezed_requests, feed: squeezed_request },
+    Decoder {
+        name: "squeezed-message",
+        samples: squeezed_messages,
+        feed: |bytes| unsqueeze(bytes).is_some(),
+    },
 ];
 
 const TREE_BYTES: u32 = 600;
@@ -81,13 +86,7 @@ fn parcel(bytes: &[u8]) -> bool {
         .is_some()
 }
 
-fn squeezed_requests() -> Vec<Vec<u8>> {
+fn squeezed_messages() -> Vec<Vec<u8>> {
     let roots = (0..80_u8).map(|number| Hash::of(&[number / 8]));
-    vec![Request::Weight(roots.collect()).encode_squeezed()]
-}
-
-fn squeezed_request(bytes: &[u8]) -> bool {
-    let request = super::message::<Request>(bytes).and_then(|request| request.unsqueezed().ok());
-    assert!(!matches!(request, Some(Request::Squeezed(_))));
-    request.is_some()
+    Vec::from_iter(squeeze(&codec::encode(&Request::Weight(roots.collect()))))
 }

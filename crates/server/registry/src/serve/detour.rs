@@ -80,5 +80,5 @@ pub(super) async fn carry(node: &Node, client: Link) -> Result<(), DropReason> {
 }
 
 async fn pass_on(frame: &[u8], to: &mut LinkWriter) -> Result<(), LinkError> {
-    to.meter().while_moving(TRANSFER_TIMEOUT, to.send_bytes(frame)).await
+    to.meter().while_moving(TRANSFER_TIMEOUT, to.send_encoded(frame)).await
 }

@@ -178,7 +178,9 @@ impl Desk {
             let has_image = is_backup && answer.is_ok();
             let reply =
                 answer.unwrap_or_else(|why| codec::encode(&self.excuse(why, link.level())).into());
-            allowance.wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_bytes(&reply))).await??;
+            allowance
+                .wait(meter.while_moving(TRANSFER_TIMEOUT, link.send_encoded(&reply)))
+                .await??;
             drop(turns);
             if has_image {
                 send_backup(&mut link, self.node.clone()).await?;
