@@ -99,7 +99,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 
 | Decision | Today |
 |---|---|
-| [Erasing one file from a shared tree](erasing-leaves.md) | Stands |
+| [Erasing one file from a shared tree](erasing-leaves.md) | Stands, but for restores |
+| [What a purge outlasts](what-a-purge-outlasts.md) | Stands |
 | [Several origin groups for a publisher](several-groups.md) | Stands |
 | [A gateway for game servers](ingest.md) | Stands |
 | [Taking uploads from many servers](taking-uploads.md) | Stands |

@@ -1,5 +1,7 @@
 # Erasing one file from a shared tree
 
+What an origin keeps after a restore is now decided by [its open uploads](what-a-purge-outlasts.md).
+
 **The problem.** Origins deleted whole trees, and small files share one. So `retire --now` left a leaked file on every origin
 for as long as any neighbour lived. It also left copies that the catalogue does not lead to: a file that a later publish had packed
 once more, and one in an unfinished upload. Where a file system has no holes it left everything, and still said "deleted".

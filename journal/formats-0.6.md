@@ -38,7 +38,9 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | Whether a copy is whole | An empty file beside its folder. The stamps in a witness's `head` show whether 0.5 has run since |
 | Publishes of any size, whole or not at all | A `Change` that stages a commit, which is kept as facts, and the leader's steps that bind or drop those. A section holds the open uploads. The catalogue gets ordinary bindings |
 | A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit and its terms, whose statement names the move. They apply the existing rules in one draft |
-| Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, `Pull`, which an origin serves by the fetches of repair, and `Squeezed`. Receipts and stored trees do not change |
+| Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, and `Pull`, which an origin serves by the fetches of repair. Receipts and stored trees do not change |
+| Long lists of names | Squeezed frames, on links to the registry and uploads. Each hop decides by its own level |
+| What a restore casts doubt on | A mark in the origin's index. Three tables of 0.5 go, and finding one shows that 0.5 has run |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
 | Signed mirrors | A `Change` with the root key's order, and a section. Those in force are [a row of the table of keys](mirrors-record.md) that 0.5 decodes, passes on and proves |
 | "Busy" with a wait | A notice of kind 6, by datagram and on a stream. A player of 0.5 skips it |

@@ -109,7 +109,7 @@ These got past the model and the first tests:
 - Enough whole copies overruled an origin that had no room for its own, and had witnessed more.
 - While the mark replaced the wait for the witness's era, a second founding could put its checkpoint in a copy's place.
 
-Origins still treat every new era as if it might have lost changes, so one that had missed a purge can spare those bytes. They would need the verdict, which no format has room for yet.
+Origins do not need the verdict: they judge [by their own uploads](what-a-purge-outlasts.md).
 
 The rules that the redo logged stay, since stored logs are replayed: an order in another's name, barred names, and the wait as a list of origins.
 

@@ -265,6 +265,27 @@ fn a_commit_that_races_the_collector_either_fails_or_keeps_its_bytes() {
 }
 
 #[test]
+fn an_upload_that_goes_on_asking_is_not_abandoned() {
+    let overlay = start(&[Tweak::settings("origin", "origin.abandon_after_seconds = 10")]);
+    block_on(async {
+        let mut uploads = Vec::new();
+        for name in ["/studio/asking", "/studio/silent"] {
+            let mut raw = Raw::open(&overlay, "origin-0", UploadId(random_bytes())).await;
+            let tree = raw.tree(name, Hash::of(BYTES));
+            raw.put(&tree, BYTES).await.unwrap();
+            uploads.push((raw, tree.1));
+        }
+        overlay.settle(&["origin-0"], 2);
+        let (asking, binding) = &mut uploads[0];
+        while overlay.metric("origin-0", "origin_trees") == 2 {
+            asking.call(Request::Ballast(Vec::new())).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        asking.seal(binding).await.unwrap();
+    });
+}
+
+#[test]
 fn an_origin_closes_the_links_that_a_key_had_open_when_it_was_revoked() {
     let overlay = start(&[]);
     block_on(async {

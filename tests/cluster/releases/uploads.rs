@@ -1,5 +1,6 @@
 //! A studio sends about what one player downloads. Origins make the rest and pass it on, or are sent it after all.
 
+use std::io::{BufRead, BufReader};
 use std::process::Child;
 
 use ridgeline_overlay::local::Tweak;
@@ -210,6 +211,67 @@ fn a_publish_that_is_killed_after_each_tree_resumes_and_is_never_seen_early() {
         overlay.assert_serves_all_of(version);
         overlay.until_whole(&ORIGINS);
     }
+}
+
+/// The registry is frozen while the publish asks for its commit, so the kill comes before that is decided or known.
+#[test]
+fn a_patch_outlasts_a_kill_inside_its_commit() {
+    let mut overlay = start(&[]);
+    let edition = |edition: u8| {
+        let mut program = prose(1, 3 * MIB);
+        program.iter_mut().step_by(2000).for_each(|byte| *byte = edition);
+        [("a program", Thing::Program(program))]
+    };
+    overlay.ship("0", &edition(0), PATIENT);
+    for (number, victim) in (1..).zip(["publish", "registry-0", "origin-0"]) {
+        let version = number.to_string();
+        make(&overlay.path(&version), &edition(number));
+        let mut command = overlay.ship_command(&version, &format!("{PATIENT} --progress json"));
+        let mut publish = command.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(publish.stderr.take().unwrap()).lines().map(Result::unwrap);
+        let mut reach = |step: &str| assert!(lines.any(|line| line.contains(step)), "{step}");
+        reach("\"checking\"");
+        overlay.pause("registry-0").unwrap();
+        reach("\"committing\"");
+        match victim {
+            "publish" => publish.kill().unwrap(),
+            "origin-0" => overlay.wipe(victim),
+            _ => overlay.kill(victim).unwrap(),
+        }
+        match victim {
+            "registry-0" => overlay.revive(victim),
+            _ => overlay.resume("registry-0").unwrap(),
+        }
+        lines.for_each(drop);
+        if !publish.wait().unwrap().success() {
+            assert_eq!(victim, "publish");
+            overlay.ship(&version, &[], PATIENT);
+        }
+        overlay.assert_serves_all_of(&version);
+    }
+}
+
+#[test]
+fn a_base_that_is_at_hand_is_not_downloaded_and_gives_the_same_delta() {
+    let overlay = small();
+    let old = noise(1, 2 * MIB);
+    let mut new = old.clone();
+    new.iter_mut().step_by(2000).for_each(|byte| *byte ^= 1);
+    overlay.ship("1", &[("a", Thing::File(old.clone()))], "");
+    make(&overlay.path("2"), &[("a", Thing::File(new))]);
+    make(&overlay.path("half"), &[("a", Thing::File([&old[..MIB], &noise(2, MIB)].concat()))]);
+    let foresee = |folder: &str| {
+        let options = format!("--dry-run --progress json {folder}");
+        let outcome = Outcome::of(&mut overlay.ship_command("2", &options));
+        let mut lines =
+            outcome.stderr.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        let downloaded = lines.find(|line| line["step"] == "downloading").unwrap()["total"].take();
+        (downloaded.as_u64().unwrap() / MIB as u64, outcome.succeeds()["downloads"].take())
+    };
+    let [(all, costs), half, none] =
+        ["", "--previous-folder half", "--previous-folder 1"].map(foresee);
+    assert_eq!((all, half, none), (2, (1, costs.clone()), (0, costs)));
+    Outcome::of(&mut overlay.ship_command("2", "--previous-folder absent")).fails_with(2);
 }
 
 /// Ships a game for each number of stored trees, and has `fault` strike an origin at that point. The other two must

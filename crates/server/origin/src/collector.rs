@@ -9,7 +9,7 @@
 //! rest of the tree stays.
 //!
 //! A [spared](TreeRow::spared) tree may have had a name that a restore of the registry took, so it is
-//! kept for as long as a retired one.
+//! kept for as long as a retired one. So are such leaves of a tree that stays.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -26,7 +26,6 @@ use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
     PINS_KEPT_MAX, REVIEW_BATCH, REVIEW_WORK_MAX,
 };
-use crate::remnants::Remnants;
 use crate::store::{Commit, Dispute, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
 
@@ -40,6 +39,8 @@ enum Verdict {
     Abort(Vec<Pin>),
     /// Forget the pins of aborted uploads.
     Unpin,
+    /// Take its doubted leaves as ended.
+    EndDoubt,
     /// Erase its ended leaves.
     Erase,
     Delete,
@@ -64,15 +65,16 @@ fn judge(
         Urgency::Soon => ERASE_PATIENCE.min(abandon_after),
         Urgency::Postponed => abandon_after,
     };
-    // No name has had such leaves, so only a purge takes them before their tree.
-    let are_remnants =
-        row.leaves.count == 0 && row.leaves.urgency == Urgency::Postponed && !row.is_needed();
-    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience && !are_remnants;
+    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience;
+    let is_doubt_over = row.is_needed()
+        && row.has_doubted_leaves()
+        && idle.as_secs() >= settings.abandon_after_seconds.max(settings.hold_seconds);
     match (is_over, live.len()) {
         (true, 0) => Verdict::Delete,
         (false, 0) if is_erasure_due => Verdict::Erase,
         (false, _) if is_erasure_due && lab::planted("erase-without-abort") => Verdict::Erase,
         _ if is_over || is_erasure_due => Verdict::Abort(live.to_vec()),
+        _ if is_doubt_over => Verdict::EndDoubt,
         (_, count) if count > PINS_KEPT_MAX => {
             Verdict::Abort(live[..count - PINS_KEPT_MAX / 2].to_vec())
         }
@@ -168,14 +170,23 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
     let mut disputes = Vec::new();
     let mut last = None;
     let mut work = 0;
+    let mut under_way = HashMap::new();
     replica.store.read(|index| {
-        for (root, changed) in batch {
+        for (root, mut changed) in batch {
             if work >= REVIEW_WORK_MAX {
                 break;
             }
             last = Some(root);
             let Some(row) = index.tree(&root)? else { continue };
             let live = index.not_aborted(&row.pins)?;
+            // An upload that goes on asking has not abandoned its first trees.
+            if !row.dropped && row.leaves.urgency == Urgency::Postponed {
+                let uploads = under_way
+                    .entry(row.publisher.clone())
+                    .or_insert_with(|| replica.under_way.uploads(&row.publisher));
+                let asked = live.iter().filter_map(|pin| uploads.get(&pin.upload).copied());
+                changed = asked.fold(changed, Time::max).min(now);
+            }
             let disputed = index.disputes(&root)?;
             let held = as_held(&row, &disputed);
             work += disputed.len() + row.to_erase().iter().count();
@@ -199,6 +210,11 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
                 Verdict::Unpin => {
                     edits.push((root, row.clone(), Some(TreeRow { pins: live, ..row })))
                 }
+                Verdict::EndDoubt => {
+                    let mut after = row.clone();
+                    after.leaves.end_doubt();
+                    edits.push((root, row, Some(after)));
+                }
                 Verdict::Erase => to_erase.push((root, row, held)),
                 Verdict::Delete => edits.push((root, row, None)),
             }
@@ -214,12 +230,8 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
         }
     }
     let deleted = edits.iter().filter(|(_, _, after)| after.is_none()).count() as u64;
-    let remnants = Remnants::of(&replica.store, &edits)?;
     let edits = (!edits.is_empty()).then(|| {
-        replica.store.begin_change(|edit| {
-            edits.into_iter().try_for_each(|it| replace(edit, it))?;
-            remnants.mark(edit)
-        })
+        replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
     });
     Ok(Review { last, uploads, edits, deleted, disputes })
 }
@@ -344,6 +356,19 @@ mod tests {
             assert_eq!(judge(&row, &pins(1), wait / 2, HOUR), Verdict::Keep);
             assert_eq!(judge(&row, &pins(1), wait, HOUR), Verdict::Abort(pins(1)));
         }
+    }
+
+    #[test]
+    fn a_doubted_leaf_stays_for_as_long_as_a_spared_tree() {
+        let hold = Duration::from_secs(Settings::default().hold_seconds);
+        let mut row = TreeRow { stored: Some(Placement::sample()), ..row(1, false, 1) };
+        row.leaves.set(&(0..1).into(), Fate::Doubted);
+        assert!(row.needs_review());
+        assert_eq!(judge(&row, &[], hold - HOUR, HOUR), Verdict::Keep);
+        assert_eq!(judge(&row, &[], hold, 2 * hold), Verdict::Keep);
+        assert_eq!(judge(&row, &pins(1), hold, HOUR), Verdict::EndDoubt);
+        row.leaves.end_doubt();
+        assert_eq!(judge(&row, &pins(1), hold, HOUR), Verdict::Abort(pins(1)));
     }
 
     #[test]

@@ -19,7 +19,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::Replica;
 use crate::limits::{CATCH_UP_TIME_MAX, INDEX_PAUSE};
-use crate::store::Mark;
+use crate::store::{Edit, Mark};
 
 /// How far those steps have come.
 #[derive(Default)]
@@ -73,10 +73,21 @@ async fn compare(replica: &Replica) -> io::Result<()> {
     replica.standing.lock().incarnation = Some((incarnation, sides.1));
     let view = replica.follower.fresh().await;
     let view = view.or(Err(io::Error::other("the registry does not answer")))?;
+    let followed = view.clone();
+    let era = replica.blocking(move |replica| replica.follow_era(&followed)).await?;
     while !crate::handovers::are_followed(replica).await? {
         sleep(INDEX_PAUSE).await;
     }
     replica.until_indexed(view.bulletin.catalogue.size).await;
+    if replica.store.summary().has_mark(Mark::PinsUnknown) {
+        let size = view.bulletin.catalogue.size;
+        let know =
+            move |edit: &mut Edit| match edit.era()? == Some(era) && edit.cursor()?.size >= size {
+                true => edit.set_mark(Mark::PinsUnknown, false),
+                false => Ok(()),
+            };
+        replica.blocking(move |replica| replica.store.change(know)).await?;
+    }
     if replica.store.summary().missing.lacking() == 0 {
         replica.note_whole().await;
     }

@@ -22,7 +22,7 @@ use crate::limits::{
     CATCH_UP_TIME_MAX, INDEX_BATCH_BYTES, INDEX_LAG_ENTRIES_MAX, INDEX_PAUSE,
     INDEX_SHORT_BATCH_BYTES, RETRY_PAUSE,
 };
-use crate::store::{Edit, Fate, Handovers, Indexed, Mark, NamePlace, TreeRow};
+use crate::store::{Edit, Era, Fate, Handovers, Indexed, Mark, NamePlace, Snapshot, TreeRow};
 use crate::{Replica, handovers, upgrade};
 
 #[cfg(test)]
@@ -42,19 +42,11 @@ pub async fn run(replica: &Replica) -> Infallible {
             salvage(replica).await;
         }
         let view = replica.follower.view();
-        let known = view.as_ref().map(|view| (view.bulletin.catalogue, view.drawn));
         let generation = replica.store.summary().generation;
         let stepped = match view {
-            Some(view) if era != Some(view.bulletin.era) => {
-                let new = view.bulletin.era;
-                let began_at = era_began_at(&view);
-                let doubted = era.map(|_| replica.store.summary().doubts.roots());
-                let enter = move |edit: &mut Edit| {
-                    doubted.into_iter().flatten().try_for_each(|root| edit.spare(root))?;
-                    edit.enter_era(new, began_at).map(drop)
-                };
-                let entered = replica.blocking(move |replica| replica.store.change(enter)).await;
-                entered.inspect(|()| era = Some(new)).map(|()| true)
+            Some(view) if era != Some((view.bulletin.era, generation)) => {
+                let entered = replica.blocking(move |replica| replica.follow_era(&view)).await;
+                entered.inspect(|new| era = Some((new.number, generation))).map(|_| true)
             }
             Some(view) if view.seating.is_some() && seated != Some(generation) => {
                 let note = move |edit: &mut Edit| edit.note_seats(view.bulletin.catalogue.size);
@@ -74,9 +66,6 @@ pub async fn run(replica: &Replica) -> Infallible {
             }
             _ => Ok(false),
         };
-        if let Some((_, drawn)) = known.filter(|(head, _)| *head == replica.indexed()) {
-            replica.store.summary().doubts.settle(drawn);
-        }
         replica.follower.keep_entries_from(replica.indexed().size);
         replica.update_gauges();
         match stepped {
@@ -88,12 +77,6 @@ pub async fn run(replica: &Replica) -> Infallible {
             }
         }
     }
-}
-
-/// The place from which all entries are known to have been made in the view's era. A restore by 0.3.1
-/// left no record of that, so then only the entries that are yet to come are.
-fn era_began_at(view: &View) -> u64 {
-    view.branch().map_or(view.bulletin.catalogue.size, |branch| branch.catalogue.size)
 }
 
 /// The planted bug shows only until the catalogue is indexed, which in a test takes milliseconds.
@@ -118,6 +101,21 @@ impl Replica {
     /// The part of the catalogue that the index reflects.
     pub fn indexed(&self) -> Head {
         self.store.summary().cursor
+    }
+
+    /// Has the index follow the view's era. Blocks.
+    pub fn follow_era(&self, view: &View) -> io::Result<Era> {
+        let (number, branch) = (view.bulletin.era, view.branch());
+        // A restore by 0.3.1 left no record of its beginning, so only the entries that are yet to come are known to be its own.
+        let began_at = branch.map_or(view.bulletin.catalogue.size, |branch| branch.catalogue.size);
+        loop {
+            if let Some(era) = self.store.read(Snapshot::era)?.filter(|era| era.number == number) {
+                return Ok(era);
+            }
+            let parent = branch.map(|branch| branch.era);
+            self.store
+                .change(move |edit| edit.enter_era(Era { number, began_at }, parent).map(drop))?;
+        }
     }
 
     /// Whether the rows say which leaves their names use. Those of an earlier version do not at first.
@@ -150,6 +148,7 @@ impl Replica {
 /// Indexes one batch of entries. Returns whether it did anything.
 fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<bool> {
     let Some(handovers) = handovers::follow(replica, view)? else { return Ok(true) };
+    let era = replica.follow_era(view)?;
     let (from, size) = (replica.indexed(), view.bulletin.catalogue.size);
     // Never past the view, whose tables say which group stores each name.
     let end = replica.follower.applied().min(size).min(catalogue.size());
@@ -173,6 +172,7 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     }
     let mut batch = Batch { handovers, ..Batch::default() };
     let mut bytes = 0;
+    let end = if from.size < era.began_at { end.min(era.began_at) } else { end };
     let is_far_behind = size - from.size > INDEX_LAG_ENTRIES_MAX;
     let bytes_max = if is_far_behind { INDEX_BATCH_BYTES } else { INDEX_SHORT_BATCH_BYTES };
     while frontier.size() < end && (bytes < bytes_max || batch.needs(frontier.size())) {
@@ -191,7 +191,6 @@ fn step(replica: &Replica, view: &View, catalogue: &Catalogue) -> io::Result<boo
     }
     // After a restore meanwhile, the entries may be another era's.
     if bytes > 0 && is_same_era() {
-        let era = (view.bulletin.era, era_began_at(view));
         let now = replica.store.running_time();
         // Until an overlay has seats, its operator may have a command that signs no orders.
         if view.seating.is_some() {
@@ -207,10 +206,7 @@ struct Tally {
     publisher: Label,
     names: i32,
     holds: i32,
-    /// The places of the last entries that ended a binding of it, and that began one where none was.
-    ended_at: Option<u64>,
-    begun_at: Option<u64>,
-    /// Whether any of those is known to be of this group.
+    /// Whether any of its bindings is known to be of this group.
     is_own: bool,
     /// The number of its leaves.
     leaf_count: u32,
@@ -336,14 +332,11 @@ impl Batch {
             None => Fate::Live,
         };
         for (tree, leaves) in leaves_of(binding) {
-            let (ended_at, begun_at, is_own) = Default::default();
             let new = || Tally {
                 publisher: binding.name.publisher(),
                 names: 0,
                 holds: 0,
-                ended_at,
-                begun_at,
-                is_own,
+                is_own: false,
                 leaf_count: tree.leaves,
                 fates: Vec::new(),
             };
@@ -355,41 +348,29 @@ impl Batch {
                 tally.fates.pop_if(|(earlier, _, at)| *at == position && *earlier == leaves);
                 tally.fates.push((leaves, fate, position));
             }
-            if change <= 0 {
-                tally.ended_at = Some(position);
-            } else if tally.ended_at != Some(position) {
-                tally.begun_at = Some(position);
-            }
         }
     }
 
     fn apply(
         self,
         edit: &mut Edit,
-        (number, began_at): (u64, u64),
+        era: Era,
         from: Head,
         to: &Frontier,
         now: Duration,
     ) -> Indexed<()> {
         // The index may have been rebuilt since the batch was begun.
-        if edit.cursor()? != from || edit.handovers()? != self.handovers {
+        if edit.cursor()? != from || edit.handovers()? != self.handovers || edit.era()? != Some(era)
+        {
             return Ok(());
         }
-        let era = edit.enter_era(number, began_at)?;
         self.ends.dispute(edit, now, self.hold)?;
         self.names.iter().try_for_each(|(name, place)| edit.place_name(name, *place, now))?;
         self.aborted.iter().try_for_each(|upload| edit.abort(upload))?;
-        for (
-            root,
-            Tally { publisher, names, holds, ended_at, begun_at, is_own, leaf_count, fates },
-        ) in self.trees
-        {
-            // After a restore, an old end is read again without the publish that came after it.
-            let is_news = ended_at.map_or(Ok(true), |at| edit.is_news(era, &root, at))?;
-            let mut place = None;
+        for (root, Tally { publisher, names, holds, is_own, leaf_count, fates }) in self.trees {
             edit.update(root, |slot| {
                 // Another backup may list a tree that a restore has spared, though it is live elsewhere now.
-                let may_be_spared = era::replaces(number, 0)
+                let may_be_spared = era::replaces(era.number, 0)
                     && !slot.as_ref().is_some_and(TreeRow::is_only_an_upload);
                 if !is_own && may_be_spared {
                     return;
@@ -397,27 +378,21 @@ impl Batch {
                 let mut row = slot.take().unwrap_or_else(|| TreeRow::new(publisher));
                 row.names = row.names.saturating_add_signed(names);
                 row.holds = row.holds.saturating_add_signed(holds);
-                let is_from_a_backup = fates.first().is_some_and(|(.., at)| !era.has_made(*at));
                 let is_first = std::mem::replace(&mut row.leaves.count, leaf_count) == 0;
-                if is_first && is_from_a_backup {
-                    row.leaves.doubt_unbound();
-                } else if is_first && is_own && !(row.spared && may_be_spared) {
+                if is_first && is_own && !(row.spared && may_be_spared) {
                     row.leaves.end_unclaimed();
                 }
-                for (leaves, fate, at) in fates {
-                    let is_in_doubt = fate == Fate::Ended && !era.has_made(at);
-                    row.leaves.set(&leaves.into(), if is_in_doubt { Fate::Doubted } else { fate });
-                }
-                // An end in this era says nothing of a neighbour that ended before the restore.
-                let has_doubted_neighbour =
-                    ended_at.is_some_and(|at| era.has_made(at)) && row.has_doubted_leaves();
-                let is_unwanted = is_news && !has_doubted_neighbour;
-                row.dropped = !row.is_needed() && is_unwanted;
-                row.spared = !row.is_needed() && !is_unwanted;
+                fates
+                    .into_iter()
+                    .for_each(|(leaves, fate, _)| row.leaves.set(&leaves.into(), fate));
+                // The end of one name says nothing of a neighbour that is in doubt.
+                row.spared = !row.is_needed() && row.has_doubted_leaves();
+                row.dropped = !row.is_needed() && !row.spared;
                 *slot = (row.is_needed() || row.stored.is_some()).then_some(row);
-                place = begun_at.filter(|_| slot.is_some());
             })?;
-            place.into_iter().try_for_each(|place| edit.take_up(era, &root, place))?;
+        }
+        if from.size < era.began_at && to.size() >= era.began_at {
+            edit.doubt_unbound()?;
         }
         edit.set_running_time(now)?;
         edit.set_cursor(Head::of(to))

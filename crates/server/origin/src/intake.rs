@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::limits::{
     BENCHES_MAX, INTAKE_BYTES_MAX, INTAKE_BYTES_MIN, INTAKE_BYTES_PER_PUBLISHER_MAX,
-    INTAKE_BYTES_PER_PUBLISHER_MIN, INTAKE_SHARE, QUEUED_TREES_MAX,
+    INTAKE_BYTES_PER_PUBLISHER_MIN, INTAKE_SHARE, PULL_LINKS_MAX, QUEUED_TREES_MAX,
 };
 
 /// Those who share an allowance.
@@ -37,6 +37,8 @@ pub struct Intake {
     /// Each recipe that waits for one of everyone's benches has a clone.
     line: Arc<()>,
     allowances: Mutex<HashMap<Sharers, Allowance>>,
+    /// For each allowance and peer, the trees that may be fetched at once.
+    fetches: Mutex<HashMap<(Sharers, Label), Arc<Semaphore>>>,
 }
 
 #[derive(Clone)]
@@ -91,6 +93,7 @@ impl Intake {
             benches,
             line: Arc::default(),
             allowances: Mutex::default(),
+            fetches: Mutex::default(),
         }
     }
 
@@ -131,7 +134,22 @@ impl Intake {
         Bench { own, _everyones, since: Instant::now(), line: Arc::downgrade(&self.line) }
     }
 
-    fn allowances_of(&self, key: &GrantedKey) -> Vec<Allowance> {
+    /// Waits for a turn to fetch a tree from one of the group's origins. No allowance has over half of them.
+    pub async fn fetch_from(&self, peer: &Label, key: &GrantedKey) -> Room {
+        let mut turns = Room::new();
+        for (sharers, _) in self.sharers_with(key) {
+            let count =
+                if sharers == Sharers::Everyone { PULL_LINKS_MAX } else { PULL_LINKS_MAX / 2 };
+            let new = || Arc::new(Semaphore::new(count));
+            let line =
+                self.fetches.lock().entry((sharers, peer.clone())).or_insert_with(new).clone();
+            turns.push(line.acquire_owned().await.expect("none is ever closed"));
+        }
+        turns
+    }
+
+    /// Those whom a key shares allowances with, the fewest first, each with their memory.
+    fn sharers_with(&self, key: &GrantedKey) -> impl Iterator<Item = (Sharers, usize)> + use<> {
         let publisher = key.publisher().clone();
         let own = match key.folder() {
             None => vec![(Sharers::Publisher(publisher), self.bytes_per_publisher)],
@@ -140,6 +158,10 @@ impl Intake {
                 (Sharers::Folders(publisher), 2 * self.bytes_per_publisher),
             ],
         };
+        own.into_iter().chain([(Sharers::Everyone, self.bytes)])
+    }
+
+    fn allowances_of(&self, key: &GrantedKey) -> Vec<Allowance> {
         let mut allowances = self.allowances.lock();
         let find = |(sharers, limit): (Sharers, usize)| {
             let new = || Allowance {
@@ -150,7 +172,7 @@ impl Intake {
             };
             allowances.entry(sharers).or_insert_with(new).clone()
         };
-        own.into_iter().chain([(Sharers::Everyone, self.bytes)]).map(find).collect()
+        self.sharers_with(key).map(find).collect()
     }
 }
 
@@ -163,7 +185,7 @@ mod tests {
     use std::time::Duration;
 
     use futures_util::FutureExt;
-    use ridgeline_proof::testing::TestKey;
+    use ridgeline_proof::testing::{TestKey, label};
 
     use super::*;
 
@@ -177,6 +199,19 @@ mod tests {
             (rooms.len() * INTAKE_BYTES_PER_PUBLISHER_MIN) >> 20
         };
         assert_eq!([1, 512, 1024, 65_536].map(taken_mib), [128, 128, 256, 512]);
+    }
+
+    #[test]
+    fn one_key_leaves_others_their_turns_at_a_peer() {
+        let intake = Intake::new(None);
+        let taken = |publisher, peer| {
+            let key = TestKey::new(publisher, 0).granted;
+            let take = |_| intake.fetch_from(&label(peer), &key).now_or_never();
+            Vec::from_iter((0..QUEUED_TREES_MAX).filter_map(take))
+        };
+        let asks = [("thief", "a"), ("studio", "a"), ("third", "a"), ("third", "b")];
+        let turns = asks.map(|(publisher, peer)| taken(publisher, peer));
+        assert_eq!(turns.each_ref().map(Vec::len), [8, 8, 0, 8]);
     }
 
     #[tokio::test(start_paused = true)]

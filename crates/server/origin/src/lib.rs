@@ -27,7 +27,6 @@ mod purge;
 mod questions;
 mod quota;
 mod reads;
-mod remnants;
 mod repair;
 mod scrubber;
 mod seal;
@@ -38,6 +37,7 @@ mod store;
 mod stripes;
 mod supply;
 mod transfer;
+mod under_way;
 mod upgrade;
 mod uploader;
 
@@ -68,6 +68,7 @@ pub use crate::store::Outline;
 use crate::store::Store;
 #[cfg(feature = "testing")]
 pub use crate::store::fuzzing;
+use crate::under_way::UnderWay;
 
 /// An origin. Clones share it.
 #[derive(Clone)]
@@ -89,7 +90,7 @@ struct Parts {
     /// The trees that repair is fetching.
     fetching: Mutex<HashSet<Hash>>,
     pull_links: pulling::Links,
-    in_hand: purge::InHand,
+    under_way: UnderWay,
     metrics: Metrics,
     standing: Mutex<Standing>,
     disk: Mutex<Disk>,
@@ -128,7 +129,7 @@ impl Origin {
             suspects,
             fetching: Mutex::default(),
             pull_links: Mutex::default(),
-            in_hand: purge::InHand::default(),
+            under_way: UnderWay::default(),
             metrics,
             standing,
             disk,

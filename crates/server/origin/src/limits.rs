@@ -31,14 +31,6 @@ pub const RUN_HOOK_BYTES_MIN: usize = 64 << 10;
 /// The hooks of one tree: more than honest content has. Further ones are left out.
 pub const HOOKS_MAX: usize = 384;
 
-/// The fingerprints that are kept of erased files: those of the last 100 GB or so of large ones, or of
-/// half a million small ones. The oldest are forgotten.
-pub const TRACES_BYTES_MAX: u64 = 64 << 20;
-
-/// One commit keeps no more of them than the disk has room for this many times over. The index's pages
-/// are partly empty, and its file grows in steps.
-pub const TRACES_ROOM_FACTOR: u64 = 16;
-
 /// The longest reused buffer: a tree's payloads, read in whole blocks.
 pub const BUFFER_BYTES_MAX: usize = TREE_BYTES_MAX + (8 << 10);
 
@@ -90,7 +82,7 @@ pub const BENCHES_MAX: usize = 16;
 /// A recipe that takes this long is given up, whatever its work was reckoned at.
 pub const RECIPE_TIME_MAX: Duration = Duration::from_secs(30);
 
-/// The links over which uploaded trees are fetched from one peer. Further fetches wait for one.
+/// The links over which uploaded trees are fetched from one peer. One allowance gets half. Further fetches wait for one.
 pub const PULL_LINKS_MAX: usize = 16;
 
 /// One that has been idle for longer is not used again, since a firewall may have forgotten it.

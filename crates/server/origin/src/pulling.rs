@@ -5,20 +5,17 @@
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, Meter, Purpose, dial, within};
 use ridgeline_proof::{Hash, Label, lab};
 use ridgeline_upload::{Described, Fetch, Need, Put, Refused, Reply};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Replica;
 use crate::limits::{
-    PULL_LINK_IDLE_MAX, PULL_LINKS_MAX, PULL_SILENCE_MAX, PULL_TIME_MAX, PULL_TIME_MIN,
-    WORKING_INTERVAL,
+    PULL_LINK_IDLE_MAX, PULL_SILENCE_MAX, PULL_TIME_MAX, PULL_TIME_MIN, WORKING_INTERVAL,
 };
 use crate::quota::Charge;
 use crate::session::disk;
@@ -26,14 +23,9 @@ use crate::spool::Spool;
 use crate::store::{Borrower, Incoming, Pin};
 use crate::uploader::Uploader;
 
-/// The links over which trees are fetched, by peer. All uploads share them, so no key can make more.
-pub type Links = Mutex<HashMap<Label, Arc<PeerLinks>>>;
-
-pub struct PeerLinks {
-    turns: Semaphore,
-    /// Each with the time of its last use, the latest last.
-    idle: Mutex<Vec<(Link, Instant)>>,
-}
+/// The idle links over which trees are fetched, by peer. Each has the time of its last use, the latest last. All uploads
+/// share them, so no key can make more.
+pub type Links = Mutex<HashMap<Label, Vec<(Link, Instant)>>>;
 
 /// One fetch.
 pub struct Pull {
@@ -66,7 +58,7 @@ impl Pull {
     pub async fn run(self) -> Reply {
         self.uploader.authorize().await?;
         let Uploader { replica, key } = &self.uploader;
-        let _in_hand = replica.in_hand.enter(key.publisher()).await;
+        let _in_hand = replica.under_way.take_in_hand(key.publisher()).await;
         let fetched = timeout(self.time_max(), self.fetch()).await;
         let (put, spool, charge) = match fetched.unwrap_or(Err(LinkError::TimedOut.into())) {
             Ok(fetched) => fetched,
@@ -94,18 +86,16 @@ impl Pull {
         let view = replica.follower.view().ok_or(LinkError::Stranger)?;
         let peer = view.tables.origins(&replica.group).find(|peer| peer.id == self.from);
         let address = peer.ok_or(LinkError::Stranger)?.addresses.control;
-        let new = || PeerLinks { turns: Semaphore::new(PULL_LINKS_MAX), idle: Mutex::default() };
-        let links = replica
-            .pull_links
-            .lock()
-            .entry(self.from.clone())
-            .or_insert_with(|| new().into())
-            .clone();
-        let _turn = links.turns.acquire().await;
-        let (mut link, described) = self.describe(&links, address).await?;
+        let _turn = replica.intake.fetch_from(&self.from, &self.uploader.key).await;
+        let (mut link, described) = self.describe(address).await?;
         let fetched = self.read(&mut link, described).await;
         if !matches!(fetched, Err(Failure::Peer(_))) {
-            links.idle.lock().push((link, Instant::now()));
+            replica
+                .pull_links
+                .lock()
+                .entry(self.from.clone())
+                .or_default()
+                .push((link, Instant::now()));
         }
         fetched
     }
@@ -147,20 +137,15 @@ impl Pull {
     }
 
     /// Asks on a spare link, or if that has died on a new one.
-    async fn describe(
-        &self,
-        links: &PeerLinks,
-        address: SocketAddr,
-    ) -> Result<(Link, Described), LinkError> {
+    async fn describe(&self, address: SocketAddr) -> Result<(Link, Described), LinkError> {
         let ask = async |mut link: Link| {
             let described = link.call(&Fetch::Describe(vec![self.root])).await?;
             Ok((link, described))
         };
-        let spare = {
-            let mut idle = links.idle.lock();
+        let spare = self.uploader.replica.pull_links.lock().get_mut(&self.from).and_then(|idle| {
             idle.retain(|(_, since)| since.elapsed() < PULL_LINK_IDLE_MAX);
             idle.pop().map(|(link, _)| link)
-        };
+        });
         if let Some(spare) = spare {
             match within(self.silence(), ask(spare)).await {
                 Err(LinkError::Closed | LinkError::Io(_)) => {}

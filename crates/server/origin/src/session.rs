@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter};
 use ridgeline_proof::{
-    Binding, Challenge, GrantedKey, Hash, Label, PayloadHash, Receipt, UploadId,
+    Binding, Challenge, GrantedKey, Hash, Label, PayloadHash, Receipt, Time, UploadId,
 };
 use ridgeline_upload::limits::REQUEST_TREES_MAX;
 use ridgeline_upload::{Offered, Put, Ranges, Refused, Reply, Request, Success};
@@ -17,10 +18,12 @@ use tokio::time::{sleep, timeout};
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::pulling::Pull;
+use crate::purge::Purge;
 use crate::quota::Spared;
 use crate::store::{Borrower, Pin, TreeRow, Wants, span};
+use crate::under_way::Carried;
 use crate::uploader::{Pending, Uploader, at_once, detached};
-use crate::{Replica, building, handovers, purge, questions, seal, spool, transfer};
+use crate::{Replica, building, handovers, questions, seal, spool, transfer};
 
 pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result<(), LinkError> {
     let id = key.id();
@@ -31,8 +34,9 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
     let ((reader, writer), unanswered) = (link.split(), AtomicUsize::new(0));
     let (replies, pending) = mpsc::channel(REPLIES_PENDING_MAX);
     let uploader = &Uploader { replica: replica.clone(), key };
-    let (upload, offered, sealed, signed) = Default::default();
+    let (offered, sealed, signed) = Default::default();
     let key = &uploader.key;
+    let upload = replica.under_way.add_link(key.publisher());
     let mut session = Session { replica, key, uploader, reader, upload, offered, sealed, signed };
     let reading = async {
         let replies = replies;
@@ -64,6 +68,7 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
 
 /// The operator may ask what publishers store, free their unfinished uploads, and purge content.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
+    let mut purge = Purge::default();
     loop {
         let reply = match link.recv::<Request>().await? {
             Request::Offer { upload: None, trees, .. } => questions::lacking(replica, trees).await,
@@ -71,7 +76,7 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 questions::manifest(replica, name, root, offset).await
             }
             Request::Purge { publisher, purged, after } => {
-                purge::page(replica, publisher, purged, after).await
+                purge.page(replica, publisher, purged, after).await
             }
             Request::Gaps { upload: None, roots } => match check_count(roots.len()) {
                 Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),
@@ -140,7 +145,7 @@ struct Session<'a> {
     /// Those two together.
     uploader: &'a Uploader,
     reader: LinkReader,
-    upload: Option<UploadId>,
+    upload: Arc<Carried>,
     /// The bytes that were asked for of each tree of this upload. Another link may bring them first.
     offered: HashMap<Hash, u32>,
     /// The hash of the bindings last sealed, and the leaves that they need of each tree.
@@ -151,6 +156,7 @@ struct Session<'a> {
 
 impl Session<'_> {
     async fn handle(&mut self, request: Request) -> Result<Pending, LinkError> {
+        self.upload.lock().iter_mut().for_each(|(_, asked)| *asked = Time::now());
         let reply = match request {
             Request::Put(put) => return self.put(put).await,
             Request::Build { put, parcel_bytes } => {
@@ -233,10 +239,11 @@ impl Session<'_> {
 
     /// Makes the requests that follow part of `upload`.
     fn begin(&mut self, upload: Option<UploadId>) {
-        if self.upload != upload {
+        let before =
+            std::mem::replace(&mut *self.upload.lock(), upload.map(|id| (id, Time::now())));
+        if before.map(|(id, _)| id) != upload {
             self.offered = HashMap::new();
         }
-        self.upload = upload;
         self.sealed = None;
     }
 
@@ -373,7 +380,8 @@ impl Session<'_> {
     }
 
     fn pin(&self) -> Result<Pin, Refused> {
-        let upload = self.upload.ok_or_else(|| invalid("an upload begins with an offer"))?;
+        let (upload, _) =
+            self.upload.lock().ok_or_else(|| invalid("an upload begins with an offer"))?;
         Ok(Pin { upload, key: Some(self.key.id()) })
     }
 }

@@ -93,7 +93,6 @@ fn publish(shared: &Shared, changes: Changes) -> Vec<Extent> {
     changes.marks.into_iter().for_each(|(mark, is_set)| summary.set_mark(mark, is_set));
     for (root, before, after) in changes.rows {
         summary.missing.change(root, (before.as_ref(), after.as_ref()), indexed);
-        summary.doubts.change(root, (before.as_ref(), after.as_ref()), now.counting_pauses());
         before.iter().for_each(|row| summary.remove(root, row));
         after.iter().for_each(|row| summary.add(root, row, now));
         let extents = |row: Option<TreeRow>| -> Vec<_> {

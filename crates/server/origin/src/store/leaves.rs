@@ -94,6 +94,11 @@ impl Leaves {
         self.ended = self.unclaimed();
     }
 
+    /// Ends those that were in doubt.
+    pub fn end_doubt(&mut self) {
+        self.set(&self.doubted.clone(), Fate::Ended);
+    }
+
     /// Ends, on the operator's word, those of `leaves` that no name needs.
     pub fn purge(&mut self, leaves: &Ranges) {
         self.set(&leaves.without(&self.bound()), Fate::Ended);

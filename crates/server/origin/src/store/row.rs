@@ -170,7 +170,10 @@ impl TreeRow {
 
     /// Whether the collector should look at it.
     pub fn needs_review(&self) -> bool {
-        !self.is_needed() || self.pins.len() > PINS_KEPT_MAX || !self.to_erase().is_empty()
+        !self.is_needed()
+            || self.pins.len() > PINS_KEPT_MAX
+            || !self.to_erase().is_empty()
+            || self.has_doubted_leaves()
     }
 
     /// Whether it is on any of the [summary's](super::Summary) lists.

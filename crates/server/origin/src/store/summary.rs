@@ -8,7 +8,6 @@ use ridgeline_proof::{Hash, Label, Time};
 use ridgeline_upload::Stored;
 
 use super::coverage::{Coverage, Extent};
-use super::doubts::Doubts;
 use super::index::Mark;
 use super::missing::Missing;
 use super::row::{Placement, Purpose, TreeRow};
@@ -52,8 +51,6 @@ pub struct Summary {
     pub trees: i64,
     /// Trees that names need, and of which there is no good copy.
     pub missing: Missing,
-    /// Dropped trees that a restore of the registry must spare.
-    pub doubts: Doubts,
     /// Good copies in the first record format.
     pub old: BTreeSet<Hash>,
     /// Trees for the collector to look at, and when each last changed or the store was opened.
@@ -68,14 +65,13 @@ pub struct Summary {
 
 impl Summary {
     pub(super) fn new(cursor: Head) -> Self {
-        let (missing, doubts, old, to_review, unbound, marks, usage, used) = Default::default();
+        let (missing, old, to_review, unbound, marks, usage, used) = Default::default();
         Self {
             generation: 0,
             handovers: 0,
             cursor,
             trees: 0,
             missing,
-            doubts,
             old,
             to_review,
             unbound,
@@ -123,11 +119,6 @@ impl Summary {
             }
         }
         beyond.iter().map(|(part, _)| u64::from(part.len)).sum::<u64>().saturating_sub(uncharged)
-    }
-
-    /// The parts of `extent`, each with how many copies use it for each [`Purpose`].
-    pub fn users_of(&self, extent: Extent) -> impl Iterator<Item = (Extent, [u32; PURPOSES])> {
-        self.used.parts(extent)
     }
 
     /// `anew`, as the successor of `old`. An index that has lost nothing stays in its generation.

@@ -31,7 +31,7 @@ type Sorted = BTreeMap<Option<(Label, Purpose)>, Copies>;
 /// Reads every row. Also gives the extents that they list.
 pub(super) fn summarize(index: &Snapshot) -> Indexed<(Summary, Vec<Extent>)> {
     let mut summary = Summary::new(index.cursor()?);
-    for mark in [Mark::LeavesUnknown, Mark::HasBeenWhole] {
+    for mark in [Mark::LeavesUnknown, Mark::HasBeenWhole, Mark::PinsUnknown] {
         summary.set_mark(mark, index.has_mark(mark)?);
     }
     let mut all = Sorted::new();

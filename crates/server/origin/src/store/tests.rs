@@ -484,20 +484,11 @@ fn every_stored_fixture_opens_whole_with_its_index_and_without() {
 }
 
 #[test]
-fn the_stored_era_and_places_still_tell_an_old_purge_from_a_later_one() {
-    let numbers: String = (0..=40_000).map(|n| format!("{n}\n")).collect();
-    let root = file("/studio/new", numbers.into()).put.root;
-    // Its binding is at place 4. With no era on record, no place is trusted.
-    for (archive, expected) in [("era-1", [false, true, true]), ("format-2", [false, false, true])]
-    {
+fn a_stored_era_is_kept_and_the_pins_of_its_index_are_not_relied_on() {
+    for (archive, has_era) in [("era-1", true), ("format-2", false)] {
         let folder = unpack(&fixtures().join(format!("{archive}.tar.gz")));
-        let (found, verdicts) = std::sync::mpsc::channel();
-        let restore = move |edit: &mut Edit| {
-            let era = edit.enter_era(ridgeline_proof::era::FOUNDINGS.end, 100)?;
-            found.send([3, 4, 100].map(|place| edit.is_news(era, &root, place).unwrap())).unwrap();
-            Ok(())
-        };
-        open(&folder).change(restore).unwrap();
-        assert_eq!(verdicts.recv().unwrap(), expected, "{archive}");
+        let store = open(&folder);
+        assert_eq!(store.read(Snapshot::era).unwrap().is_some(), has_era, "{archive}");
+        assert!(store.summary().has_mark(Mark::PinsUnknown), "{archive}");
     }
 }

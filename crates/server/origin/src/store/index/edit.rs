@@ -9,10 +9,9 @@ use ridgeline_upload::Fingerprint;
 
 use super::disputes::{DISPUTES, SEATED_BY, keys_of};
 use super::handovers::HANDOVERS;
-use super::traces::{TRACE_ORDER, TRACES};
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
-    NamePlace, READ_IN, RUNNING_TIME, START, TAKEN_UP, TREES, get_cursor, get_row,
+    NamePlace, READ_IN, RUNNING_TIME, START, TREES, get_cursor, get_row,
 };
 use crate::store::coverage::Extent;
 use crate::store::row::TreeRow;
@@ -37,10 +36,7 @@ pub struct Edit<'a> {
     pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
     pub(super) era: Table<'a, (), (u64, u64)>,
     pub(super) read_in: Table<'a, u64, u64>,
-    pub(super) traces: Table<'a, (Bytes32, u64), &'static [u8]>,
-    pub(super) trace_order: Table<'a, u64, Bytes32>,
     marks: Table<'a, u8, ()>,
-    pub(super) taken_up: Table<'a, Bytes32, u64>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
     names: Table<'a, &'static str, u64>,
@@ -60,10 +56,7 @@ impl<'a> Edit<'a> {
             trees: transaction.open_table(TREES)?,
             era: transaction.open_table(ERA)?,
             read_in: transaction.open_table(READ_IN)?,
-            traces: transaction.open_table(TRACES)?,
-            trace_order: transaction.open_table(TRACE_ORDER)?,
             marks: transaction.open_table(MARKS)?,
-            taken_up: transaction.open_table(TAKEN_UP)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,
             names: transaction.open_table(NAMES)?,
@@ -91,7 +84,6 @@ impl<'a> Edit<'a> {
             None => self.trees.remove(&root.0)?,
         };
         if after.is_none() {
-            self.taken_up.remove(&root.0)?;
             self.disputes.retain_in(keys_of(&root), |_, _| false)?;
         }
         if let Some(row) = &before
@@ -151,6 +143,11 @@ impl<'a> Edit<'a> {
         Ok(())
     }
 
+    /// Whether the index has this mark.
+    pub fn has_mark(&self, mark: Mark) -> Indexed<bool> {
+        Ok(self.marks.get(mark as u8)?.is_some())
+    }
+
     /// Sets or clears a mark.
     pub fn set_mark(&mut self, mark: Mark, is_set: bool) -> Indexed<()> {
         match is_set {
@@ -165,6 +162,16 @@ impl<'a> Edit<'a> {
     pub fn abort(&mut self, upload: &UploadId) -> Indexed<()> {
         self.aborted.insert(&upload.0, ())?;
         Ok(())
+    }
+
+    /// Whether an upload pins this tree that is not known to be aborted.
+    pub(super) fn has_open_upload(&self, root: &Hash) -> Indexed<bool> {
+        for pin in get_row(&self.trees, root)?.iter().flat_map(|row| &row.pins) {
+            if self.aborted.get(&pin.upload.0)?.is_none() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// How much of the catalogue the rows reflect.
@@ -208,6 +215,7 @@ impl<'a> Edit<'a> {
         self.changes.is_rewound = true;
         self.changes.is_handover = false;
         self.set_mark(Mark::LeavesUnknown, false)?;
+        self.set_mark(Mark::PinsUnknown, true)?;
         self.set_cursor(START)
     }
 

@@ -8,7 +8,6 @@ mod eras;
 mod handovers;
 mod migration;
 mod snapshot;
-mod traces;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -22,9 +21,9 @@ use ridgeline_proof::catalogue::Head;
 
 pub use self::disputes::Dispute;
 pub use self::edit::{Changes, Edit};
+pub use self::eras::Era;
 pub use self::handovers::Handovers;
 pub use self::snapshot::Snapshot;
-pub use self::traces::trace_bytes;
 use super::row::TreeRow;
 use crate::limits::INDEX_CACHE_BYTES;
 
@@ -41,9 +40,6 @@ const ERA: TableDefinition<(), (u64, u64)> = TableDefinition::new("era/1");
 const READ_IN: TableDefinition<u64, u64> = TableDefinition::new("read-in/1");
 /// The [`Mark`]s that are set.
 const MARKS: TableDefinition<u8, ()> = TableDefinition::new("marks/1");
-/// By root: the place of the last entry that gave a name that tree, if that was in the founding's era
-/// and no upload is known to have wanted it since. It outlasts a rewind.
-const TAKEN_UP: TableDefinition<Bytes32, u64> = TableDefinition::new("taken-up/1");
 /// The root of each hooked record.
 const HOOKS: TableDefinition<HookKey, Bytes32> = TableDefinition::new("hooks/1");
 /// By a record's address, its hooks end to end.
@@ -72,6 +68,8 @@ pub enum Mark {
     LeavesUnknown = 0,
     /// The origin has once had every tree that its peers could give it.
     HasBeenWhole = 1,
+    /// A commit may rest on a copy whose row shows no sign of it. That ends once the index has been compared with the registry.
+    PinsUnknown = 2,
 }
 
 /// Where in the catalogue the entries are that keep a name's trees.
