@@ -82,6 +82,7 @@ impl PlayerArgs {
         if let Some(id) = &self.edge {
             config.learn_edges = false;
             config.find_caches = false;
+            config.use_mirrors = false;
             config.caches.clear();
             config.edges.retain(|edge| edge.id == *id);
             if config.edges.is_empty() {

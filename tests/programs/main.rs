@@ -14,6 +14,7 @@ mod launch;
 mod link;
 mod loss;
 mod memory;
+mod mirrored;
 mod mirrors;
 mod peers;
 mod replays;

@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
 
 use ridgeline_bench::peers::{Daemon, Place, start_nginx};
-use ridgeline_client::{Client, Config, mirror};
+use ridgeline_client::{Client, Config, for_caches};
 use ridgeline_proof::limits::{NAME_BYTES_MAX, RUN_BYTES};
 use ridgeline_wire::mirror::{CHECK_PATH, RunAddress};
 
@@ -47,7 +47,7 @@ fn varnish_keeps_runs_and_no_refusal() {
 fn first_address(overlay: &Overlay, name: &str) -> RunAddress {
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::new(Config::load(overlay.config_path()).unwrap()).unwrap();
-        RunAddress::of(mirror::bound(&client.open(&name.parse().unwrap()).await.unwrap()), 0)
+        RunAddress::of(for_caches::bound(&client.open(&name.parse().unwrap()).await.unwrap()), 0)
     })
 }
 

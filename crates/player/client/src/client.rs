@@ -17,6 +17,7 @@ use crate::inquiry::{Bulletins, lease_clock};
 use crate::keys::Keys;
 use crate::limits::{HEAD_START_SEGMENTS, NOTICE_WAIT_MAX, SHORTCUT_WAIT_MAX};
 use crate::link::{Asked, EdgeLink};
+use crate::mirrors::Mirroring;
 use crate::pauses::Pauses;
 use crate::reader::Background;
 use crate::ticket::{self, CurrentTicket};
@@ -34,6 +35,7 @@ pub(crate) struct Shared {
     pub config: Arc<Config>,
     pub edges: Arc<Edges>,
     pub caches: Arc<Caches>,
+    pub mirroring: Mirroring,
     pub bulletins: Bulletins,
     pub keys: Keys,
     pub heat: Heat,
@@ -56,7 +58,8 @@ pub(crate) struct Shared {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Usage {
-    /// The bytes of segments that each edge has sent, by its id. A cache is `cache HOST:PORT`.
+    /// The bytes of segments that each edge has sent, by its id. A cache is `cache HOST:PORT`, and
+    /// a mirror its URL.
     pub by_edge: Vec<(String, u64)>,
     /// Those that were not used: two edges sent them, they were false, or nobody read them.
     pub fetched_twice: u64,
@@ -106,6 +109,7 @@ impl Client {
         let shared = Shared {
             edges: Arc::new(Edges::new(config.clone())?),
             caches: Arc::new(Caches::new(config.clone())),
+            mirroring: Mirroring::default(),
             bulletins: Bulletins::new(config.seating.clone()),
             config,
             keys: Keys::default(),
@@ -174,7 +178,9 @@ impl Client {
     /// Waits for the lease, and for a second edge to have its say on the binding.
     pub(crate) async fn admit(file: &mut File, effort: &mut Effort<'_>) -> Result<(), Error> {
         let shown = file.clone();
-        let (permitted, witnessed) = tokio::join!(file.permit(effort), shown.witness(None));
+        let prepared = shown.shared.mirroring.prepare(&shown);
+        let (permitted, witnessed, ()) =
+            tokio::join!(file.permit(effort), shown.witness(None), prepared);
         permitted?;
         if shown.key.is_revoked() { file.witness(None).await } else { witnessed }
     }
@@ -182,8 +188,8 @@ impl Client {
     /// Starts reading a whole file. It saves round trips over [`Client::open`] and [`File::read`],
     /// because the first segments travel while the proofs do. It returns once the first has come.
     pub async fn get(&self, name: &Name) -> Result<Reader, Error> {
-        // A cache is asked only for what is known to exist.
-        if self.0.caches.are_wanted() {
+        // A cache or a mirror is asked only for what is known to exist.
+        if self.0.caches.are_wanted() || self.0.mirroring.has_first(&self.0, name) {
             return Box::pin(self.open(name)).await?.read(..);
         }
         let effort = &mut Effort::new(&self.0);
@@ -210,6 +216,7 @@ impl Client {
         let file = self.find(effort, name).await?;
         gauge.finish();
         let begun = async {
+            self.0.mirroring.prepare(&file).await;
             let mut reader = Reader::whole(file.clone(), early, effort).await?;
             reader.confirm().await.map(|()| reader)
         };

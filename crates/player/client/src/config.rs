@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use ridgeline_config::{ConfigError, Edge, Host, KnownEdges};
-use ridgeline_proof::{Hash, Label, PublicKey, SignedSeating};
+use ridgeline_proof::{Hash, Label, MirrorUrl, PublicKey, SignedSeating};
 
 use crate::limits::TIMEOUT;
 use crate::ticket::CurrentTicket;
@@ -55,6 +55,11 @@ pub struct Config {
     // network which overlay is used, and lets any host there see which files are fetched. Turn it on in
     // launchers that may run in cafés or on campuses. See journal/caches.md.
     pub find_caches: bool,
+    /// Whether to ask the operator's mirrors, as its shares say and when edges are full. On by default.
+    pub use_mirrors: bool,
+    /// One of them to ask before edges, whatever its share is. A URL that the operator has not signed has
+    /// no effect.
+    pub first_mirror: Option<MirrorUrl>,
     /// An HTTP proxy's URL, in place of `HTTP_PROXY`, `HTTPS_PROXY` and `NO_PROXY`. An empty one
     /// means no proxy.
     pub proxy: Option<String>,
@@ -106,6 +111,8 @@ impl Config {
             edge_cache: None,
             caches: Vec::new(),
             find_caches: false,
+            use_mirrors: true,
+            first_mirror: None,
             proxy: None,
             region: None,
             edge_sizes: BTreeMap::new(),

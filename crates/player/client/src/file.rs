@@ -16,6 +16,7 @@ use crate::error::Fault;
 use crate::hearing::Hearing;
 use crate::inquiry::{Question, lease_clock};
 use crate::keys::Key;
+use crate::mirrors::Published;
 use crate::withdrawals::Place;
 use crate::{Error, Reader};
 
@@ -29,6 +30,7 @@ pub struct File {
     place: Place,
     /// Where the catalogue ended when that was proved.
     proved_at: Place,
+    pub(crate) published: Arc<Published>,
     /// The edge that showed the binding, and whether another has had its chance to deny the name.
     pub(crate) voucher: Option<usize>,
     is_witnessed: Arc<AtomicBool>,
@@ -166,6 +168,7 @@ impl File {
             key,
             place,
             proved_at: (*era, catalogue.size),
+            published: Arc::new(Published::new(bulletin)),
             voucher: None,
             is_witnessed,
             successor: Arc::default(),

@@ -7,8 +7,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::EntryProof;
 use ridgeline_proof::{
-    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Member, Name, NameId, Nonce, PublicKey,
-    SignedSeating, Table, Time, codec, random_bytes,
+    Attestation, Bulletin, Confirmed, Hash, Invalid, KeyId, Label, Member, Mirrors, Name, NameId,
+    Nonce, PublicAccount, PublicKey, Publisher, RowProof, SignedSeating, Table, Time, codec,
+    random_bytes,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, Refusal};
 
@@ -106,6 +107,7 @@ pub(crate) enum Question<'a> {
     Hashed(NameId),
     Channel(&'a Name),
     Key(KeyId),
+    Mirrors,
     /// The account of a key's publisher.
     Account(KeyId),
     /// The whole table of members, given an earlier one.
@@ -125,6 +127,9 @@ impl Question<'_> {
         mut bulletin: Arc<Confirmed>,
         early: Option<(Ask, Asked)>,
     ) -> Result<Word, Fault> {
+        if matches!(self, Self::Binding(_)) {
+            shared.mirroring.ask_early(shared, &link, &bulletin);
+        }
         let mut answer = self.put(link.clone(), bulletin.bulletin(), early).await;
         if self.is_of_table() && answer == Err(Fault::Refused(Refusal::Stale)) {
             let anchor = &shared.config.anchor;
@@ -156,6 +161,7 @@ impl Question<'_> {
             Self::Hashed(name) => Ask::Entry { name, catalogue_size, page },
             Self::Channel(name) => Ask::Channel { channel: name.id(), table: tables.channels.root },
             Self::Key(key) => Ask::Key { key, table: tables.keys.root },
+            Self::Mirrors => Ask::Key { key: Mirrors::ROW, table: tables.keys.root },
             Self::Account(key) => Ask::PublicAccount { key, table: tables.publishers.root },
             Self::Members(_) => Ask::Members { table: tables.members.root, page },
         };
@@ -185,10 +191,27 @@ impl Question<'_> {
             (Self::Binding(name) | Self::Channel(name), Refusal::NotFound) => {
                 Some(Error::NotFound(name.clone()))
             }
+            (Self::Mirrors, Refusal::NotFound) => {
+                Some(Error::NotFound("/any/mirror".parse().ok()?))
+            }
             (Self::Binding(name), Refusal::Revoked) => Some(Error::Revoked(name.clone())),
             _ => None,
         }
     }
+}
+
+/// Checks an edge's answer to [`Question::Account`].
+pub(crate) fn check_account(
+    bytes: &[u8],
+    publisher: &Label,
+    bulletin: &Confirmed,
+) -> Result<PublicAccount, Invalid> {
+    let head = &bulletin.bulletin().tables.publishers;
+    let public = codec::decode::<RowProof<PublicAccount>>(bytes);
+    public.and_then(|proof| proof.check(publisher, head)).or_else(|_| {
+        let whole: RowProof<Publisher> = codec::decode(bytes)?;
+        Ok(whole.check(publisher, head)?.public())
+    })
 }
 
 impl Effort<'_> {

@@ -12,9 +12,9 @@ use ridgeline_proof::{
 use crate::Error;
 use crate::client::Shared;
 use crate::effort::Effort;
+use crate::for_caches::KeyLease;
 use crate::inquiry::{Question, lease_clock};
 use crate::limits::{RENEW_AFTER, ROOTS_MAX};
-use crate::mirror::KeyLease;
 
 /// Only keys of proven bindings enter, so the registry's bound on keys holds here too.
 #[derive(Debug, Default)]

@@ -19,7 +19,8 @@
 //!
 //! `reader`, `save` and `part` turn segments into bytes and files, `inquiry`, `channels` and `keys` hold what is proven,
 //! `heat` and `choice` decide whom to ask, `effort` and `window` race records and segments among edges,
-//! `hearing` tests one edge's word against others, `edges` holds the links, and `link` carries asks.
+//! `hearing` tests one edge's word against others, `mirrors` knows which of those may be asked, `edges` holds
+//! the links, and `link` carries asks.
 
 mod caches;
 mod channels;
@@ -30,13 +31,14 @@ mod edges;
 mod effort;
 mod error;
 mod file;
+pub mod for_caches;
 mod hearing;
 mod heat;
 mod inquiry;
 mod keys;
 pub mod limits;
 mod link;
-pub mod mirror;
+mod mirrors;
 mod part;
 mod pauses;
 mod reader;
@@ -61,7 +63,9 @@ pub use part::Part;
 pub use reader::{Chunk, Reader};
 pub use report::{EdgeReport, Report};
 pub use ridgeline_config::{Edge, Host};
-pub use ridgeline_proof::{Binding, Kind, Label, Member, Name, PublicKey};
+pub use ridgeline_proof::{
+    Binding, Kind, Label, Member, Mirror, MirrorUrl, Mirrors, Name, PublicKey,
+};
 pub use status::Status;
 pub use timing::{Activity, Timer};
 pub use turn::Turn;

@@ -184,6 +184,9 @@ pub const REVIEW_EVERY: Duration = Duration::from_millis(40);
 /// The first such wait of a reader that has just had bytes. A slow line's next segment comes sooner.
 pub const FLOWING_REVIEW_AFTER: Duration = Duration::from_millis(220);
 
+/// A reader that waits looks at its links more often than this. No rate is measured over a longer gap.
+pub const UNOBSERVED_MAX: Duration = FLOWING_REVIEW_AFTER.saturating_mul(2);
+
 /// The least time between two looks at all links, however many calls there are.
 pub const OBSERVE_EVERY: Duration = Duration::from_millis(5);
 
@@ -543,3 +546,56 @@ pub const PAGES_AT_ONCE: usize = 48;
 /// How long a call waits for the threads of a cancelled one to let go of its file or folder. Each
 /// ends after one step, the longest of which is a sync.
 pub const CANCELLED_CALL_WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// The requests that one mirror has under way, each on a connection. They bring a run each, so they fill
+/// 1 Gbit/s at a round trip of 90 ms. Others wait.
+pub const MIRROR_REQUESTS_MAX: usize = 12;
+
+/// The runs for which a link remembers that a mirror's first address is bad. Past it, one is tried again.
+pub const POISONED_RUNS_MAX: usize = 64;
+
+/// The most doublings of the wait before edges are asked again for the mirrors, or for an account.
+pub const LOOKUP_DOUBLINGS_MAX: u32 = 5;
+
+/// The edges that must be full, or have failed, before a mirror helps. One more may have room.
+pub const WANTING_EDGES: usize = 3;
+
+/// How long such a word counts. Scouts bring several in that time.
+pub const WORD_HELD_FOR: Duration = Duration::from_secs(30);
+
+/// The part of a line that full edges must leave a player with, for a mirror to be asked for the rest.
+pub const OVERFLOW_BELOW: f64 = 0.85;
+
+/// How many times more a line is then taken to carry, until it has not grown for [`OVERFLOW_PROBE_TIME`].
+pub const OVERFLOW_PROBE_GAIN: f64 = 2.0;
+
+/// See [`OVERFLOW_PROBE_GAIN`]. It is two samples of the line's rate, and the time to connect.
+pub const OVERFLOW_PROBE_TIME: Duration = Duration::from_millis(1500);
+
+/// A mirror is asked for what it is to bring in this time. It sends that at once, and a longer burst would overflow the
+/// line's queue and push the edges' frames out.
+pub const OVERFLOW_ASK_TIME: Duration = Duration::from_millis(200);
+
+/// The shortest such ask, and that of a full edge beside it: one of its turns.
+pub const SHARED_ASK_MIN: usize = 64 << 10;
+
+/// How long a mirror counts as on offer, or in use, after it last was.
+pub const MIRROR_KEPT_FOR: Duration = Duration::from_secs(3);
+
+/// How often a segment is asked of edges that are out.
+pub const SAMPLE_EVERY: Duration = Duration::from_secs(1);
+
+/// If all have rested for this much longer, one is asked though it rests.
+pub const SAMPLE_OVERDUE: Duration = Duration::from_secs(4);
+
+/// A mirror that brings less than this part of what edges would is raced by one, and left if it loses.
+pub const CRAWL: f64 = 0.25;
+
+/// The least time between two such races.
+pub const MIRROR_RACE_EVERY: Duration = Duration::from_secs(10);
+
+/// How long a mirror that has rested may take over a segment, to be used again.
+pub const MIRROR_TRIAL_TIME: Duration = Duration::from_secs(4);
+
+/// A mirror that has been in use for this long has the shortest rest after its next failure.
+pub const MIRROR_EARNS_TRUST_IN: Duration = Duration::from_secs(6);

@@ -2,6 +2,7 @@
 
 mod background;
 mod cached;
+mod mirrored;
 mod paid;
 
 use std::collections::VecDeque;
@@ -89,7 +90,7 @@ impl Reader {
     pub(crate) fn new(file: File, mut wanted: VecDeque<Range<u64>>) -> Self {
         wanted.retain(|range| !range.is_empty());
         file.shared.readers.fetch_add(1, Ordering::Relaxed);
-        let (unasked, window) = (segments_of(&wanted), Window::new(&file.bound));
+        let (unasked, window) = (segments_of(&wanted), Window::new(file.bound.clone()));
         Self {
             is_hot: file.shared.heat.is_hot(&file.bound.name),
             file,
@@ -276,9 +277,10 @@ impl Reader {
             }
         }
         if !self.file.is_witnessed() {
-            // A cache is no witness.
-            let edge = self.window.pending[0].asked.link.edge;
-            let server = if self.cache.is_some() { self.file.voucher } else { Some(edge) };
+            // A cache or a mirror is no witness.
+            let link = &self.window.pending[0].asked.link;
+            let is_edge = self.cache.is_none() && link.mirror.is_none();
+            let server = if is_edge { Some(link.edge) } else { self.file.voucher };
             self.file.witness(server).await?;
         }
         Ok(self.admit().map(drop).map_err(Fault::Lied))
@@ -354,6 +356,10 @@ impl Reader {
         }
         let first = &mut self.window.pending[0];
         let blamed = first.asked.link.clone();
+        if blamed.mirror.is_some() {
+            self.recover_from_mirror(fault);
+            return Ok(());
+        }
         if matches!(fault, Fault::Lied(_)) && first.asked.suspect_forgery() {
             self.window.distrust(&blamed);
             self.window.recover(Time::now(), &self.file.shared.edges);
@@ -393,6 +399,7 @@ impl Reader {
             }
         }
         effort.setback(&blamed, fault).await?;
+        self.look_for_mirrors();
         self.window.recover(Time::now(), &self.file.shared.edges);
         Ok(())
     }
@@ -415,10 +422,15 @@ impl Reader {
             .released
             .is_some_and(|(since, bytes)| takes_stripes_quickly(bytes, now - since, round_trip));
         self.ahead_wanted = bytes / SEGMENT_BYTES;
-        while self.is_running_low()
-            && let Some((want, segments)) = self.next_unasked((self.ahead_wanted / asks) as u32)
-        {
-            let link = shared.edges.link(now, want, &[]);
+        self.look_for_mirrors();
+        while self.is_running_low() {
+            let span = Span::starting(self.unasked[0].clone());
+            let want = self.want(span.run());
+            let next = (span.indexes(), self.ask_size((self.ahead_wanted / asks) as u32));
+            let may_wait = !self.window.pending.is_empty();
+            let source = shared.edges.source(now, want, &self.window.subject, next, may_wait);
+            let Some((link, count)) = source else { break };
+            let (want, segments) = self.next_unasked(count).expect("it is running low");
             self.window.push(&link, want, segments);
         }
     }
@@ -455,6 +467,7 @@ impl Reader {
             }
             self.ask_ahead();
         }
+        self.look_for_mirrors();
         self.window.review(now, &self.file.shared.edges);
     }
 

@@ -22,7 +22,7 @@ pub struct Report {
     /// The rest of the time of saves and installs: reading, checking, patching and writing files.
     /// Waiting for a rate limit counts as neither.
     pub disk_time: Duration,
-    /// The edges that have sent segments.
+    /// The edges, caches and mirrors that have sent segments.
     pub edges: Vec<EdgeReport>,
 }
 
@@ -30,9 +30,9 @@ pub struct Report {
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct EdgeReport {
-    /// Its id.
+    /// Its id. A mirror's is its URL.
     pub id: String,
-    /// How most of it came: `udp`, `tcp`, `http` or `https`.
+    /// How most of it came: `udp`, `tcp`, `http` or `https`, or else `mirror`.
     pub transport: &'static str,
     /// The bytes of segments.
     pub bytes: u64,

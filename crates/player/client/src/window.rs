@@ -1,4 +1,4 @@
-//! The segments that a reader has asked for, in order, and the races among edges to bring them.
+//! The segments that a reader has asked for, in order, and the races among edges and mirrors to bring them.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,21 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
-use ridgeline_proof::{BoundFile, NameId, Time};
-use ridgeline_wire::{Ask, Span};
+use ridgeline_proof::{BoundFile, Time};
 
 use crate::choice::{Condition, Piece, Want, Winner};
-use crate::edges::Edges;
+use crate::edges::{Edges, Subject};
 use crate::error::Fault;
 use crate::limits::EARLY_RETRIES_MAX;
-use crate::link::{Asked, EdgeLink, Transport};
-
-/// What a link has to know of a file.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Subject {
-    name: NameId,
-    length: u64,
-}
+use crate::link::{Asked, EdgeLink, Proof, Transport};
 
 /// An ask for segments of one run.
 #[derive(Debug)]
@@ -49,16 +41,24 @@ impl Pending {
         Self { asked, want, began, segments, proved, arrived, skipped: 0, rival, retries: 0 }
     }
 
-    pub fn ask(link: &Arc<EdgeLink>, file: Subject, want: Want, segments: Range<u32>) -> Self {
-        let ask = Ask::Run { name: file.name, span: Span::starting(segments.clone()) };
-        let asked = link.ask_for_run(ask, file.length);
-        Self::new(asked, want, segments)
+    pub fn ask(
+        link: &Arc<EdgeLink>,
+        file: &Arc<BoundFile>,
+        want: Want,
+        segments: Range<u32>,
+    ) -> Self {
+        Self::new(link.ask_for(file, segments.clone(), Proof::Wanted), want, segments)
     }
 
     /// The same for segments that follow others of their run, whose proof the reader will have.
-    fn follow(link: &Arc<EdgeLink>, file: Subject, want: Want, segments: Range<u32>) -> Self {
-        let ask = Ask::Run { name: file.name, span: Span::starting(segments.clone()) };
-        Self { proved: true, ..Self::new(link.ask_for_segments(ask, file.length), want, segments) }
+    fn follow(
+        link: &Arc<EdgeLink>,
+        file: &Arc<BoundFile>,
+        want: Want,
+        segments: Range<u32>,
+    ) -> Self {
+        let asked = link.ask_for(file, segments.clone(), Proof::Held);
+        Self { proved: true, ..Self::new(asked, want, segments) }
     }
 
     /// The segments that are not known to be on their way.
@@ -95,13 +95,12 @@ impl Pending {
 #[derive(Debug)]
 pub(crate) struct Window {
     pub pending: VecDeque<Pending>,
-    pub file: Subject,
+    pub subject: Subject,
 }
 
 impl Window {
-    pub fn new(file: &BoundFile) -> Self {
-        let file = Subject { name: file.name_id(), length: file.length };
-        Self { pending: VecDeque::new(), file }
+    pub fn new(file: Arc<BoundFile>) -> Self {
+        Self { pending: VecDeque::new(), subject: Subject { file, mirrors: None } }
     }
 
     /// Asks for segments of one run, to follow all others.
@@ -109,7 +108,7 @@ impl Window {
         let run = |segments: &Range<u32>| segments.start / RUN_SEGMENTS;
         let follows = self.pending.back().is_some_and(|last| run(&last.segments) == run(&segments));
         let ask = if follows { Pending::follow } else { Pending::ask };
-        self.pending.push_back(ask(link, self.file, want, segments));
+        self.pending.push_back(ask(link, &self.subject.file, want, segments));
     }
 
     /// How many segments have come, and wait for earlier ones.
@@ -127,7 +126,7 @@ impl Window {
         while place < self.pending.len() {
             self.settle(now, place, edges);
             self.retry_early(now, place, edges);
-            let pending = &mut self.pending[place];
+            let pending = &self.pending[place];
             let (link, mut missing) = (pending.asked.link.clone(), pending.missing());
             place += 1;
             if missing.is_empty() || pending.asked.outcome().is_some() {
@@ -136,6 +135,15 @@ impl Window {
             let left = (missing.len() * SEGMENT_BYTES) as u64;
             let queue = queues.iter_mut().find(|(other, _)| Arc::ptr_eq(other, &link));
             let behind = queue.map(|(_, bytes)| std::mem::replace(bytes, *bytes + left));
+            if self.spill(now, place - 1, behind.unwrap_or(0) + left, edges) {
+                // The edge's other asks are no further back than they were.
+                queues
+                    .iter_mut()
+                    .filter(|it| Arc::ptr_eq(&it.0, &link))
+                    .for_each(|it| it.1 -= left);
+                continue;
+            }
+            let pending = &mut self.pending[place - 1];
             let mut other = None;
             if behind.is_none() {
                 let rival = pending.rival.as_ref().map(|rival| &rival.asked.link);
@@ -147,7 +155,8 @@ impl Window {
                 queues.push((link.clone(), left));
             }
             // Ordinary requests travel side by side, so one that seems queued may be nearly here.
-            let may_move = has_room && link.transport() != Some(Transport::Plain);
+            let may_move =
+                has_room && !matches!(link.transport(), Some(Transport::Plain | Transport::Mirror));
             if may_move && other.is_none() && pending.rival.is_none() && pending.may_retry() {
                 // What has not begun can move at no cost. The rest can only be raced.
                 let free = pending.unbegun();
@@ -162,7 +171,7 @@ impl Window {
                 };
                 other = edges.outrun(now, pending.want, piece);
                 if let Some(other) = other.take_if(|_| piece.behind > 0) {
-                    let mut rest = Pending::ask(&other, self.file, pending.want, free);
+                    let mut rest = Pending::ask(&other, &self.subject.file, pending.want, free);
                     rest.retries = pending.retries + 1;
                     place += self.hand_over(place - 1, rest);
                     continue;
@@ -172,9 +181,30 @@ impl Window {
                 if edges.condition(now, &link) == Condition::Stalled {
                     missing.end = missing.start + 1;
                 }
-                pending.rival = Some(Pending::ask(&other, self.file, pending.want, missing).into());
+                pending.rival =
+                    Some(Pending::ask(&other, &self.subject.file, pending.want, missing).into());
             }
         }
+    }
+
+    /// Moves what an edge has not begun of an ask to a mirror, if the `queued` bytes up to its end would take too long.
+    fn spill(&mut self, now: Time, place: usize, queued: u64, edges: &Edges) -> bool {
+        let pending = &self.pending[place];
+        let link = &pending.asked.link;
+        if self.subject.mirrors.is_none() || link.mirror.is_some() {
+            return false;
+        }
+        let free = if edges.are_out(now) { pending.missing() } else { pending.unbegun() };
+        if free.is_empty() {
+            return false;
+        }
+        let Some(mirror) = edges.spill(now, &self.subject, &free, (link.edge, queued)) else {
+            return false;
+        };
+        let rest = Pending::ask(&mirror, &self.subject.file, pending.want, free);
+        self.pending[place].rival = None;
+        self.hand_over(place, rest);
+        true
     }
 
     fn settle(&mut self, now: Time, place: usize, edges: &Edges) {
@@ -233,9 +263,18 @@ impl Window {
 
     /// Drops all that came on `link`, since some of it is false.
     pub fn distrust(&mut self, link: &Arc<EdgeLink>) {
+        self.fail_where(|pending| pending.is_on(link));
+    }
+
+    /// The same for one run.
+    pub fn distrust_run(&mut self, link: &Arc<EdgeLink>, run: u32) {
+        self.fail_where(|it| it.is_on(link) && it.segments.start / RUN_SEGMENTS == run);
+    }
+
+    fn fail_where(&mut self, is_false: impl Fn(&Pending) -> bool) {
         for pending in &mut self.pending {
-            pending.rival.take_if(|rival| rival.is_on(link));
-            if pending.is_on(link) {
+            pending.rival.take_if(|rival| is_false(rival));
+            if is_false(pending) {
                 pending.asked.fail(Fault::Left);
                 pending.arrived.clear();
             }
@@ -270,10 +309,13 @@ impl Window {
             .rival
             .take()
             .filter(|it| it.fault().is_none() && it.segments.contains(&missing.start));
-        let mut rest = rival.map_or_else(
-            || Pending::ask(&edges.link(now, want, &[]), self.file, want, missing),
-            |rival| *rival,
-        );
+        let ask = || {
+            let all = (missing.clone(), RUN_SEGMENTS);
+            let (link, _) =
+                edges.source(now, want, &self.subject, all, false).expect("it may not wait");
+            Pending::ask(&link, &self.subject.file, want, missing)
+        };
+        let mut rest = rival.map_or_else(ask, |rival| *rival);
         rest.retries = pending.retries + 1;
         self.hand_over(place, rest)
     }
@@ -282,7 +324,7 @@ impl Window {
     fn hand_over(&mut self, place: usize, mut rest: Pending) -> usize {
         let unraced = rest.segments.end..self.pending[place].segments.end;
         if !unraced.is_empty() {
-            let more = Pending::ask(&rest.asked.link, self.file, rest.want, unraced);
+            let more = Pending::ask(&rest.asked.link, &self.subject.file, rest.want, unraced);
             self.pending.insert(place + 1, more);
         }
         let pending = &mut self.pending[place];

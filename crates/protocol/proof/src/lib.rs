@@ -59,7 +59,7 @@ pub use name::{Label, Name, NameError, NameId};
 pub use public_account::PublicAccount;
 pub use receipt::{Challenge, Receipt, UploadId, Weight};
 pub use records::{ChannelRow, Grant, GrantedKey, KeyRow, Member, Revocation, Role, Standing};
-pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof};
+pub use run::{ProvenRun, VerifiedRoot, VerifiedSegments, encode_proof, proof_bytes};
 pub use seating::{Branch, Era, EraPermit, EraRequest, Rank, Seat, Seating, Seats, SignedSeating};
 pub use table::{Row, RowProof, Table, TableChanges, TableHead};
 pub use tables::{Tables, TablesChanges, TablesHead};

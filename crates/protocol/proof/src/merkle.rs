@@ -70,6 +70,17 @@ pub fn check_path(
     valid.then_some(()).ok_or(Invalid::BadPath)
 }
 
+/// How many hashes [`Tree::range_path`] lists for these of `size` leaves.
+pub fn range_path_length(mut leaves: Range<u32>, mut size: u32) -> usize {
+    let mut length = 0;
+    while size > 1 {
+        length += usize::from(leaves.start % 2 == 1);
+        length += usize::from(leaves.end % 2 == 1 && leaves.end < size);
+        (leaves, size) = (leaves.start / 2..leaves.end.div_ceil(2), size.div_ceil(2));
+    }
+    length
+}
+
 /// The root of a tree of `size` leaves in which `nodes` are the leaves from `first` on, given the
 /// hashes that [`Tree::range_path`] lists. `None` if the leaves do not fit or `path` runs out.
 pub fn range_root(

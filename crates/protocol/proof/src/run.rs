@@ -39,6 +39,14 @@ pub fn encode_proof(
     Some(bytes)
 }
 
+/// The length of that proof, which the binding alone decides.
+pub fn proof_bytes(file: &BoundFile, run: u32) -> usize {
+    let hashes = |stretch: crate::Stretch| {
+        stretch.leaves.len() + merkle::range_path_length(stretch.leaves, stretch.tree.leaves)
+    };
+    PROOF_HEADER_BYTES + size_of::<Hash>() * file.stretches(run).map(hashes).sum::<usize>()
+}
+
 /// A root whose signature has been checked against a granted key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct VerifiedRoot {

@@ -5,7 +5,7 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use ridgeline_client::mirror::{self, KeyLease};
+use ridgeline_client::for_caches::{self, KeyLease};
 use ridgeline_client::{Client, Error};
 use ridgeline_proof::{
     Confirmed, GrantedKey, Hash, KeyId, Label, Name, Paywall, PublicAccount, Time,
@@ -106,12 +106,12 @@ impl Leases {
 
     /// A key is leased only together with its publisher's account, so no paid name is taken for a free one.
     async fn prove(&self, key: KeyId) -> Result<KeyLease, Error> {
-        let lease = mirror::lease(&self.client, key).await?;
+        let lease = for_caches::lease(&self.client, key).await?;
         if let KeyLease::Valid { granted, .. } = &lease {
-            let table = mirror::bulletin(&self.client).await?.bulletin().tables.publishers.root;
+            let table = for_caches::bulletin(&self.client).await?.bulletin().tables.publishers.root;
             let known = self.accounts.read().get(granted.publisher()).map(|it| it.table);
             if known != Some(table) {
-                let (public, table) = mirror::account(&self.client, granted).await?;
+                let (public, table) = for_caches::account(&self.client, granted).await?;
                 let paywall =
                     Arc::new(Paywall { keys: public.ticket_keys.clone(), ..Paywall::default() });
                 let account = Account { public, paywall, table };
@@ -133,7 +133,7 @@ impl Leases {
 
     async fn keep_bulletin(self: Arc<Self>) {
         loop {
-            match mirror::bulletin(&self.client).await {
+            match for_caches::bulletin(&self.client).await {
                 Ok(latest) => *self.bulletin.write() = Some(latest),
                 Err(error) => tracing::warn!("nothing is served until an edge answers: {error}"),
             }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use ridgeline_client::{Client, Config, mirror};
+use ridgeline_client::{Client, Config, for_caches};
 use ridgeline_proof::Name;
 use ridgeline_ticket::{Held, unix_time};
 
@@ -37,7 +37,7 @@ impl Loans {
         let mut by_folder = self.by_folder.lock();
         if let Some(borrower) = by_folder.get_mut(folder) {
             if borrower.expires < expires.min(now + LOAN_RENEWAL_SECONDS) {
-                mirror::use_ticket(&borrower.client, ticket.clone());
+                for_caches::use_ticket(&borrower.client, ticket.clone());
                 borrower.expires = expires;
             }
             return;
@@ -46,7 +46,7 @@ impl Loans {
         if by_folder.len() < LOANS_MAX
             && let Ok(client) = Client::new(self.config.clone())
         {
-            mirror::use_ticket(&client, ticket.clone());
+            for_caches::use_ticket(&client, ticket.clone());
             by_folder.insert(folder.clone(), Borrower { client, expires });
         }
     }
@@ -56,7 +56,7 @@ impl Loans {
         let by_folder = self.by_folder.lock();
         let covering = by_folder.iter().filter(|(folder, _)| name.is_within(folder));
         let (folder, borrower) = covering.max_by_key(|(_, borrower)| borrower.expires)?;
-        mirror::share_edges(&self.own, &borrower.client);
+        for_caches::share_edges(&self.own, &borrower.client);
         Some((folder.clone(), borrower.client.clone()))
     }
 

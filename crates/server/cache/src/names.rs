@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use ridgeline_client::mirror::{self, Search};
+use ridgeline_client::for_caches::{self, Search};
 use ridgeline_client::{Client, Error, File};
 use ridgeline_proof::{Hash, NameId, Time};
 use ridgeline_wire::Refusal;
@@ -176,10 +176,11 @@ impl Names {
         self.metrics.lookups.inc();
         let asked = Time::now();
         let catalogue = self.catalogue(asked);
-        let found = Box::pin(mirror::open(&self.client, name, search)).await.map_err(refusal_for);
+        let found =
+            Box::pin(for_caches::open(&self.client, name, search)).await.map_err(refusal_for);
         if let Err(why) = found
             && (why == Refusal::Revoked
-                || why == Refusal::NotFound && mirror::was_withdrawn(&self.client, name))
+                || why == Refusal::NotFound && for_caches::was_withdrawn(&self.client, name))
         {
             self.ended.insert(name, (asked, why));
         }

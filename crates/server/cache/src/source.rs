@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use ridgeline_client::{Client, File, mirror};
+use ridgeline_client::{Client, File, for_caches};
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
 use ridgeline_proof::{BoundFile, GrantedKey, KeyId, Label, Name, NameId, Paywall, Tables, Time};
 use ridgeline_relay::{Directory, Fate, Fetched, Listed, Lookup, Relay, Upstream};
@@ -41,7 +41,7 @@ pub(crate) struct Source {
 
 fn listed(known: &Known, edition: u64) -> Listed {
     // With no position, the relay does not look for a file's neighbours, which a cache may not learn.
-    Listed { position: 0, file: mirror::bound(&known.file).clone(), edition }
+    Listed { position: 0, file: for_caches::bound(&known.file).clone(), edition }
 }
 
 impl Source {
@@ -85,7 +85,7 @@ impl Source {
         let mut pause = WITHDRAWALS_EVERY;
         loop {
             sleep(pause).await;
-            let Some(listed) = mirror::lately_withdrawn(&client).await else {
+            let Some(listed) = for_caches::lately_withdrawn(&client).await else {
                 pause = (2 * pause).min(WITHDRAWN_LISTED_FOR - WITHDRAWALS_EVERY);
                 continue;
             };
@@ -118,7 +118,7 @@ impl Source {
             return self.pass_on(&known.file, indexes, to).await;
         }
         let (folder, client) = self.loans.client_for(&file.name).ok_or(Refusal::Unavailable)?;
-        match self.pass_on(&mirror::move_to(&client, &known.file), indexes, to).await {
+        match self.pass_on(&for_caches::move_to(&client, &known.file), indexes, to).await {
             Err(Refusal::NotEntitled) => {
                 self.loans.forget(&folder);
                 Err(Refusal::Unavailable)
@@ -138,7 +138,7 @@ impl Source {
             file.read(offset(indexes.start)..offset(indexes.end)).map_err(refusal_for)?;
         while let Some(chunk) = reader.next().await.map_err(refusal_for)? {
             self.metrics.fetched_bytes.inc_by(chunk.bytes.len() as u64);
-            let proof = mirror::proof(&reader).ok_or(Refusal::Unavailable)?;
+            let proof = for_caches::proof(&reader).ok_or(Refusal::Unavailable)?;
             if to.send(Ok(Fetched { proof, payload: chunk.bytes })).await.is_err() {
                 break;
             }

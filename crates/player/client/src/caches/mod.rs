@@ -16,8 +16,7 @@ use ridgeline_wire::{Ask, Refusal};
 use tokio::time::timeout;
 
 pub(crate) use self::probe::Probe;
-pub(crate) use self::trust::Wait;
-use self::trust::{Step, Trust};
+pub(crate) use self::trust::{Step, Trust, Wait};
 use crate::error::Fault;
 use crate::limits::{CACHE_PATIENCE, CACHE_SEARCH_EVERY, FOUND_CACHES_MAX};
 use crate::link::{Asked, Dialler, EdgeLink, Plan, Tally, Throttle, Transport, Way};

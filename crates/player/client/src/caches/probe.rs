@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use ridgeline_proof::Time;
-use ridgeline_wire::{Ask, Span};
+use ridgeline_wire::Span;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
@@ -14,6 +14,7 @@ use super::drain;
 use crate::File;
 use crate::choice::{Stripe, Want};
 use crate::limits::CACHE_PROBE_TIME_MAX;
+use crate::link::Proof;
 
 /// An ask of an edge for one segment. It is left to finish, since edges charge for what is dropped.
 #[derive(Debug)]
@@ -31,7 +32,7 @@ impl Probe {
         let span = Span::starting(segment..segment + 1);
         let want = Want::Record(Some(Stripe::of(&name, span.run())));
         let link = shared.edges.link(Time::now(), want, &[]);
-        let asked = link.ask_for_run(Ask::Run { name, span }, file.len());
+        let asked = link.ask_for(&file.bound, span.indexes(), Proof::Wanted);
         let patience = CACHE_PROBE_TIME_MAX.min(shared.config.timeout / 4);
         let probe = Arc::new(Self(tokio::spawn(async move {
             let outcome = timeout(patience, drain(asked)).await;

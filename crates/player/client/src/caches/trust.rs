@@ -1,4 +1,4 @@
-//! When a launcher leaves a cache, and when it goes back. No socket and no clock.
+//! When a launcher leaves a cache or a mirror, and when it goes back. No socket and no clock.
 
 use std::num::NonZeroU64;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::limits::{
 
 /// How far one cache is relied on.
 #[derive(Debug)]
-pub(super) struct Trust {
+pub(crate) struct Trust {
     state: State,
     /// How long its last rest was, and when that ends.
     rest: Duration,
@@ -30,7 +30,7 @@ enum State {
 
 /// What to do with a cache.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Step {
+pub(crate) enum Step {
     Use,
     /// Ask it for something that no reader waits for, and report how that went.
     Try,
@@ -76,11 +76,16 @@ impl Trust {
         }
     }
 
-    /// A failure that has kept a reader waiting lengthens the rest more than a failed trial does.
-    pub fn note_failure(&mut self, now: Time) {
-        if self.is_in_use() && now - self.rested > CACHE_REST_MAX {
+    /// Forgets its failures if it has been in use for so much `time` since the last.
+    pub fn forgive_after(&mut self, now: Time, time: Duration) {
+        if self.is_in_use() && now - self.rested > time {
             self.rest = Duration::ZERO;
         }
+    }
+
+    /// A failure that has kept a reader waiting lengthens the rest more than a failed trial does.
+    pub fn note_failure(&mut self, now: Time) {
+        self.forgive_after(now, CACHE_REST_MAX);
         let factor = if self.is_in_use() { 8 } else { 2 };
         self.rest = (self.rest * factor).clamp(CACHE_REST_FIRST, CACHE_REST_MAX);
         self.rested = now + self.rest;

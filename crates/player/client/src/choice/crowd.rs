@@ -28,15 +28,23 @@ pub(super) struct Shortfall {
 }
 
 impl Choice {
-    /// Whether an edge that brought content has lately said that it is full.
+    /// Whether an edge that brought content has lately said that it is full. Beside a first mirror that
+    /// does not matter.
     pub(super) fn is_crowded(&self, now: Time) -> bool {
-        now < self.sharing.crowded_until
+        now < self.sharing.crowded_until && !self.mirroring.leads(now)
     }
 
     /// Takes a step after each sample of the line's rate.
     pub(super) fn weigh_words(&mut self, now: Time) {
         if self.serving().any(Watched::is_full) {
             self.sharing.crowded_until = now + CROWDED_FOR;
+        }
+        for (edge, is_wanting) in Vec::from_iter(
+            self.serving()
+                .filter(|it| it.is_greeted())
+                .map(|it| (it.edge, self.is_wanting(now, it))),
+        ) {
+            self.mirroring.note_word(now, edge, is_wanting);
         }
         if self.is_crowded(now) {
             (0..self.links.len()).for_each(|place| self.hold_to_word(now, place));
@@ -84,7 +92,7 @@ impl Choice {
     }
 
     /// The bytes a second that the link's edge can be expected to bring by itself.
-    fn expected(&self, now: Time, link: &Watched) -> f64 {
+    pub(super) fn expected(&self, now: Time, link: &Watched) -> f64 {
         let Shortfall { rate, until, .. } = self.edges[link.edge].shortfall;
         link.offer().min(self.line.ceiling()).min(if now < until { rate } else { f64::MAX })
     }

@@ -10,7 +10,7 @@ use super::line::Sample;
 use super::{Choice, Setback};
 use crate::limits::{
     EDGES_AT_ONCE_MAX, GREETING, NARROW_AFTER, RATE_PERIOD, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
-    SILENCE, SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK,
+    SILENCE, SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK, UNOBSERVED_MAX,
 };
 
 /// The state of one link.
@@ -30,6 +30,8 @@ pub struct Traffic {
     pub nudges: u32,
     /// The bytes of all answers so far.
     pub received: u64,
+    /// The segments among those.
+    pub segments: u64,
     /// All bytes as they came. Those of answers may first wait for a lost one.
     pub arrived: u64,
     /// The bytes that came for asks that had been cancelled.
@@ -143,6 +145,23 @@ impl Watched {
         if self.lap.time >= RATE_PERIOD / 2 { self.lap.rate() } else { self.rate().unwrap_or(0.0) }
     }
 
+    /// Takes its state after `time`. Gives the state before, and whether content has flowed throughout.
+    fn follow(&mut self, time: Duration, traffic: Traffic) -> (Traffic, bool) {
+        let arrived = Sample { time, bytes: (traffic.received - self.traffic.received) as f64 };
+        // Nobody looked for so long that this process was paused, and the time says nothing of the link.
+        let flows = self.flows(&traffic) && time < UNOBSERVED_MAX;
+        if flows {
+            let kept = (-time.div_duration_f64(2 * RATE_PERIOD)).exp();
+            self.sample.time = self.sample.time.mul_f64(kept);
+            self.sample.bytes *= kept;
+            self.sample.add(arrived);
+            self.lap.add(arrived);
+            self.term.add(arrived);
+        }
+        self.promised = 0;
+        (std::mem::replace(&mut self.traffic, traffic), flows)
+    }
+
     /// Whether the edge has begun to send content, and has had more to send ever since `self.traffic`.
     fn flows(&self, next: &Traffic) -> bool {
         let Traffic { queued, received, drains, .. } = self.traffic;
@@ -155,24 +174,21 @@ impl Choice {
     pub fn observe(&mut self, now: Time, links: &[(usize, Traffic)]) -> Vec<usize> {
         let time = now - std::mem::replace(&mut self.observed, now);
         let (mut bytes, mut flows) = (0.0, false);
-        let was_asking = self.links.iter().any(|link| link.traffic.queued > 0);
-        let is_idle = !self.links.iter().any(|link| link.flows(&link.traffic));
+        let all = self.links.iter().chain(self.mirroring.links.iter().map(|(link, _)| link));
+        let was_asking = all.clone().any(|link| link.traffic.queued > 0);
+        let is_idle = !all.clone().any(|link| link.flows(&link.traffic));
+        for (link, traffic) in &mut self.mirroring.links {
+            let (before, has_flowed) = link.follow(time, *traffic);
+            flows |= has_flowed;
+            bytes += (traffic.received - before.received) as f64;
+            self.line.note_arrival(traffic.arrived - before.arrived);
+        }
         for &(edge, traffic) in links {
             let (condition, region) = (self.condition(now, edge, &traffic), self.region(edge));
             let Some(link) = self.link_mut(edge) else { continue };
-            let arrived = Sample { time, bytes: (traffic.received - link.traffic.received) as f64 };
-            if link.flows(&traffic) {
-                let kept = (-time.div_duration_f64(2 * RATE_PERIOD)).exp();
-                link.sample.time = link.sample.time.mul_f64(kept);
-                link.sample.bytes *= kept;
-                link.sample.add(arrived);
-                link.lap.add(arrived);
-                link.term.add(arrived);
-                flows = true;
-            }
-            bytes += arrived.bytes;
-            link.promised = 0;
-            let before = std::mem::replace(&mut link.traffic, traffic);
+            let (before, has_flowed) = link.follow(time, traffic);
+            flows |= has_flowed;
+            bytes += (traffic.received - before.received) as f64;
             self.line.note_arrival(traffic.arrived - before.arrived);
             self.received_twice += traffic.discarded - before.discarded;
             if traffic.nudges != before.nudges {
@@ -182,12 +198,16 @@ impl Choice {
                 self.regions.measure(now, region, handshake, is_idle);
                 self.has_news = true;
             }
-            let has_answered = arrived.bytes > 0.0 || traffic.is_greeted != before.is_greeted;
+            let has_answered =
+                traffic.received > before.received || traffic.is_greeted != before.is_greeted;
             if has_answered {
                 self.regions.note_answer(region);
             }
             if traffic.received / SEGMENT_BYTES as u64 > before.received / SEGMENT_BYTES as u64 {
                 self.edges[edge].refusals = 0;
+            }
+            if traffic.segments > before.segments {
+                self.mirroring.note_content();
             }
             if before.received / STRIKES_CLEARED_BY_BYTES
                 < traffic.received / STRIKES_CLEARED_BY_BYTES
@@ -204,7 +224,7 @@ impl Choice {
         self.line.count(Sample { time: asking, bytes });
         let capacity = self.line.capacity;
         // With one edge there is nothing to add, and a smaller window would only expose more asks to loss.
-        let flows = flows && self.regions.has_several_edges();
+        let flows = flows && (self.regions.real_edges() > 1 || self.mirroring.is_offered(now));
         if now - self.flowed > NARROW_AFTER {
             self.sharing.stand_down();
         }

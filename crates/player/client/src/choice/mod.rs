@@ -7,19 +7,22 @@
 //! - Among full edges, *scouts* ask what each has to give, and only a better one is tried.
 //! - What is late is asked of the next edge too, and whichever gets ahead keeps it.
 //! - An edge that is busy or fails rests, for longer each time.
+//! - A mirror fills what full edges leave of the line, unless the player has drawn it as its first source.
 //!
 //! Its driver calls, in this order:
 //!
 //! 1. [`Choice::observe`] with every open link, often, and closes those that it returns;
 //! 2. [`Choice::survey`] and [`Choice::scout`], and opens links to the edges that they return;
 //! 3. [`Choice::pick`] for a new ask, or [`Choice::relieve`] and [`Choice::outrun`] for one that
-//!    waits, and opens a link to that edge if there is none;
+//!    waits, and opens a link to that edge if there is none. For content that a mirror has,
+//!    [`Choice::source`] comes first;
 //! 4. [`Choice::blame`] when an edge refuses, fails or lies.
 
 mod crowd;
 mod hand;
 pub(crate) mod line;
 mod links;
+mod mirror;
 mod order;
 mod races;
 mod regions;
@@ -39,6 +42,8 @@ pub use self::line::Capacity;
 use self::line::Line;
 use self::links::Watched;
 pub use self::links::{Condition, Traffic};
+use self::mirror::Mirroring;
+pub use self::mirror::{Mirror, Source};
 pub use self::order::{Candidate, Stripe};
 pub use self::races::{Piece, Winner};
 use self::regions::Regions;
@@ -116,6 +121,7 @@ pub struct Choice {
     line: Line,
     sharing: Sharing,
     scouting: Scouting,
+    mirroring: Mirroring,
     /// What content was last wanted of.
     stripe: Stripe,
     observed: Time,
@@ -146,6 +152,7 @@ impl Choice {
             line: Line::new(capacity),
             sharing: Sharing::default(),
             scouting: Scouting::default(),
+            mirroring: Mirroring::default(),
             stripe: Stripe::Hot,
             observed: Time::ZERO,
             flowed: Time::ZERO,
@@ -194,10 +201,13 @@ impl Choice {
 
     /// How much all readers together should keep asked for.
     pub fn read_ahead(&self) -> ReadAhead {
+        let overflows =
+            self.mirroring.is_in_use(self.observed) && !self.mirroring.leads(self.observed);
+        let sources = self.sharing.width + usize::from(overflows);
         ReadAhead {
-            bytes: self.line.window(self.sharing.width),
+            bytes: self.line.window(sources),
             round_trip: self.regions.home_round_trip().unwrap_or_default(),
-            asks: self.sharing.width,
+            asks: sources,
             is_strict: self.is_starved_on_several() && self.has_budget(),
         }
     }
@@ -243,10 +253,11 @@ impl Choice {
         self.regions.is_searching(now) && !self.links.is_empty()
     }
 
-    /// The edge to ask. It is an `avoided` or resting one only if no other is left.
+    /// The edge to ask. It is a resting one only if no other is left, and after that an `avoided` one.
     pub fn pick(&mut self, now: Time, want: Want, avoided: &[usize]) -> usize {
         let edge = self
             .choose(now, want, avoided)
+            .or_else(|| self.least_rested(now, want, avoided).filter(|_| !avoided.is_empty()))
             .or_else(|| self.choose(now, want, &[]))
             .or_else(|| self.least_rested(now, want, &[]))
             .expect("there is an edge");
@@ -350,6 +361,7 @@ impl Choice {
         match want {
             Want::Content(stripe, _) => {
                 link.served = Some(now);
+                self.edges[edge].has_served = true;
                 self.stripe = stripe;
             }
             Want::Record(_) => self.recorder = Some(edge),

@@ -78,8 +78,9 @@ impl Regions {
         self.all.len()
     }
 
-    pub fn has_several_edges(&self) -> bool {
-        self.real().map(|region| self.edges(region).len()).sum::<usize>() > 1
+    /// How many edges all real regions have.
+    pub fn real_edges(&self) -> usize {
+        self.real().map(|region| self.edges(region).len()).sum()
     }
 
     pub fn round_trip(&self, region: usize) -> Option<Duration> {

@@ -43,6 +43,8 @@ pub(super) struct Edge {
     /// It has asked not to be dialled before then.
     closed_until: Time,
     pub shortfall: Shortfall,
+    /// Whether it has ever been asked for content.
+    pub has_served: bool,
 }
 
 impl Edge {
@@ -58,6 +60,7 @@ impl Edge {
             tardy_until: Time::ZERO,
             closed_until: Time::ZERO,
             shortfall: Shortfall::default(),
+            has_served: false,
         }
     }
 
@@ -86,6 +89,12 @@ impl Choice {
     pub fn blame(&mut self, now: Time, edge: usize, setback: Setback) {
         if setback == Setback::Failed {
             self.regions.note_silence(now, self.region(edge));
+        }
+        if self.edges[edge].has_served {
+            self.mirroring.note_failure(now, edge);
+        }
+        if matches!(setback, Setback::Busy(_)) {
+            self.mirroring.note_word(now, edge, true);
         }
         let it = &mut self.edges[edge];
         let strikes = match setback {

@@ -91,8 +91,12 @@ impl Choice {
         let is_crowded = self.is_crowded(now);
         let has_guest = !self.sharing.guests.is_empty();
         let is_needed = match beat {
-            Beat::Home => is_crowded && (has_guest || self.line.is_short(true)),
-            Beat::Abroad if is_crowded => self.line.is_short(false),
+            Beat::Home => {
+                is_crowded && (has_guest || self.line.is_short(true) || self.needs_words(now))
+            }
+            Beat::Abroad if is_crowded => {
+                self.line.is_short(false) || self.mirroring.is_in_use(now)
+            }
             Beat::Abroad => !has_guest && self.line.is_starved(),
         };
         if !is_needed || self.sharing.is_on_trial() {
@@ -139,9 +143,11 @@ impl Choice {
             Some(own) if self.is_crowded(now) => self.worth(now, link) > self.bar(now, beat, own),
             _ => !link.is_full() && self.line.is_starved(),
         });
+        let word = link.filter(|_| !is_in_vain).map(|link| self.is_wanting(now, link));
         if let Some(link) = link.filter(|link| beat == Beat::Home && !self.is_serving(link)) {
             self.scouting.home_offer = self.worth(now, link);
         }
+        word.into_iter().for_each(|is_wanting| self.mirroring.note_word(now, edge, is_wanting));
         self.scouting.scouts[beat as usize].asking = None;
         if is_in_vain {
             return;

@@ -73,6 +73,11 @@ impl Sharing {
         self.trial.is_some()
     }
 
+    /// Begins no trial before `until`.
+    pub fn keep_calm(&mut self, until: Time) {
+        self.calm_until = self.calm_until.max(until);
+    }
+
     /// A guest's place among the edges that share a stripe.
     pub fn place_of(&self, guest: usize) -> usize {
         let is_tried = self.trial.as_ref().is_some_and(|trial| trial.guest == Some(guest));
@@ -104,7 +109,13 @@ impl Choice {
             (width > wanted, width < wanted && now >= calm_until)
         } else {
             let is_due = now >= calm_until || 2.0 * self.line.rate < settled_rate;
-            (width > 1 && !is_short, is_due && (is_short || has_guest))
+            // The operator wants a first mirror to have all that it can carry.
+            let is_wanted = if self.mirroring.leads(now) {
+                self.line.is_starved()
+            } else {
+                is_short || has_guest
+            };
+            (width > 1 && !is_short, is_due && is_wanted)
         };
         if is_too_wide && now >= narrow_at {
             self.sharing.narrow_at = now + NARROW_AFTER;

@@ -1,7 +1,8 @@
-//! The links to edges. It opens and closes them as [`Choice`] decides, and tells it what they show.
+//! The links to edges and mirrors. It opens and closes them as [`Choice`] decides, and tells it what they show.
 
 mod learn;
 mod memory;
+mod mirrors;
 mod roster;
 
 use std::fmt::Display;
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 pub(crate) use self::learn::{Lesson, fetch_members};
 pub use self::memory::Memory;
+pub(crate) use self::mirrors::Subject;
 use self::roster::Roster;
 use crate::choice::{Choice, Claim, Condition, Herd, Piece, ReadAhead, Setback, Stripe, Want};
 use crate::error::Fault;
@@ -40,6 +42,7 @@ struct State {
     choice: Choice,
     /// One for each edge at most. A link that leaves this list lives on until its asks are dropped.
     links: Vec<Held>,
+    mirrors: Vec<mirrors::Known>,
     throttle: Option<Arc<Throttle>>,
     datagrams: Arc<Datagrams>,
     spares: Arc<SpareCount>,
@@ -66,7 +69,7 @@ struct Held {
     link: Arc<EdgeLink>,
     /// The transport that it tries first, until it has opened.
     expected: Option<Transport>,
-    /// A scout's question, whose answer comes with the edge's advice.
+    /// A scout's question, whose answer comes with the edge's advice, or a sample of content.
     question: Option<Asked>,
 }
 
@@ -78,6 +81,7 @@ impl Edges {
             choice: config.memory.recall(&config, &mut roster),
             roster,
             links: Vec::new(),
+            mirrors: Vec::new(),
             throttle: config.line_rate.map(|rate| Arc::new(Throttle::new(rate))),
             datagrams: Arc::new(Datagrams::new(&config)),
             spares: Arc::default(),
@@ -113,7 +117,8 @@ impl Edges {
     /// The payload bytes from each edge, and how many links were opened.
     pub fn usage(&self) -> (Vec<(String, u64)>, u64) {
         let state = self.state.lock();
-        (state.roster.tallies(), state.connections + state.spares.get())
+        let tallies = state.roster.tallies().into_iter().chain(state.mirror_tallies());
+        (tallies.collect(), state.connections + state.spares.get())
     }
 
     /// Has the next asks made on new links.
@@ -126,7 +131,9 @@ impl Edges {
 
     /// Adds what each edge has sent to a report.
     pub fn add_to(&self, report: &mut Report) {
-        self.state.lock().roster.add_to(report);
+        let state = self.state.lock();
+        state.roster.add_to(report);
+        state.add_mirrors_to(report);
     }
 
     pub fn read_ahead(&self, now: Time) -> ReadAhead {
@@ -165,11 +172,7 @@ impl Edges {
 
     /// The link to ask on, which may still be opening.
     pub fn link(&self, now: Time, want: Want, avoided: &[usize]) -> Arc<EdgeLink> {
-        let state = &mut *self.current(now);
-        state.drop_ended(now);
-        state.survey(now, want);
-        let edge = state.choice.pick(now, want, avoided);
-        state.link(now, edge)
+        self.current(now).pick(now, want, avoided)
     }
 
     /// Another link to ask on as well, if all that are `trying` are late.
@@ -180,7 +183,17 @@ impl Edges {
         trying: &[&Arc<EdgeLink>],
     ) -> Option<Arc<EdgeLink>> {
         let state = &mut *self.current(now);
-        let traffic = Vec::from_iter(trying.iter().map(|link| (link.edge, link.traffic(now))));
+        let look = |link: &&Arc<EdgeLink>| (link.edge, link.traffic(now));
+        let traffic = Vec::from_iter(trying.iter().filter(|it| it.mirror.is_none()).map(look));
+        if let Some((place, mirror)) = trying.iter().find(|it| it.mirror.is_some()).map(look) {
+            if traffic.is_empty() {
+                let edge = state.choice.relieve_mirror(now, want, place, &mirror)?;
+                return Some(state.link(now, edge));
+            }
+            if state.choice.mirror_condition(now, place, &mirror) == Condition::Fine {
+                return None;
+            }
+        }
         let edge = state.choice.relieve(now, want, &traffic)?;
         let (first, late) = traffic[0];
         let is_stalled = state.choice.condition(now, first, &late) == Condition::Stalled;
@@ -246,7 +259,11 @@ impl Edges {
     }
 
     pub fn condition(&self, now: Time, link: &EdgeLink) -> Condition {
-        self.state.lock().choice.condition(now, link.edge, &link.traffic(now))
+        let (choice, traffic) = (&self.state.lock().choice, link.traffic(now));
+        match link.mirror {
+            Some(_) => choice.mirror_condition(now, link.edge, &traffic),
+            None => choice.condition(now, link.edge, &traffic),
+        }
     }
 
     pub fn count_twice(&self, segments: u32) {
@@ -293,8 +310,13 @@ impl State {
         self.observed = now;
         self.drop_ended(now);
         let mut traffic = Vec::with_capacity(self.links.len());
+        let mut refusals = Vec::new();
         for Held { link, expected, question } in &mut self.links {
-            question.take_if(|asked| asked.outcome().is_some());
+            if let Some(asked) = question.take_if(|asked| asked.outcome().is_some())
+                && let Some(Err(fault)) = asked.outcome().filter(|_| self.choice.are_edges_out(now))
+            {
+                refusals.push((link.clone(), fault));
+            }
             traffic.push((link.edge, link.traffic(now)));
             self.attended = self.attended.max(link.flowed());
             if let Some(transport) = link.transport()
@@ -303,7 +325,9 @@ impl State {
                 self.roster.note_detour(now, transport);
             }
         }
+        self.observe_mirrors(now);
         let surplus = self.choice.observe(now, &traffic);
+        refusals.into_iter().for_each(|(link, fault)| self.blame(now, &link, fault));
         self.links.retain(|held| !surplus.contains(&held.link.edge));
         self.send_scouts(now);
         if self.choice.take_news() {
@@ -341,10 +365,22 @@ impl State {
 
     fn send_scouts(&mut self, now: Time) {
         while let Some(edge) = self.choice.scout(now) {
-            let question = self.link(now, edge).ask(IDLE_QUESTION);
-            let held = self.links.iter_mut().find(|held| held.link.edge == edge);
-            held.expect("it was just opened").question = Some(question);
+            self.question(now, edge, |link| link.ask(IDLE_QUESTION));
         }
+    }
+
+    /// Makes an ask that no call waits for.
+    fn question(&mut self, now: Time, edge: usize, ask: impl FnOnce(&Arc<EdgeLink>) -> Asked) {
+        let question = ask(&self.link(now, edge));
+        let held = self.links.iter_mut().find(|held| held.link.edge == edge);
+        held.expect("it was just opened").question = Some(question);
+    }
+
+    fn pick(&mut self, now: Time, want: Want, avoided: &[usize]) -> Arc<EdgeLink> {
+        self.drop_ended(now);
+        self.survey(now, want);
+        let edge = self.choice.pick(now, want, avoided);
+        self.link(now, edge)
     }
 
     fn link(&mut self, now: Time, edge: usize) -> Arc<EdgeLink> {
@@ -380,6 +416,9 @@ impl State {
     }
 
     fn blame(&mut self, now: Time, link: &Arc<EdgeLink>, fault: Fault) {
+        if link.mirror.is_some() {
+            return self.leave_mirror(now, link, fault);
+        }
         if let Fault::Refused(Refusal::Unavailable) | Fault::TurnedAway(Refusal::Unavailable) =
             fault
         {

@@ -237,7 +237,7 @@ impl Exchange {
         (answer.end, answer.segments, answer.requested) = (Some(Err(fault)), 0, 0);
     }
 
-    fn close(&mut self, id: u32, end: Result<(), Fault>) {
+    pub fn close(&mut self, id: u32, end: Result<(), Fault>) {
         let answer = self.answers.get_mut(&id).filter(|answer| answer.end.is_none());
         let Some(answer) = answer else { return };
         answer.end = Some(end);
@@ -375,6 +375,7 @@ impl Exchange {
                     self.received += body.len() as u64;
                 }
                 self.traffic.queued -= segments as u64;
+                self.traffic.segments += (segments / SEGMENT_BYTES) as u64;
                 answer.segments += (segments / SEGMENT_BYTES) as u32;
                 answer.push(body);
             }

@@ -1,4 +1,4 @@
-//! A link: the asks that go to one edge, run by a task of its own. Nothing is verified here.
+//! A link: the asks that go to one edge or mirror, run by a task of its own. Nothing is verified here.
 
 mod buffers;
 mod carry;
@@ -7,10 +7,12 @@ mod dial;
 mod doubt;
 mod exchange;
 mod journey;
+mod mirror;
 mod opening;
 mod pieces;
 mod plain;
 mod proxy;
+mod requests;
 mod spare;
 mod tally;
 mod throttle;
@@ -18,6 +20,7 @@ mod tls;
 mod trickle;
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
@@ -25,9 +28,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_proof::Time;
+use ridgeline_proof::{BoundFile, Time};
 use ridgeline_ticket::Held;
-use ridgeline_wire::Ask;
+use ridgeline_wire::{Ask, Span};
 use tokio::sync::Notify;
 use tokio::task::AbortHandle;
 
@@ -37,6 +40,7 @@ pub(crate) use self::dial::Dialler;
 use self::exchange::Exchange;
 use self::journey::Journey;
 pub(crate) use self::journey::{Datagrams, rest_from_datagrams};
+pub(crate) use self::mirror::Site;
 pub(crate) use self::opening::{Transport, Way};
 pub(crate) use self::proxy::Proxies;
 pub(crate) use self::spare::SpareCount;
@@ -68,8 +72,9 @@ pub(crate) struct Plan {
 
 #[derive(Debug)]
 pub(crate) struct EdgeLink {
-    /// The edge's place in the roster.
+    /// The edge's place in the roster, or that of its cache or mirror among those.
     pub edge: usize,
+    pub mirror: Option<Arc<Site>>,
     /// What its hello shows.
     pub ticket: Arc<Held>,
     dialled: Time,
@@ -78,6 +83,13 @@ pub(crate) struct EdgeLink {
     obstacle: Arc<OnceLock<String>>,
     task: AbortHandle,
     blamed: AtomicBool,
+}
+
+/// Whether a reader needs the proof of the segments that it asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Proof {
+    Wanted,
+    Held,
 }
 
 /// Ends the exchange with its task, which is also dropped when its runtime shuts down.
@@ -112,23 +124,27 @@ impl EdgeLink {
             }
         });
         let (dialled, task) = (Time::now() + pause, task.abort_handle());
-        Self { edge, ticket, dialled, exchange, obstacle, task, blamed: AtomicBool::new(false) }
+        let blamed = AtomicBool::new(false);
+        Self { edge, mirror: None, ticket, dialled, exchange, obstacle, task, blamed }
     }
 
-    /// Asks for segments of a file whose length is known.
-    pub fn ask_for_run(self: &Arc<Self>, ask: Ask, file_length: u64) -> Asked {
+    /// Asks an edge or a mirror for segments of one run. The answer starts with the proof if that is wanted.
+    pub fn ask_for(
+        self: &Arc<Self>,
+        file: &Arc<BoundFile>,
+        segments: Range<u32>,
+        proof: Proof,
+    ) -> Asked {
         let exchange = &mut *self.exchange.lock();
-        let id = exchange.ask(ask);
-        exchange.set_file_length(id, file_length);
-        Asked { link: self.clone(), id }
-    }
-
-    /// The same for a reader that has the run's proof. The answer is the segments alone.
-    pub fn ask_for_segments(self: &Arc<Self>, ask: Ask, file_length: u64) -> Asked {
-        let exchange = &mut *self.exchange.lock();
-        let id = exchange.ask(ask);
-        exchange.skip_proof(id);
-        exchange.set_file_length(id, file_length);
+        let id =
+            exchange.ask(Ask::Run { name: file.name_id(), span: Span::starting(segments.clone()) });
+        if proof == Proof::Held {
+            exchange.skip_proof(id);
+        }
+        exchange.set_file_length(id, file.length);
+        if let Some(site) = &self.mirror {
+            site.order(id, file, segments);
+        }
         Asked { link: self.clone(), id }
     }
 

@@ -32,6 +32,8 @@ pub(crate) enum Transport {
     Https,
     /// One ordinary request to the HTTP port for each ask.
     Plain,
+    /// The same to a mirror. It is no [`Way`] to an edge.
+    Mirror,
 }
 
 impl Transport {
@@ -42,6 +44,7 @@ impl Transport {
             Self::Direct => "tcp",
             Self::Http | Self::Plain => "http",
             Self::Https => "https",
+            Self::Mirror => "mirror",
         }
     }
 }
@@ -173,7 +176,7 @@ impl Opening<'_> {
             Ok::<_, io::Error>(self.timed(dialled))
         };
         Ok(match way.transport {
-            Transport::Datagrams | Transport::Direct => boxed(connect().await?),
+            Transport::Datagrams | Transport::Mirror | Transport::Direct => boxed(connect().await?),
             Transport::Http => {
                 let stream = connect().await?.stream;
                 let _open = OpenRequest::new(self.exchange);

@@ -10,12 +10,8 @@ use bytes::{Bytes, BytesMut};
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
-use http_body_util::{BodyExt, Empty, LengthLimitError};
-use hyper::StatusCode;
-use hyper::body::Incoming;
-use hyper::client::conn::http1::SendRequest;
-use hyper::header::{HOST, HeaderMap, HeaderValue};
-use hyper_util::rt::TokioIo;
+use http_body_util::{BodyExt, LengthLimitError};
+use hyper::header::{HeaderMap, HeaderValue};
 use parking_lot::Mutex;
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_ticket::Held;
@@ -32,6 +28,7 @@ use tokio::time::{Instant, interval, timeout};
 use super::dial::{self, Dialled, Dialler};
 use super::pieces::PieceSize;
 use super::proxy::Proxy;
+use super::requests::Server;
 use crate::error::Fault;
 use crate::limits::{
     BLOCK_BYTES, CONNECT_WITHIN, PLAIN_GREETING_AFTER, PLAIN_RECORDS_MAX, PLAIN_RUNS_MAX,
@@ -39,10 +36,7 @@ use crate::limits::{
 };
 
 struct Plain {
-    dialler: Dialler,
-    target: String,
-    proxy: Option<Proxy>,
-    idle: Mutex<Vec<SendRequest<Empty<Bytes>>>>,
+    server: Server,
     /// How long the first greeting took, with any scanner's delay.
     round_trip: Duration,
     piece_size: Mutex<PieceSize>,
@@ -65,12 +59,8 @@ pub(super) async fn open(
     proxy: Option<&Proxy>,
     held: Arc<Held>,
 ) -> io::Result<Dialled<DuplexStream>> {
-    let (target, proxy) = (target.to_owned(), proxy.cloned());
     let mut plain = Plain {
-        dialler,
-        target,
-        proxy,
-        idle: Mutex::default(),
+        server: Server::new(dialler, target.to_owned(), proxy.cloned()),
         round_trip: Duration::ZERO,
         piece_size: Mutex::default(),
         ticket_headers: Mutex::default(),
@@ -78,15 +68,17 @@ pub(super) async fn open(
     };
     // The longer wait for a greeting is for scanners. A handshake may be from an address that is gone.
     let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
-    let mut sender = timeout(CONNECT_WITHIN, plain.connect()).await.map_err(unanswered)??;
+    let mut connection =
+        timeout(CONNECT_WITHIN, plain.server.connect()).await.map_err(unanswered)??;
     let began = Instant::now();
-    let body = plain.get(&mut sender, Request::Level(LEVEL)).await?;
+    let (path, headers) = plain.wording(Request::Level(LEVEL));
+    let body = plain.server.get_on(&mut connection, &path, &headers).await?.into_body();
     let body = http_body_util::Limited::new(body, HEADER_BYTES).collect().await;
     let too_long = |error: Box<dyn std::error::Error + Send + Sync>| {
         if error.is::<LengthLimitError>() { dial::not_an_edge() } else { io::Error::other(error) }
     };
     let input = body.map_err(too_long)?.to_bytes().into();
-    plain.idle.lock().push(sender);
+    plain.server.keep(connection);
     plain.round_trip = began.elapsed();
     let plain = Arc::new(plain);
     let (stream, ours) = duplex(BLOCK_BYTES);
@@ -221,7 +213,9 @@ impl Plain {
         frames: &mpsc::Sender<Bytes>,
     ) -> io::Result<bool> {
         let began = Instant::now();
-        let (sender, mut body) = self.send(request).await?;
+        let (path, headers) = self.wording(request);
+        let (connection, response) = self.server.get(&path, &headers).await?;
+        let mut body = response.into_body();
         let mut input = BytesMut::new();
         let mut splitter = Splitter::default();
         let mut received = 0;
@@ -248,7 +242,7 @@ impl Plain {
                 frames.send(frame).await.map_err(io::Error::other)?;
             }
         }
-        self.idle.lock().push(sender);
+        self.server.keep(connection);
         if let (Some(waited), Some(piece)) = (first_data, piece) {
             let segments = received.div_ceil(SEGMENT_BYTES).min(piece.segments as usize) as u32;
             self.piece_size.lock().note(segments, waited.saturating_sub(self.round_trip));
@@ -256,65 +250,15 @@ impl Plain {
         Ok(goes_on)
     }
 
-    /// An idle connection may be closed at any moment, so a request that fails with one is repeated
-    /// on a new one (RFC 9112, 9.3.1).
-    async fn send(&self, request: Request) -> io::Result<(SendRequest<Empty<Bytes>>, Incoming)> {
-        let idle = std::iter::from_fn(|| self.idle.lock().pop()).find(|it| !it.is_closed());
-        if let Some(mut sender) = idle {
-            match self.get(&mut sender, request).await {
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                outcome => return Ok((sender, outcome?)),
-            }
+    /// A request's path and headers.
+    fn wording(&self, request: Request) -> (String, HeaderMap) {
+        let (path, mut headers) = (request.to_path(), self.ticket_headers.lock().clone());
+        let proof = headers.get(PROOF_HEADER).map(|it| it.to_str().unwrap_or_default());
+        let seal = proof.and_then(|proof| self.held.seal(proof, &path));
+        if let Some(seal) = seal.and_then(|seal| HeaderValue::try_from(seal).ok()) {
+            headers.insert(SEAL_HEADER, seal);
         }
-        let mut sender = self.connect().await?;
-        let body = self.get(&mut sender, request).await?;
-        Ok((sender, body))
-    }
-
-    async fn connect(&self) -> io::Result<SendRequest<Empty<Bytes>>> {
-        let stream = match &self.proxy {
-            Some(proxy) => proxy.reach(self.dialler).await.map_err(|why| proxy.blame(why))?,
-            None => self.dialler.handshake(&self.target).await?.stream,
-        };
-        let handshake = dial::http().handshake(TokioIo::new(stream));
-        let (sender, connection) = handshake.await.map_err(io::Error::other)?;
-        // It ends when the sender and any response are dropped.
-        tokio::spawn(connection);
-        Ok(sender)
-    }
-
-    async fn get(
-        &self,
-        sender: &mut SendRequest<Empty<Bytes>>,
-        request: Request,
-    ) -> io::Result<Incoming> {
-        let origin = self.proxy.as_ref().map(|_| format!("http://{}", self.target));
-        let target = origin.unwrap_or_default() + &request.to_path() + &level_query(LEVEL);
-        let get = hyper::Request::get(target);
-        let mut get = get.header(HOST, &self.target);
-        for (name, value) in self.ticket_headers.lock().iter() {
-            get = get.header(name, value);
-            if name == PROOF_HEADER
-                && let Some(seal) =
-                    self.held.seal(value.to_str().unwrap_or_default(), &request.to_path())
-            {
-                get = get.header(SEAL_HEADER, seal);
-            }
-        }
-        let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
-        let mut send = async |get: hyper::http::request::Builder| {
-            sender.ready().await.map_err(aborted)?;
-            let get = get.body(Empty::new()).map_err(io::Error::other)?;
-            let response = sender.send_request(get).await.map_err(aborted)?;
-            match response.status() {
-                StatusCode::OK => Ok(response.into_body()),
-                _ => Err(dial::refused_by_either(&response)),
-            }
-        };
-        match &self.proxy {
-            Some(proxy) => proxy.authorised(get, |get| send(get)).await,
-            None => send(get).await,
-        }
+        (path + &level_query(LEVEL), headers)
     }
 }
 

@@ -4,8 +4,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use super::Transport;
 
-const TRANSPORTS: [Transport; 5] =
-    [Transport::Datagrams, Transport::Direct, Transport::Http, Transport::Https, Transport::Plain];
+const TRANSPORTS: [Transport; 6] = [
+    Transport::Datagrams,
+    Transport::Direct,
+    Transport::Http,
+    Transport::Https,
+    Transport::Plain,
+    Transport::Mirror,
+];
 
 #[derive(Debug, Default)]
 pub(crate) struct Tally {

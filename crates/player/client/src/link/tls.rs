@@ -1,6 +1,6 @@
-//! TLS to an edge's HTTPS port, for networks that let nothing else out.
+//! TLS to a mirror, or to an edge's HTTPS port for networks that let nothing else out.
 //!
-//! The certificate is not checked against any authority. A player trusts no edge, whatever it
+//! The certificate is not checked against any authority. A player trusts neither, whatever it
 //! presents: every answer is verified against the anchor, exactly as on the two transports that
 //! have no encryption. So this hides a download from a listener, but not from an interceptor.
 
@@ -22,8 +22,8 @@ static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
     let provider = crypto::aws_lc_rs::default_provider();
     let verifier = AnyCertificate(provider.signature_verification_algorithms);
     let mut config = ClientConfig::builder_with_provider(provider.into())
-        .with_protocol_versions(&[&rustls::version::TLS13])
-        .expect("the provider has TLS 1.3")
+        .with_safe_default_protocol_versions()
+        .expect("the provider has TLS 1.2 and 1.3")
         .dangerous()
         .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
@@ -86,11 +86,11 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn verify_tls12_signature(
         &self,
-        _message: &[u8],
-        _certificate: &CertificateDer<'_>,
-        _signature: &DigitallySignedStruct,
+        message: &[u8],
+        certificate: &CertificateDer<'_>,
+        signature: &DigitallySignedStruct,
     ) -> Result<HandshakeSignatureValid, Error> {
-        Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        crypto::verify_tls12_signature(message, certificate, signature, &self.0)
     }
 
     fn verify_tls13_signature(

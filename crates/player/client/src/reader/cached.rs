@@ -51,7 +51,7 @@ impl Reader {
         while self.is_running_low()
             && let Some((want, segments)) = self.next_unasked(RUN_SEGMENTS)
         {
-            self.window.pending.push_back(Pending::ask(&link, self.window.file, want, segments));
+            self.window.pending.push_back(Pending::ask(&link, &self.file.bound, want, segments));
         }
         true
     }

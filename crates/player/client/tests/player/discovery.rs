@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use ridgeline_client::{Client, Config, mirror};
+use ridgeline_client::{Client, Config, for_caches};
 use ridgeline_config::EdgeList;
 use ridgeline_config::file::{Access, write_toml};
 use ridgeline_proof::testing::{member, operator};
@@ -214,6 +214,6 @@ async fn an_idle_cache_learns_the_edges_as_it_renews_its_lease() {
     launcher.ship(&[&first], "");
     let _second = launcher.add_edge("b");
     let client = Client::new(launcher.load()).unwrap();
-    mirror::bulletin(&client).await.unwrap();
+    for_caches::bulletin(&client).await.unwrap();
     launcher.comes_to_know(&["a", "b"]).await;
 }

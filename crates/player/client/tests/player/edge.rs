@@ -14,7 +14,7 @@ use ridgeline_proof::testing::{label, operator};
 use ridgeline_wire::frame::{
     ALIVE_EVERY, ASKS_PATH, CONNECTION, Header, Kind, Request, decode_hello,
 };
-use ridgeline_wire::{Ask, Refusal};
+use ridgeline_wire::{Advice, Ask, Refusal};
 use rustls::pki_types::PrivateKeyDer;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpSocket;
@@ -44,6 +44,8 @@ pub struct State {
     pub dawdles: u32,
     /// The pause before each segment.
     pub pause: Duration,
+    /// What it says of its load, before each frame of an answer.
+    pub advice: Option<Advice>,
     /// Bytes to slip in before the next segment. With none, the connection is cut there.
     pub inject: Option<Vec<u8>>,
     /// The connection that is next to send a segment falls silent for good, as when the player's
@@ -146,7 +148,7 @@ pub fn block(address: &mut SocketAddr) -> TcpListener {
     wall
 }
 
-fn acceptor() -> TlsAcceptor {
+pub fn acceptor() -> TlsAcceptor {
     let made = rcgen::generate_simple_self_signed(["edge.example".to_owned()]).unwrap();
     let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
     let config = rustls::ServerConfig::builder_with_provider(
@@ -258,6 +260,10 @@ impl Relay {
                 for _ in 0..dawdles {
                     sleep(Duration::from_millis(100)).await;
                     self.send(&mut stream, Header::ALIVE, &[]).await?;
+                }
+                let advice = self.state.lock().advice;
+                if let Some(advice) = advice {
+                    self.send(&mut stream, Header::advice(advice), &[]).await?;
                 }
                 self.send(&mut stream, header, &body).await?;
                 read(&mut stream, &mut input).now_or_never().transpose()?;

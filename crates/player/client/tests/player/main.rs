@@ -9,6 +9,8 @@ mod failover;
 mod freed;
 mod freshness;
 mod heat;
+mod mirror;
+mod mirrors;
 mod overlay;
 mod overload;
 mod proxy;

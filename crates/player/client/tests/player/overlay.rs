@@ -8,10 +8,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use ridgeline_proof::catalogue::{self, Entry, EntryProof, Head};
 use ridgeline_proof::merkle::Tree;
-use ridgeline_proof::testing::{TestFile, TestKey, attest, content, made_local, name, operator};
+use ridgeline_proof::testing::{
+    TestFile, TestKey, attest, content, label, made_local, mirrors_row, name, operator,
+};
 use ridgeline_proof::{
-    Attestation, Binding, Bulletin, ChannelRow, Hash, KeyRow, Kind, Member, Name, NameId,
-    Revocation, Tables, codec,
+    Attestation, Binding, Bulletin, ChannelRow, Hash, KeyRow, Kind, Member, Mirror, Name, NameId,
+    Paywall, Publisher, Revocation, Tables, codec,
 };
 use ridgeline_wire::{Ask, BINDING_PAGE_BYTES, MEMBERS_PER_PAGE, Refusal};
 
@@ -109,6 +111,31 @@ impl Overlay {
         *members = members.with(member).unwrap();
     }
 
+    /// Puts these mirrors in force, in place of any others.
+    pub fn set_mirrors(&self, mirrors: &[Mirror]) {
+        self.charge_for(&[]);
+        let keys = &mut self.0.lock().tables.keys;
+        *keys = keys.with(mirrors_row(mirrors)).unwrap();
+    }
+
+    /// Gives the studio an account in which these folders are paid. No edge here asks for a ticket.
+    pub fn charge_for(&self, folders: &[&str]) {
+        let folders = folders.iter().map(|&folder| folder.to_owned()).collect();
+        let account = Publisher {
+            name: label("studio"),
+            group: label("main"),
+            quota_bytes: u64::MAX,
+            quota_names: u64::MAX,
+            serial: 1,
+            paywall: Some(Arc::new(Paywall { folders, ..Paywall::default() })),
+            spread: Vec::new(),
+            pool: Default::default(),
+            salt: None,
+        };
+        let publishers = &mut self.0.lock().tables.publishers;
+        *publishers = publishers.with(account).unwrap();
+    }
+
     pub fn point(&self, channel: &str, release: &str) {
         let channels = &mut self.0.lock().tables.channels;
         *channels =
@@ -123,7 +150,7 @@ impl Overlay {
     /// What an edge answers. One that is not `careful` takes no notice of revocations and retires.
     pub fn answer(&self, ask: &Ask, careful: bool) -> Result<Answer, Refusal> {
         let state = self.0.lock();
-        let Tables { keys, channels, members, .. } = &state.tables;
+        let Tables { keys, channels, members, publishers } = &state.tables;
         let retired = |name| {
             state.retires.get(name).filter(|&&retire| careful && retire > state.files[name].0)
         };
@@ -164,6 +191,9 @@ impl Overlay {
                 codec::encode(&members.page((*page).into(), MEMBERS_PER_PAGE))
             }
             Ask::Demand { .. } => vec![0],
+            Ask::PublicAccount { table, .. } if *table == publishers.head().root => {
+                codec::encode(&publishers.prove(&label("studio")).ok_or(Refusal::NotFound)?)
+            }
             Ask::Downloaded { .. }
             | Ask::StrictChallenge
             | Ask::Prove(_)

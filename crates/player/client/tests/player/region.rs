@@ -10,6 +10,7 @@ use ridgeline_proof::testing::label;
 use ridgeline_wire::{Ask, Refusal, STRIPE_RUNS};
 use tokio::time::Instant;
 
+use crate::clock;
 use crate::edge::{TestEdge, block, client, config, fetch, honestly};
 use crate::overlay::{Overlay, SEGMENT};
 
@@ -135,4 +136,24 @@ async fn a_slow_edge_is_not_left_for_one_that_is_no_faster() {
     let (_, from_first) = usage.by_edge.iter().find(|(edge, _)| edge == "a").unwrap();
     assert!(*from_first as usize > bytes.len() / 2, "{usage:?}");
     assert!(usage.fetched_twice < bytes.len() as u64 / 10, "{usage:?}");
+}
+
+#[tokio::test]
+async fn pauses_of_the_player_do_not_make_a_full_line_seem_short() {
+    let overlay = Overlay::default();
+    let ((_edges, mut config), (name, _)) =
+        (region(&overlay, 3), overlay.publish("/studio/f", 256 * SEGMENT));
+    config.line_rate = Some(2_000_000.try_into().unwrap());
+    let client = Client::new(config).unwrap();
+    let pauses = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(300)).await;
+            clock::jump(Duration::from_millis(600)).await;
+        }
+    };
+    tokio::select! {
+        fetched = fetch(&client, &name) => drop(fetched.unwrap()),
+        _ = pauses => {}
+    }
+    assert_eq!(client.usage().by_edge.len(), 1, "{:?}", client.usage());
 }

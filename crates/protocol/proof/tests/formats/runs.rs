@@ -1,12 +1,14 @@
 use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::sample::Index;
-use ridgeline_proof::limits::{PROOF_BYTES_MAX, RUN_BYTES, SEGMENT_BYTES, TREE_LEAVES_MAX};
-use ridgeline_proof::merkle::{Tree, range_root};
+use ridgeline_proof::limits::{
+    PROOF_BYTES_MAX, RUN_BYTES, RUN_SEGMENTS, SEGMENT_BYTES, TREE_LEAVES_MAX,
+};
+use ridgeline_proof::merkle::{Tree, range_path_length, range_root};
 use ridgeline_proof::testing::{TestFile, TestKey, content, name};
 use ridgeline_proof::{
     Binding, BoundFile, Digester, Hash, Invalid, Kind, PayloadHash, ProvenRun, SignedRoot,
-    VerifiedRoot,
+    VerifiedRoot, proof_bytes,
 };
 
 use crate::{flipped, hashes};
@@ -43,6 +45,7 @@ proptest! {
         let (leaves, first) = (hashes(size), first.index(size));
         let (tree, range) = (Tree::new(leaves.clone()), first..first + 1 + count.index(size - first));
         let mut path = tree.range_path(range.clone()).into_iter();
+        prop_assert_eq!(path.len(), range_path_length(first as u32..range.end as u32, size as u32));
         let root = range_root(leaves[range].to_vec(), first as u32, size as u32, &mut path);
         prop_assert_eq!((root, path.next()), (Some(tree.root()), None));
     }
@@ -52,6 +55,7 @@ proptest! {
         let (signed, mut digester, mut whole) = (signed(length, at), Digester::default(), Vec::new());
         for run in (0..signed.file.runs()).map(|run| signed.run(run)) {
             prop_assert!(run.encoded().len() <= PROOF_BYTES_MAX);
+            prop_assert_eq!(run.encoded().len(), proof_bytes(&signed.file, run.indexes().start / RUN_SEGMENTS));
             run.payload_hashes().iter().for_each(|hash| digester.push(PayloadHash(*hash)));
             let verified = run.admit(run.indexes().start, signed.payloads(run.indexes())).unwrap();
             whole.extend(verified.into_payloads());

@@ -126,6 +126,11 @@ impl Exchange {
         (answer.expected, answer.skips_proof) = (Kind::Data, true);
     }
 
+    /// Whether an open ask needs its proof, and how many of its segments have come.
+    pub fn progress(&self, id: u32) -> Option<(bool, u32)> {
+        self.is_open(id).then(|| (self.needs_proof(id), self.segments(id)))
+    }
+
     pub fn needs_proof(&self, id: u32) -> bool {
         self.answers.get(&id).is_some_and(|answer| answer.expected == Kind::Proof)
     }

@@ -6,15 +6,14 @@ use bytes::Bytes;
 use ridgeline_proof::catalogue::withdrawals::ShortId;
 use ridgeline_proof::catalogue::{Entry, EntryProof};
 use ridgeline_proof::{
-    BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, PublicAccount, Publisher,
-    RowProof, Time, codec,
+    BoundFile, Confirmed, GrantedKey, Hash, Invalid, KeyId, NameId, PublicAccount, Time, codec,
 };
 use ridgeline_ticket::Held;
 use ridgeline_wire::{Ask, WITHDRAWN_PER_PAGE};
 
 use crate::choice::{Claim, Stripe, Want};
 use crate::effort::{Effort, Timing};
-use crate::inquiry::{Question, lease_clock};
+use crate::inquiry::{Question, check_account, lease_clock};
 use crate::limits::RENEW_AFTER;
 use crate::link::EdgeLink;
 use crate::{Client, Error, File, Reader};
@@ -65,13 +64,8 @@ pub enum Search {
 pub async fn account(client: &Client, key: &GrantedKey) -> Result<(PublicAccount, Hash), Error> {
     let effort = &mut Effort::new(&client.0);
     let found = effort.inquire(Question::Account(key.id()), recently(), |bytes, bulletin| {
-        let head = &bulletin.bulletin().tables.publishers;
-        let public = codec::decode::<RowProof<PublicAccount>>(bytes);
-        if let Ok(account) = public.and_then(|proof| proof.check(key.publisher(), head)) {
-            return Ok((account, head.root));
-        }
-        let whole: RowProof<Publisher> = codec::decode(bytes)?;
-        Ok((whole.check(key.publisher(), head)?.public(), head.root))
+        let root = bulletin.bulletin().tables.publishers.root;
+        Ok((check_account(bytes, key.publisher(), bulletin)?, root))
     });
     found.await
 }

@@ -1,0 +1,330 @@
+//! When a mirror is asked in place of an edge.
+//!
+//! A mirror costs money, and edges are paid for. So a player that has not drawn one as its *first* source
+//! keeps its edges as busy as they allow, and the mirror gets only the *overflow*: the part of the line that
+//! their stated shares leave empty. That ends with the first word that its edge has room. If edges bring
+//! nothing at all, they are *out*, and the mirror has everything until a sample from one comes through.
+//! Either takes the word of several edges, so one that lies cannot run up the bill.
+//!
+//! A first mirror stands in the place of the player's first edge. Edges join it by the usual
+//! [trial](super::trial) if it leaves the line short.
+
+use std::time::Duration;
+
+use ridgeline_proof::Time;
+use ridgeline_proof::limits::RUN_BYTES;
+
+use super::line::Capacity;
+use super::links::Watched;
+use super::{Choice, Condition, Traffic, Want};
+use crate::limits::{
+    CRAWL, LINE_GUESS, MIRROR_KEPT_FOR, MIRROR_RACE_EVERY, OVERFLOW_ASK_TIME, OVERFLOW_BELOW,
+    OVERFLOW_PROBE_GAIN, OVERFLOW_PROBE_TIME, SAMPLE_EVERY, SAMPLE_OVERDUE, SHARED_ASK_MIN,
+    SILENCE_ROUND_TRIPS, STALL, TERM, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WANTING_EDGES,
+    WIDEN_GAIN, WORD_HELD_FOR,
+};
+
+/// A mirror that may be asked for some segments. Its number is the driver's own.
+#[derive(Clone, Copy, Debug)]
+pub struct Mirror {
+    /// That number.
+    pub place: usize,
+    /// Whether this player asks it before edges.
+    pub is_first: bool,
+}
+
+/// Whom to ask for the next segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The edge that [`Choice::pick`] gives, for so many bytes at most.
+    Edge(usize),
+    /// The mirror, likewise. Tell [`Choice::engage_mirror`].
+    Mirror(usize),
+}
+
+/// What an edge last showed of its load.
+#[derive(Clone, Copy, Debug)]
+struct Word {
+    edge: usize,
+    at: Time,
+    is_wanting: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Mirroring {
+    /// The links to mirrors, and the state that each is about to be observed in.
+    pub links: Vec<(Watched, Traffic)>,
+    /// Until when one counts as being on offer and as being in use, and whether the last was a first one.
+    offered_until: Time,
+    used_until: Time,
+    is_first: bool,
+    /// Those of the edges that were heard last, the latest first.
+    words: Vec<Word>,
+    /// The edges that have failed to bring content since any last did, and when the latest failed.
+    failed: Vec<usize>,
+    failed_at: Time,
+    next_sample: Time,
+    /// When the overflow will have brought all that it was asked for, at the rate that it is allowed.
+    paid_until: Time,
+    /// Until then the line is taken to carry more than it has shown, which was so much when that began.
+    probe: (Time, f64),
+    /// When an edge first raced a mirror that crawled, and when the next may.
+    first_race: Option<Time>,
+    next_race: Time,
+}
+
+impl Mirroring {
+    pub fn leads(&self, now: Time) -> bool {
+        self.is_first && self.is_in_use(now)
+    }
+
+    pub fn is_in_use(&self, now: Time) -> bool {
+        now < self.used_until
+    }
+
+    pub fn is_offered(&self, now: Time) -> bool {
+        now < self.offered_until || self.is_in_use(now)
+    }
+
+    /// Takes an edge's word, or what it has done.
+    pub fn note_word(&mut self, now: Time, edge: usize, is_wanting: bool) {
+        self.words.retain(|word| word.edge != edge);
+        self.words.truncate(WANTING_EDGES);
+        self.words.insert(0, Word { edge, at: now, is_wanting });
+    }
+
+    pub fn note_failure(&mut self, now: Time, edge: usize) {
+        self.failed_at = now;
+        if !self.failed.contains(&edge) && self.failed.len() < WANTING_EDGES {
+            self.failed.push(edge);
+        }
+    }
+
+    /// An edge has brought a segment.
+    pub fn note_content(&mut self) {
+        self.failed.clear();
+    }
+
+    fn link(&self, place: usize) -> Option<&Watched> {
+        self.links.iter().map(|(link, _)| link).find(|link| link.edge == place)
+    }
+}
+
+impl Choice {
+    /// Takes the state of a mirror's link, just before [`Choice::observe`].
+    pub fn observe_mirror(&mut self, now: Time, place: usize, traffic: Traffic) {
+        if traffic.queued > 0 {
+            self.mirroring.used_until = now + MIRROR_KEPT_FOR;
+        }
+        let links = self.mirroring.links.iter_mut();
+        links.filter(|(link, _)| link.edge == place).for_each(|(_, next)| *next = traffic);
+    }
+
+    /// Takes note that a mirror's link is closed.
+    pub fn forget_mirror(&mut self, place: usize) {
+        self.mirroring.links.retain(|(link, _)| link.edge != place);
+    }
+
+    /// Whom to ask next for content that this mirror has too. `None` if both have enough to do, and the reader
+    /// `may_wait` since it has something on its way.
+    pub fn source(
+        &mut self,
+        now: Time,
+        want: Want,
+        mirror: Mirror,
+        may_wait: bool,
+    ) -> Option<Source> {
+        self.mirroring.offered_until = now + MIRROR_KEPT_FOR;
+        self.mirroring.is_first = mirror.is_first;
+        if mirror.is_first || self.are_edges_out(now) {
+            if !self.are_edges_out(now) && self.helps_first_mirror(now, want, mirror.place) {
+                return Some(Source::Edge(usize::MAX));
+            }
+            // Its requests run side by side, so a long queue would slow the one that is needed next.
+            let rate = self.mirroring.link(mirror.place).and_then(Watched::rate).unwrap_or(0.0);
+            let has_room = self.has_short_queue(mirror.place, rate.max(self.line.ceiling()));
+            return (has_room || !may_wait).then_some(Source::Mirror(usize::MAX));
+        }
+        let Some(overflow) = self.overflow(now) else { return Some(Source::Edge(usize::MAX)) };
+        let edge = self.choose(now, want, &[]).and_then(|edge| self.link(edge));
+        let Some(edge) = edge else { return Some(Source::Edge(SHARED_ASK_MIN)) };
+        let backlog = self.expected(now, edge) * self.line.read_ahead_time().as_secs_f64();
+        if edge.queued() as f64 <= backlog {
+            Some(Source::Edge(((backlog / 2.0) as usize).max(SHARED_ASK_MIN)))
+        } else if self.has_overflow_room(now, mirror.place, overflow) {
+            Some(Source::Mirror(
+                ((overflow * OVERFLOW_ASK_TIME.as_secs_f64()) as usize).max(SHARED_ASK_MIN),
+            ))
+        } else {
+            (!may_wait).then_some(Source::Edge(SHARED_ASK_MIN))
+        }
+    }
+
+    /// Whether segments that an edge has not begun should go to the mirror instead. It has `queued` bytes to
+    /// send before their end.
+    pub fn spills(&mut self, now: Time, mirror: Mirror, edge: usize, queued: u64) -> bool {
+        if self.are_edges_out(now) {
+            return true;
+        }
+        let Some(overflow) = self.overflow(now).filter(|_| !mirror.is_first) else { return false };
+        let patience = 3.0 * self.line.read_ahead_time().as_secs_f64();
+        let is_far_off = |link| {
+            queued as f64 > patience * self.expected(now, link) + 2.0 * SHARED_ASK_MIN as f64
+        };
+        self.link(edge).is_some_and(is_far_off)
+            && self.has_overflow_room(now, mirror.place, overflow)
+    }
+
+    /// Takes note that the mirror is asked for so many bytes.
+    pub fn engage_mirror(&mut self, now: Time, place: usize, bytes: u64) {
+        if let Some(overflow) = self.overflow(now) {
+            let time = Duration::from_secs_f64(bytes as f64 / overflow);
+            let earliest = now.checked_sub(OVERFLOW_ASK_TIME).unwrap_or(now);
+            self.mirroring.paid_until = self.mirroring.paid_until.max(earliest) + time;
+        }
+        let mirroring = &mut self.mirroring;
+        mirroring.used_until = now + MIRROR_KEPT_FOR;
+        if mirroring.link(place).is_none() {
+            mirroring.links.push((Watched::new(place), Traffic::default()));
+        }
+        let links = mirroring.links.iter_mut().filter(|(link, _)| link.edge == place);
+        links.for_each(|(link, _)| link.promised += bytes);
+    }
+
+    /// How a mirror is treating its link. One that crawls is late.
+    pub fn mirror_condition(&self, now: Time, place: usize, link: &Traffic) -> Condition {
+        let patience =
+            STALL.max(2 * self.line.slowness()) + SILENCE_ROUND_TRIPS * self.line.round_trip;
+        if link.stalled >= patience {
+            return Condition::Stalled;
+        }
+        let measured = self.mirroring.link(place).filter(|link| link.term.time >= TERM);
+        let Some(rate) = measured.and_then(Watched::rate) else { return Condition::Fine };
+        let from_edges =
+            self.line.ceiling().min(if self.is_crowded(now) { self.offers() } else { f64::MAX });
+        // Until an edge has been tried, all that is known of the line may be what this mirror has brought.
+        let is_suspect = self.mirroring.leads(now)
+            && self.mirroring.first_race.is_none_or(|began| now < began + STALL)
+            && link.queued as f64 > rate * (2 * patience).as_secs_f64();
+        if rate < CRAWL * from_edges || is_suspect { Condition::Late } else { Condition::Fine }
+    }
+
+    /// An edge to ask as well, if the mirror is late. Whichever gets ahead keeps the ask.
+    pub fn relieve_mirror(
+        &mut self,
+        now: Time,
+        want: Want,
+        place: usize,
+        link: &Traffic,
+    ) -> Option<usize> {
+        match self.mirror_condition(now, place, link) {
+            Condition::Late if now >= self.mirroring.next_race => {
+                self.mirroring.first_race.get_or_insert(now);
+                self.mirroring.next_race = now + MIRROR_RACE_EVERY;
+            }
+            Condition::Fine | Condition::Late => return None,
+            Condition::Stalled | Condition::Silent => {}
+        }
+        Some(self.pick(now, want, &[]))
+    }
+
+    /// Whether several edges in a row have failed to bring content.
+    pub fn are_edges_out(&self, now: Time) -> bool {
+        let Mirroring { failed, failed_at, .. } = &self.mirroring;
+        failed.len() >= self.witnesses_needed() && now < *failed_at + WORD_HELD_FOR
+    }
+
+    /// Whether any is known to be full or to have failed.
+    pub fn are_edges_wanting(&self, now: Time) -> bool {
+        self.is_crowded(now) || !self.mirroring.failed.is_empty()
+    }
+
+    /// An edge to ask for a segment that no reader waits for, to see whether edges are still out.
+    pub fn sample(&mut self, now: Time, want: Want) -> Option<usize> {
+        if !self.are_edges_out(now) || now < self.mirroring.next_sample {
+            return None;
+        }
+        // Rests grow to minutes, and all that time is paid for.
+        let is_overdue = now >= self.mirroring.next_sample + SAMPLE_OVERDUE;
+        let resting = self.least_rested(now, want, &[]).filter(|_| is_overdue);
+        let edge = self.choose(now, want, &[]).or(resting)?;
+        self.mirroring.next_sample = now + SAMPLE_EVERY;
+        Some(self.engage(now, want, edge))
+    }
+
+    /// Whether scouts are needed in a crowd though the line seems full: the mirror fills it, or may.
+    pub(super) fn needs_words(&self, now: Time) -> bool {
+        self.mirroring.is_in_use(now)
+            || (self.mirroring.is_offered(now) && !self.are_edges_full(now))
+    }
+
+    /// Whether an edge that shares the download would bring the next ask sooner.
+    fn helps_first_mirror(&mut self, now: Time, want: Want, place: usize) -> bool {
+        if !self.mirroring.leads(now) {
+            // New connections start slowly.
+            self.sharing.keep_calm(now + TRIAL_PAUSE_FIRST);
+        }
+        let edge = if self.sharing.width > 1 { self.choose(now, want, &[]) } else { None };
+        let Some((edge, mirror)) = edge.zip(self.mirroring.link(place)) else { return false };
+        let due = |link: &Watched| Some((link.queued() + RUN_BYTES as u64) as f64 / link.rate()?);
+        self.link(edge).is_none_or(|link| match due(link).zip(due(mirror)) {
+            Some((edge, mirror)) => edge < mirror,
+            None => link.queued() < mirror.queued().min(RUN_BYTES as u64),
+        })
+    }
+
+    /// The bytes a second that a mirror is to bring, if edges are full and leave so much of the line empty.
+    fn overflow(&mut self, now: Time) -> Option<f64> {
+        let are_wanting = self.serving().next().is_some() && self.serving().all(Watched::is_full);
+        if !are_wanting || !self.is_crowded(now) || !self.are_edges_full(now) {
+            return None;
+        }
+        let (line, offers) = (self.probed_line(now), self.offers());
+        (offers < OVERFLOW_BELOW * line).then_some(line - offers)
+    }
+
+    /// What a line has carried in a crowd may be only its share. So it is now and then taken to carry more, for
+    /// as long as that turns out true.
+    fn probed_line(&mut self, now: Time) -> f64 {
+        let Capacity::Seen(capacity) = self.line.capacity else { return self.line.ceiling() };
+        let (until, shown) = self.mirroring.probe;
+        let is_due = until == Time::ZERO || now >= until + TRIAL_PAUSE_MAX;
+        if is_due || capacity >= WIDEN_GAIN * shown {
+            self.mirroring.probe = (now + OVERFLOW_PROBE_TIME, capacity);
+        }
+        if now < self.mirroring.probe.0 {
+            (OVERFLOW_PROBE_GAIN * capacity).max(LINE_GUESS)
+        } else {
+            capacity
+        }
+    }
+
+    fn has_overflow_room(&self, now: Time, place: usize, overflow: f64) -> bool {
+        self.mirroring.paid_until <= now && self.has_short_queue(place, overflow)
+    }
+
+    fn has_short_queue(&self, place: usize, rate: f64) -> bool {
+        let queued = self.mirroring.link(place).map_or(0, Watched::queued);
+        queued as f64 <= 2.0 * rate * self.line.read_ahead_time().as_secs_f64()
+    }
+
+    /// What the edges that bring content say they have for this player. What they have brought would not do, since
+    /// the mirror takes the line from them.
+    fn offers(&self) -> f64 {
+        self.serving().map(Watched::offer).sum()
+    }
+
+    pub(super) fn is_wanting(&self, now: Time, link: &Watched) -> bool {
+        link.is_full() || self.has_fallen_short(now, link.edge)
+    }
+
+    /// Whether enough of the edges that were heard last are wanting.
+    fn are_edges_full(&self, now: Time) -> bool {
+        let words = self.mirroring.words.iter().filter(|word| now < word.at + WORD_HELD_FOR);
+        words.filter(|word| word.is_wanting).count() >= self.witnesses_needed()
+    }
+
+    fn witnesses_needed(&self) -> usize {
+        self.regions.real_edges().clamp(1, WANTING_EDGES)
+    }
+}
