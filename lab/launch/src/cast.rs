@@ -11,6 +11,12 @@ use crate::shape::Shape;
 /// transfer would take all the time of the thread that carries it.
 const BACKBONE_MBIT: f64 = 1000.0;
 
+/// The uplink of each of the mirror's caches, which is more than its players' lines.
+const MIRROR_MBIT: f64 = 2000.0;
+
+/// The address that they all have, as a CDN's do. It leads each player to one in its region.
+pub const MIRROR_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 255, 255, 2);
+
 /// In the order of the cast.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
@@ -23,12 +29,19 @@ pub enum Kind {
     Origin,
     Core,
     Edge,
+    /// The cache through which the mirror's others fetch from edges.
+    Shield,
+    Mirror,
     Player,
 }
 
 impl Kind {
     pub fn is_node(self) -> bool {
-        !matches!(self, Self::Studio | Self::Player)
+        matches!(self, Self::Registry | Self::Origin | Self::Core | Self::Edge)
+    }
+
+    pub fn serves_players(self) -> bool {
+        matches!(self, Self::Edge | Self::Mirror)
     }
 }
 
@@ -89,6 +102,8 @@ impl Cast {
             (Kind::Origin, 3),
             (Kind::Core, shape.regions * shape.cores_per_region()),
             (Kind::Edge, shape.edges()),
+            (Kind::Shield, usize::from(shape.mirror_percent.is_some())),
+            (Kind::Mirror, shape.crowded_regions * shape.mirrors_per_region()),
             (Kind::Player, shape.players()),
         ] {
             for number in 0..count {
@@ -103,6 +118,9 @@ impl Cast {
                 };
                 if kind == Kind::Edge {
                     host.mbit = shape.uplinks[number % shape.uplinks.len()].into();
+                } else if kind == Kind::Mirror {
+                    host.region = number * shape.crowded_regions / count;
+                    host.mbit = MIRROR_MBIT;
                 } else if kind == Kind::Player {
                     host.region = number * shape.crowded_regions / count;
                     host.mbit = shape.lines[number / 7 % shape.lines.len()];
@@ -122,6 +140,12 @@ impl Cast {
 
     pub fn in_region(&self, kind: Kind, region: usize) -> impl Iterator<Item = &Host> {
         self.all(kind).iter().filter(move |host| host.region == region)
+    }
+
+    /// The cache that [`MIRROR_ADDRESS`] leads a host to.
+    pub fn mirror_of(&self, host: &Host) -> Option<&Host> {
+        let count = self.shape.mirrors_per_region();
+        self.all(Kind::Mirror).get(host.region * count + host.number.checked_rem(count)?)
     }
 
     /// Each host's machine, given how many processors each machine has. Neighbours in the cast stay
@@ -155,6 +179,7 @@ impl Cast {
         match host.kind {
             Kind::Player => 1.0,
             Kind::Edge => edge,
+            Kind::Mirror => 20.0_f64.min(self.shape.players() as f64 / 3.0),
             Kind::Core => 0.47 * edge * edges_per_core,
             _ => (self.shape.edges() as f64 / 30.0).clamp(2.0, 15.0),
         }

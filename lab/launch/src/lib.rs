@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! what is run     options -> shape -> game, cast -> roofline   pure, and alike on every machine
-//! what runs it    child, net, team, gauge -> site -> nodes, nginx, studio, players, faults -> steps -> machine
+//! what runs it    child, net, team, gauge -> site -> nodes, nginx, mirror, studio, players, faults -> steps -> machine
 //! what it found   record -> table                              pure
 //! ```
 //!
@@ -18,6 +18,7 @@ mod game;
 mod gauge;
 mod limits;
 mod machine;
+mod mirror;
 mod net;
 mod nginx;
 mod nodes;

@@ -22,11 +22,15 @@ use crate::site::{Folders, Programs, Site};
 use crate::steps::Steps;
 use crate::studio::{MOVE_TAKES_HOLD, Studio};
 use crate::table::{Findings, Table};
-use crate::{faults, nginx};
+use crate::{faults, mirror, nginx};
 
 /// Runs `ridgeline lab launch`. Of several machines, only the first gets the table.
 pub fn run(args: &Args) -> Result<Option<Table>> {
     let cast = Cast::new(Shape::of(&args.shape)?);
+    ensure!(
+        args.peer.is_none() || cast.shape.mirror_percent.is_none(),
+        "--peer has no use for a mirror"
+    );
     nodes::parse_settings(&args.settings)?;
     let programs = Programs::find(args)?;
     ensure!(
@@ -111,6 +115,12 @@ fn through_ridgeline(
         sleep(MOVE_TAKES_HOLD);
         steps.take("installing it", || Players::of(site).install(version))?;
     }
+    let has_mirror = site.cast.shape.mirror_percent.is_some();
+    let add_mirror = || {
+        let caches = mirror::start(site)?;
+        by_studio(&|studio| studio.add_mirror()).map(|_| caches)
+    };
+    let _caches = has_mirror.then(|| steps.take("adding the mirror", add_mirror)).transpose()?;
     let published = steps.take("publishing the patch", || by_studio(&|it| it.publish(newest)))?;
     let entries = steps.take("reading the nodes", || {
         // The publish has then reached every relay, and is not taken for the move.
@@ -129,6 +139,11 @@ fn through_ridgeline(
             Ok((moved, heard.join().expect("listening does not panic")?))
         })
     })?;
+
+    if site.cast.shape.is_mirror_warm {
+        sleep(MOVE_TAKES_HOLD);
+        steps.take("warming the mirror", || by_studio(&|studio| studio.try_release()))?;
+    }
 
     let start = steps.set_start(site)?;
     let (mut record, blows) =

@@ -20,6 +20,7 @@ use crate::site::Site;
 /// A node's ports, where the layout names none.
 pub const CONTROL_PORT: u16 = 7400;
 pub const DATA_PORT: u16 = CONTROL_PORT + 2;
+pub const HTTP_PORT: u16 = CONTROL_PORT + 3;
 const ADMIN_PORT: u16 = CONTROL_PORT + 5;
 
 /// How often a node is asked while something is awaited of it.

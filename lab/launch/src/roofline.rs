@@ -22,7 +22,7 @@ pub enum Fault {
 /// The limit is the longer of two times.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Limit {
-    /// All that players need, over the uplinks of all edges that live.
+    /// All that players need, over the uplinks of all edges that live, and those of any mirror.
     pub by_uplinks: f64,
     /// The slowest player's start, and then its need over its own line.
     pub by_lines: f64,
@@ -36,7 +36,8 @@ impl Limit {
         let bytes: f64 = players.iter().map(|player| wire_need(cast, player)).sum();
         let finish = |it: &Host| it.start_seconds + wire_need(cast, it) / it.bytes_per_second();
         let by_lines = players.iter().map(finish).fold(0.0, f64::max);
-        let rate: f64 = edges.iter().map(Host::bytes_per_second).sum();
+        let servers = edges.iter().chain(cast.all(Kind::Mirror));
+        let rate: f64 = servers.map(Host::bytes_per_second).sum();
         let calm = Self { by_uplinks: bytes / rate, by_lines, faults_at: None };
         if !cast.shape.has_faults {
             return calm;
@@ -95,6 +96,9 @@ mod tests {
             ("--shape dense", 62.9, 63.0),
             ("--shape unequal", 62.9, 63.0),
             ("--shape one-region", 62.9, 63.0),
+            // With the mirror's uplinks, the slowest line is the limit.
+            ("--shape overflow", 46.0, 48.5),
+            ("--shape overflow --regions 5 --edges 110", 47.5, 48.5),
             // A tenth of them is lost at 15 s.
             ("--regions 5 --edges 110 --faults", 68.2, 68.4),
             // 52 MB at 10 Mbit/s take 43.5 s, from a start within 5 s.

@@ -18,6 +18,9 @@ pub const ROUND_TRIP_MS: [[u64; 5]; 5] = [
     [100, 170, 230, 150, 20],
 ];
 
+/// Between a player and the mirror, wherever the player is.
+pub const MIRROR_ROUND_TRIP_MS: u64 = 30;
+
 /// A shape with a name.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -37,6 +40,12 @@ pub enum Named {
     Untold,
     /// Forty launchers a second take 4 MiB from a region of 110 edges
     Herd,
+    /// Edges of 18 Mbit/s, which carry a third of the demand, and a mirror
+    Overflow,
+    /// Edges of 240 Mbit/s, which the lines half fill, and a mirror
+    Room,
+    /// One new player on 1 Gbit/s takes 1 GB from a mirror that has it
+    OneLine,
 }
 
 /// A named shape, and changes to it.
@@ -73,6 +82,9 @@ pub struct Options {
     /// Divide all sizes and rates by this. The launch lasts as long, and asks less of the machine
     #[arg(long, value_name = "N", value_parser = within(1, 10))]
     shrink: Option<usize>,
+    /// Put nginx before the edges as a mirror, by HTTPS, which this share of launchers asks first
+    #[arg(long, value_name = "PERCENT", value_parser = within(0, 100))]
+    mirror: Option<usize>,
     /// A quarter of the way in, stop the leader, an origin, a core in each region and a tenth of the
     /// edges, and flood one edge in 22
     #[arg(long)]
@@ -100,6 +112,10 @@ pub struct Shape {
     /// Earlier patches, which some players lack. Each has a fifth of the size.
     pub earlier_patches: usize,
     pub has_faults: bool,
+    /// If there is a mirror, its share.
+    pub mirror_percent: Option<usize>,
+    /// Whether it has the patch before the launch.
+    pub is_mirror_warm: bool,
 }
 
 impl Shape {
@@ -120,6 +136,8 @@ impl Shape {
             patch_files: 1,
             earlier_patches: 0,
             has_faults: false,
+            mirror_percent: None,
+            is_mirror_warm: false,
         };
         match name {
             Named::Even => even,
@@ -143,6 +161,20 @@ impl Shape {
                 patch_bytes: 4 << 20,
                 ..even
             },
+            Named::Overflow => Self { uplinks: vec![18], mirror_percent: Some(0), ..even },
+            Named::Room => Self { uplinks: vec![240], mirror_percent: Some(0), ..even },
+            Named::OneLine => Self {
+                regions: 1,
+                edges_per_region: 1,
+                players_per_edge: 1,
+                uplinks: vec![1000],
+                lines: vec![1000.0],
+                start_within_seconds: 0.0,
+                patch_bytes: 1_000_000_000,
+                mirror_percent: Some(100),
+                is_mirror_warm: true,
+                ..even
+            },
         }
     }
 
@@ -150,6 +182,7 @@ impl Shape {
         let mut shape = Self::named(options.shape);
         shape.seed = options.seed;
         shape.has_faults = options.faults;
+        shape.mirror_percent = options.mirror.or(shape.mirror_percent);
         shape.regions = options.regions.unwrap_or(shape.regions);
         shape.crowded_regions = shape.crowded_regions.min(shape.regions);
         shape.edges_per_region = options.edges.unwrap_or(shape.edges_per_region);
@@ -186,6 +219,12 @@ impl Shape {
 
     pub fn players(&self) -> usize {
         self.edges() * self.players_per_edge
+    }
+
+    /// The mirror's caches that players reach: one for sixty of them.
+    pub fn mirrors_per_region(&self) -> usize {
+        let count = self.players().div_ceil(60 * self.crowded_regions);
+        if self.mirror_percent.is_some() { count } else { 0 }
     }
 
     /// One for eleven edges, and one to be left when a fault has taken another.

@@ -12,6 +12,7 @@ use crate::cast::{Host, Kind};
 use crate::child::{self, Process};
 use crate::game::{self, Files};
 use crate::limits::STEP_TIME_MAX;
+use crate::mirror;
 use crate::shape::REGIONS;
 use crate::site::{CHANNEL, PUBLISHER, Site};
 
@@ -71,6 +72,21 @@ impl<'a> Studio<'a> {
 
     pub fn move_channel(&self, version: usize) -> Result<Duration> {
         self.run(&format!("channel set {CHANNEL} /{PUBLISHER}/{version} --no-estimate"))
+    }
+
+    /// Puts the mirror in force, if there is one.
+    pub fn add_mirror(&self) -> Result<Duration> {
+        let cast = self.site.cast;
+        let Some(share) = cast.shape.mirror_percent else { return Ok(Duration::ZERO) };
+        let (url, shield) = (mirror::url(), cast.all(Kind::Shield)[0].address());
+        self.run(&format!("mirror add {url} --folder /{PUBLISHER} --share {share} --from {shield}"))
+    }
+
+    /// Installs the channel's release, as a tester would.
+    pub fn try_release(&self) -> Result<Duration> {
+        let took = self.run(&format!("update {CHANNEL} tested"))?;
+        fs::remove_dir_all(self.home.join("tested"))?;
+        Ok(took)
     }
 
     fn run(&self, line: &str) -> Result<Duration> {

@@ -23,10 +23,10 @@ use ridgeline_traffic::rig::{Calendar, LargeSend};
 use tun_rs::SyncDevice;
 
 use super::trunk::{Outbox, Parcel, Trunk};
-use crate::cast::{Host, Kind};
+use crate::cast::{Host, Kind, MIRROR_ADDRESS};
 use crate::gauge;
 use crate::record::{ByPath, Carrying, Path, Traffic};
-use crate::shape::ROUND_TRIP_MS;
+use crate::shape::{MIRROR_ROUND_TRIP_MS, ROUND_TRIP_MS};
 
 /// How often a lane looks at its devices, so that no host has to wake it. Packets that cross a line
 /// within one tick reach their host together, as from a card that moderates its interrupts.
@@ -66,6 +66,8 @@ pub struct Route {
     pub lane: usize,
     pub region: usize,
     pub kind: Kind,
+    /// The host that it reaches at the mirror's address.
+    pub mirror: Option<usize>,
 }
 
 /// What a lane has counted.
@@ -181,16 +183,24 @@ impl Lane {
             let Ok(length) = self.ports[&from].device.recv(&mut self.buffer) else { return };
             let bytes = &self.buffer[..length];
             let Some(send) = LargeSend::parse(bytes) else { continue };
-            let Some(to) = Host::index_of(send.destination()) else { continue };
+            let to = match send.destination() {
+                address if address == MIRROR_ADDRESS.to_bits() => switch.routes[from].mirror,
+                address => Host::index_of(address),
+            };
+            let Some(to) = to else { continue };
             let Some(route) = switch.routes.get(to) else { continue };
             if let Some((traffic, at)) = books.page(from, now) {
                 traffic.sent.add(at, frame_bytes(&send, 0..send.packets()));
                 traffic.contacted.insert(to);
             }
-            let round_trip = ROUND_TRIP_MS[switch.routes[from].region][route.region];
+            let kinds = [switch.routes[from].kind, route.kind];
+            let has_player = kinds.contains(&Kind::Player);
+            let round_trip = match has_player && kinds.contains(&Kind::Mirror) {
+                true => MIRROR_ROUND_TRIP_MS,
+                false => ROUND_TRIP_MS[switch.routes[from].region][route.region],
+            };
             // It has waited half a tick for this read, and will wait as long at the other end.
             let due = now + (Duration::from_millis(round_trip) / 2 - TICK);
-            let has_player = [switch.routes[from].kind, route.kind].contains(&Kind::Player);
             let path = if has_player { Path::Players } else { Path::Backbone };
             let parcel = Parcel { from, to, path, due, bytes: Bytes::copy_from_slice(bytes) };
             match &switch.trunk {
@@ -275,7 +285,9 @@ impl Lane {
         let bytes = frame_bytes(&send, packets);
         traffic.received.add(at, bytes);
         let kinds = [parcel.from, parcel.to].map(|host| switch.routes.get(host).map(|it| it.kind));
-        if let [Some(Kind::Origin), Some(Kind::Core)] | [Some(Kind::Core), Some(Kind::Edge)] = kinds
+        if let [Some(Kind::Origin), Some(Kind::Core)]
+        | [Some(Kind::Core), Some(Kind::Edge)]
+        | [Some(Kind::Edge), Some(Kind::Shield)] = kinds
         {
             traffic.fetched.add(at, bytes);
         }

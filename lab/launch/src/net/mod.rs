@@ -25,7 +25,7 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 
 use self::lane::{Books, Lane, Route, Switch};
 pub use self::trunk::Trunk;
-use crate::cast::{Cast, Host, Kind};
+use crate::cast::{Cast, Host, Kind, MIRROR_ADDRESS};
 use crate::child::at_once;
 use crate::record::{ByPath, Carrying, Path, Traffic};
 use crate::roofline::FRAME_BYTES;
@@ -63,6 +63,7 @@ impl Net {
             lane: host.index % lanes,
             region: host.region,
             kind: host.kind,
+            mirror: cast.mirror_of(host).map(|mirror| mirror.index),
         };
         let switch = Arc::new(Switch {
             me,
@@ -114,7 +115,8 @@ impl Net {
             all.backbone.absorb(books.carrying.backbone);
         }
         for (&host, namespace) in &self.namespaces {
-            let faces_players = matches!(self.switch.routes[host].kind, Kind::Edge | Kind::Player);
+            let kind = self.switch.routes[host].kind;
+            let faces_players = kind == Kind::Player || kind.serves_players();
             let path = if faces_players { Path::Players } else { Path::Backbone };
             all.on(path).lost += namespace.sent_by(|name| name == DEVICE)?.dropped;
         }
@@ -137,6 +139,9 @@ fn wire(host: &Host) -> Result<(Namespace, SyncDevice)> {
     let builder = builder.offload(true).tx_queue_len(DEVICE_QUEUE);
     let device = namespace.inside(|| builder.build_sync())?.context("cannot make a TUN device")?;
     device.set_nonblocking(true)?;
+    if host.kind == Kind::Mirror {
+        namespace.run(&format!("ip address add {MIRROR_ADDRESS}/32 dev {DEVICE}"))?;
+    }
     if host.kind != Kind::Player {
         // The device has no Ethernet header to count.
         let bits = (host.mbit * 1e6 * f64::from(MTU) / FRAME_BYTES) as u64;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use crate::cast::{Cast, Host, Kind};
+use crate::cast::{Cast, Host};
 use crate::options::Peer;
 use crate::record::{ByPath, Ending, Played, Record, Served, Shipping, Traffic};
 
@@ -108,11 +108,11 @@ impl<'a> Seen<'a> {
         self.success().map_or(f64::INFINITY, |played| played.ended)
     }
 
-    /// The edges that it received from, each with its bytes.
+    /// The edges and mirrors that it received from, each with its bytes.
     pub fn sources(&self, hosts: &[Seen<'a>]) -> impl Iterator<Item = (Seen<'a>, f64)> {
         let all = self.traffic.sources.iter();
         let all = all.filter_map(|(&from, &bytes)| Some((*hosts.get(from)?, bytes as f64)));
-        all.filter(|(source, _)| source.host.kind == Kind::Edge)
+        all.filter(|(source, _)| source.host.kind.serves_players())
     }
 
     /// The share of its bytes that came from such edges.

@@ -170,7 +170,8 @@ impl<'a> Launch<'a> {
         let contacted =
             |player: &Seen, at_home| self.contacts(player).filter(|it| it.1 == at_home).count();
         let senders = |it: &Seen<'a>| {
-            it.sources(&self.hosts).filter(|from| from.1 >= BEGUN * need(it)).count()
+            let edges = it.sources(&self.hosts).filter(|from| from.0.host.kind == Kind::Edge);
+            edges.filter(|from| from.1 >= BEGUN * need(it)).count()
         };
         rows([
             ("seconds_in_all", each(&|_, played| played.ended - played.began)),
@@ -233,6 +234,36 @@ impl<'a> Launch<'a> {
             ]));
         }
         figures
+    }
+
+    /// Empty if there is none.
+    pub fn mirror(&self) -> Rows<f64> {
+        let Some(shield) = self.all(Kind::Shield).next() else { return Rows::new() };
+        let part =
+            |player: &Seen<'a>| player.share_from(&self.hosts, |it| it.host.kind == Kind::Mirror);
+        let received = |player: &Seen| player.traffic.received.total();
+        let carried = self.players.iter().map(|player| part(player) * received(player)).sum();
+        let players_over = |least| {
+            let count = self.players.iter().filter(|player| part(player) > least).count();
+            percent(count as f64, self.players.len() as f64)
+        };
+        let line_used = |(player, played): (&Seen<'a>, &Played)| {
+            let time = self.download(player, played).1 - played.began;
+            percent(
+                wire_need(self.findings.cast, player.host),
+                time * player.host.bytes_per_second(),
+            )
+        };
+        rows([
+            ("carried_percent", percent(carried, self.players.iter().map(received).sum())),
+            ("players_who_used_it_percent", players_over(BEGUN)),
+            ("players_who_used_it_alone_percent", players_over(0.9)),
+            (
+                "copies_fetched",
+                shield.traffic.fetched.total() / on_wire(self.findings.cast.game.need(None)),
+            ),
+            ("median_line_used_percent", Spread::of(self.succeeded().map(line_used)).half),
+        ])
     }
 
     /// A player's time counts from its start. While it downloads, it is receiving for as long as its

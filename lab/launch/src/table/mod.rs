@@ -57,6 +57,8 @@ pub struct Table {
     one_player: Rows<Spread>,
     #[serde(serialize_with = "as_object")]
     relays: Rows<f64>,
+    #[serde(serialize_with = "as_object")]
+    mirror: Rows<f64>,
     /// These two are until 90% of the players had finished.
     #[serde(serialize_with = "as_object")]
     time_spent_percent: Rows<f64>,
@@ -130,6 +132,7 @@ impl Table {
             finished_seconds_by_group: launch.groups(),
             one_player: launch.one_player(),
             relays: launch.relays(),
+            mirror: launch.mirror(),
             time_spent_percent: launch.time_spent(),
             machines: launch.machines(),
             uplinks_used_percent: launch.uplinks_by_region(),

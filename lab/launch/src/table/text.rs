@@ -23,6 +23,9 @@ impl Display for Table {
         spreads(f, "Finished, by group", &self.finished_seconds_by_group)?;
         spreads(f, "One player", &self.one_player)?;
         figures(f, "Relays", &self.relays)?;
+        if !self.mirror.is_empty() {
+            figures(f, "The mirror", &self.mirror)?;
+        }
         figures(f, "Percent of the time until 90% had finished", &self.time_spent_percent)?;
         self.machines(f)?;
         writeln!(f, "\nPercent of the uplinks in use, in each 10 s")?;
