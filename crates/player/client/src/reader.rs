@@ -30,7 +30,7 @@ use crate::error::Fault;
 use crate::inquiry::lease_clock;
 use crate::limits::{
     FLOWING_REVIEW_AFTER, HEAD_START_SEGMENTS, READ_AHEAD_MAX, READ_AHEAD_MIN, READER_ASKS_MAX,
-    REVIEW_EVERY, STRIPE_ROUND_TRIPS_MIN,
+    REVIEW_EVERY, STALL, STRIPE_ROUND_TRIPS_MIN,
 };
 use crate::link::{Asked, EdgeLink};
 use crate::window::{Pending, Window};
@@ -451,6 +451,9 @@ impl Reader {
     fn review(&mut self, now: Time) {
         if self.cache.is_some() {
             return self.review_cache(now);
+        }
+        if now - self.file.shared.progressed() >= STALL {
+            tracing::trace!("a reader waits for {}", self.window.describe());
         }
         let ReadAhead { bytes, asks, is_strict, .. } = self.read_ahead(now);
         let wanted = bytes / SEGMENT_BYTES;

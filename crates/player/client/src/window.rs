@@ -111,6 +111,15 @@ impl Window {
         self.pending.push_back(ask(link, &self.subject.file, want, segments));
     }
 
+    /// Each ask's source, id and missing segments, and the source of its rival.
+    pub fn describe(&self) -> String {
+        let one = |it: &Pending| {
+            let rival = it.rival.as_ref().map(|rival| format!(" or {}", rival.asked));
+            format!("{:?} of {}{}", it.missing(), it.asked, rival.unwrap_or_default())
+        };
+        Vec::from_iter(self.pending.iter().map(one)).join(", ")
+    }
+
     /// How many segments have come, and wait for earlier ones.
     pub fn waiting(&self) -> usize {
         self.pending.iter().skip(1).map(|it| it.segments.len() - it.missing().len()).sum()

@@ -95,6 +95,18 @@ impl Choice {
     /// Takes a step after each sample of the line's rate.
     pub(super) fn reconsider(&mut self, now: Time) {
         self.weigh_words(now);
+        let serving =
+            || {
+                Vec::from_iter(self.serving().map(|it| {
+                    (it.edge, it.offer() as u32, it.rate().map(|it| it as u32), it.queued())
+                }))
+            };
+        tracing::trace!(
+            rate = self.line.rate as u32,
+            line = self.line.ceiling() as u32,
+            "edges offer, bring and owe {:?}",
+            serving()
+        );
         if let Some(trial) = self.sharing.trial.take() {
             return self.continue_trial(now, trial);
         }

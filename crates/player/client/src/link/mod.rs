@@ -19,6 +19,7 @@ mod throttle;
 mod tls;
 mod trickle;
 
+use std::fmt;
 use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -251,6 +252,13 @@ impl Asked {
     /// How the ask ended, if it has. Parts may be left to take either way.
     pub fn outcome(&self) -> Option<Result<(), Fault>> {
         self.link.exchange.lock().outcome(self.id)
+    }
+}
+
+impl fmt::Display for Asked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.link.mirror.is_some() { "mirror" } else { "edge" };
+        write!(f, "{kind} {} as #{}", self.link.edge, self.id % 1000)
     }
 }
 
