@@ -34,6 +34,7 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 |---|---|
 | The running hash of the log | A section, from level 4 on |
 | Origins' copies of the log | A replica's link to an origin with the purpose `Raft`, which an older origin just closes, and a folder there. The seats' signatures on a point of the log travel only there, so no bulletin grows |
+| What a core has heard, for a recovery | A replica's link to it with the purpose `Raft`, which an older core just closes |
 | A change that waits for those copies | A new want between witnesses. On an older link it is sent as the old one |
 | Whether a copy is whole | An empty file beside its folder. The stamps in a witness's `head` show whether 0.5 has run since |
 | Publishes of any size, whole or not at all | A `Change` that stages a commit, which is kept as facts, and the leader's steps that bind or drop those. A section holds the open uploads. The catalogue gets ordinary bindings |

@@ -33,7 +33,7 @@ Nine weaker rules each lose an acknowledged change: no wait, a mark for any chec
 a mark that stays on a full disk, an empty origin as an answer, a majority of origins, and ignoring the later seating or its former panels.
 
 The model takes one fact from the older one: a witness that counts again holds every acknowledged change. It does not cover an origin whose disk
-is put back from an image. If that was a change's only holder, and every replica is lost before it has caught up, the change is gone and nothing shows it.
+is put back from an image. [Another model](#when-delivery-resumes) does.
 
 ## Full disks
 
@@ -41,7 +41,7 @@ The first version had no exception to rule 1. Origins that were upgraded with fu
 have made room. Disks of one group fill together, so this is no minority's fault.
 
 Now an origin that meets a full disk while its copy is behind deletes the mark, and stops waiting. Deleting needs no room, which is why the file marks a whole copy and not a broken one. Any
-other error of the disk still stops that witness. A recovery that finds too few whole copies goes by what the witnesses have heard: if one is ahead of every copy, delivery waits for the operator.
+other error of the disk still stops that witness. If a witness is then ahead of every copy, delivery waits for the operator.
 
 | Option | Why not |
 |---|---|
@@ -50,6 +50,29 @@ other error of the disk still stops that witness. A recovery that finds too few 
 | Delete the copy to make room | It may be the furthest that there is |
 | Reserve room for a checkpoint | The disk may be full before the upgrade |
 | No mark: compare each copy with its witness's state at the recovery | A witness is often one unacknowledged entry ahead, and after a reboot it cannot vouch for its state |
+
+## When delivery resumes
+
+At first, enough whole copies overruled what their origins had merely heard, and no core was asked. That was weaker than the redo: with three origins, a change's only holder could be
+rolled back and the verdict was still `whole`. And where no origin must hold a change, delivery resumed without a revocation that a core had, as it had in 0.5.
+
+One rule ends both. Delivery resumes unasked only if nobody has heard of more than was recovered. Cores are asked too, unless the copies are enough with any one left out. If they are
+not enough at all, silence counts as having heard.
+
+Hearsay includes changes that were never acknowledged, so the rule could hold back delivery after any crash under load. Three things keep that rare. The leader tells the witnesses of a state only
+once its signed entries have left for half of the copies, which costs no round trip. An origin reads a dead leader's link to its end. And a recovery that finds a node ahead asks again after 2 s.
+
+`witness/src/rule/hearsay_model.rs` explores two changes, with any origins silent, the core silent, and one origin showing less than it had. Five weaker rules fail there: copies that overrule,
+asking only origins, silence as a no, no copy to spare, and telling the witnesses first.
+
+| Option | Why not |
+|---|---|
+| Count only hearsay that is known to be acknowledged | No false alarm. But witnesses learn that a round later, keep it only in memory, and only for the catalogue |
+| Always wait with under four origins | Every recovery of the usual three would need the operator, though nothing was lost |
+| Acknowledge only with two origins | Changes would stop with two of three down, which the promise on witnesses forbids |
+| Always ask the cores | One stolen core of hundreds could hold back each recovery of a large overlay, whose copies need no help |
+
+One case is left that no rule can see: the only holder of three hides a change of which no other origin and no running core has heard.
 
 ## How the entries travel
 

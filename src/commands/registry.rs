@@ -123,7 +123,7 @@ struct ReplayArgs {
     /// Replay nothing from the origins, and lose every later change but revocations. Delivery then waits for `registry resume`
     #[arg(long)]
     rewind: bool,
-    /// Go on without this origin, which is gone for good or has lost its disk
+    /// Go on without this origin or core, which is gone for good or has lost its disk
     #[arg(long, value_name = "ID")]
     without: Vec<Label>,
 }
@@ -353,6 +353,8 @@ fn report(summary: &Summary, done: bool) -> Report {
         text += &format!("That is the copy of the log on {origin}.\n");
     }
     text += &excerpt("These origins did not answer:", &summary.silent_origins);
+    text += &excerpt("These cores did not answer:", &summary.silent_cores);
+    text += &excerpt("These nodes have heard of later changes:", &summary.nodes_ahead);
     text += match summary.verdict {
         None => "",
         Some(Verdict::Whole) => {
@@ -360,7 +362,7 @@ fn report(summary: &Summary, done: bool) -> Report {
              an account that was made while too few of them ran.\n"
         }
         Some(Verdict::NothingKnownLost) => {
-            "No origin that answered knows of a later change, but one from the registry's last moments \
+            "No origin or core that answered knows of a later change, but one from the registry's last moments \
              may have reached none of them. Check `key list` and `channel list`.\n"
         }
         Some(Verdict::Rewound) => {

@@ -2,10 +2,10 @@
 
 #[cfg(feature = "program-tests")]
 mod full_disks;
+mod hearsay;
 mod under_load;
 
 use std::fs;
-use std::process::Command;
 
 use serde_json::{Value, json};
 
@@ -148,36 +148,6 @@ fn an_origin_that_may_have_the_only_copy_of_a_change_is_not_passed_over_unasked(
     });
     let state = overlay.line(&format!("{RESTORE} --without origin-2")).succeeds()["state"].take();
     assert_eq!(state["verdict"], "nothing_known_lost");
-}
-
-#[test]
-#[should_panic(expected = "known issue: delivery resumes without the retire")]
-fn one_of_three_origins_cannot_hide_a_change_that_only_it_held() {
-    let mut overlay = start(3);
-    overlay.publish("/studio/a", b"a");
-    wait_for_copies(&overlay, &ORIGINS);
-    ORIGINS[..2].iter().for_each(|id| overlay.kill(id).unwrap());
-    overlay.stop("origin-2").unwrap();
-    let (disk, earlier) =
-        (overlay.node("origin-2").unwrap().data_dir.clone(), overlay.path("earlier"));
-    assert!(Command::new("cp").arg("-a").args([&disk, &earlier]).status().unwrap().success());
-    overlay.restart("origin-2").unwrap();
-    eventually("it witnesses", || overlay.line("retire /studio/a").code == 0);
-    lose_every_disk(&mut overlay);
-    overlay.stop("origin-2").unwrap();
-    // Its follower still knows of the retire.
-    for folder in ["registry-log", "witness"] {
-        fs::remove_dir_all(disk.join(folder)).unwrap();
-        fs::rename(earlier.join(folder), disk.join(folder)).unwrap();
-    }
-    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
-    let mut verdict = Value::Null;
-    eventually("they answer", || {
-        let outcome = overlay.line(RECOVER);
-        verdict = outcome.json["state"]["verdict"].clone();
-        outcome.code == 0
-    });
-    assert!(verdict == "rewound", "known issue: delivery resumes without the retire");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod followers;
 mod new_hosts;
 mod open;
+mod replays;
 
 use std::time::{Duration, Instant};
 
@@ -284,22 +285,31 @@ fn a_rewind_says_what_it_would_serve_again_and_serves_none_of_it_until_it_is_tol
 
 #[test]
 fn no_hold_ends_while_a_rewind_waits() {
-    const HOLD: Duration = Duration::from_secs(5);
-    let mut overlay = Overlay::start_with(|plan| {
-        (plan.registries, plan.cores, plan.edges) = (1, 1, 1);
-        let hold = format!("origin.hold_seconds = {}", HOLD.as_secs());
-        plan.tweaks = vec![Tweak::settings("origin", &hold)];
-    });
-    overlay.publish("/studio/a", b"a");
-    ORIGINS.iter().for_each(|id| overlay.pause(id).unwrap());
-    overlay.line("retire /studio/a").succeeds();
-    overlay.line("registry backup backup").succeeds();
-    ORIGINS.iter().for_each(|id| overlay.resume(id).unwrap());
+    let mut overlay = start();
+    ["/studio/back", "/studio/gone"].iter().for_each(|name| overlay.publish(name, name.as_bytes()));
+    for step in [
+        "retire /studio/back",
+        "retire /studio/gone",
+        "registry backup backup",
+        "retire /studio/back --undo",
+    ] {
+        overlay.line(step).succeeds();
+    }
+    ORIGINS.iter().for_each(|id| await_index(&overlay, id));
     rewind(&mut overlay, "backup");
-    std::thread::sleep(3 * HOLD);
-    assert_eq!(overlay.names("--held"), ["/studio/a"]);
+    for id in ORIGINS {
+        overlay.tweak(&Tweak::settings(id, "origin.hold_seconds = 1")).unwrap();
+        overlay.revive(id);
+    }
+    eventually("the origins have asked again and again to end the holds", || {
+        let metrics = overlay.metrics("registry-0").unwrap();
+        metrics.sum_where("registry_requests_total", "kind", "end_holds") >= 6.0
+    });
+    assert_eq!(overlay.names("--held"), ["/studio/back", "/studio/gone"]);
+    overlay.line("retire /studio/back --undo").succeeds();
     overlay.line("registry resume").succeeds();
-    eventually("the hold ends", || overlay.names("--held").is_empty());
+    eventually("the other hold ends", || overlay.names("--held").is_empty());
+    eventually("it is served", || overlay.get("/studio/back", &[]).is_ok());
 }
 
 #[test]

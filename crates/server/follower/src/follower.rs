@@ -16,8 +16,8 @@ use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::catalogue::compaction::GapProof;
 use ridgeline_proof::limits::LEASE;
 use ridgeline_proof::{
-    Attestation, GrantedKey, Hash, KeyId, Label, Member, Mirrors, NameId, Role, SignedSeating,
-    Tables, Time, random_bytes,
+    Attestation, GrantedKey, Hash, KeyId, Label, Member, Mirrors, NameId, Revocation, Role, Signed,
+    SignedSeating, Tables, Time, random_bytes,
 };
 use ridgeline_wire::served::FileCount;
 use ridgeline_wire::{Answer, Priority, Refusal, Waiter};
@@ -174,6 +174,11 @@ impl Follower {
                 ridgeline_witness::Metrics::register(metrics.sub_registry_with_prefix("witness"));
             witness = Some(Witness::open(identity.clone(), data_dir, metrics)?);
         }
+        let published = Published::new(rounds.lease.permits().clone());
+        if me.role == Role::Core {
+            // A replica that recovers the registry asks what it has heard.
+            published.admit(rounds.route().parents().iter().map(SocketAddr::ip));
+        }
         Ok(Self(Arc::new_cyclic(|shared| Shared {
             witness,
             me: me.clone(),
@@ -181,7 +186,7 @@ impl Follower {
             names: Names::new(me.role, saved.era, catalogue, compaction),
             folder: Folder::new(data_dir, saved),
             upstream,
-            published: Published::new(rounds.lease.permits().clone()),
+            published,
             rounds: Mutex::new(rounds),
             poke: Notify::new(),
             late_replies: Semaphore::new(LATE_REPLIES_MAX),
@@ -471,7 +476,14 @@ impl Follower {
         self.0.stopping.run_until_cancelled(children::serve(&self.0, link)).await;
     }
 
-    /// Admits the addresses of members that are not expelled, and only witnesses before the first round.
+    /// Every key that it knows to be revoked, and the signed revocations that it has stored.
+    pub async fn revocations(&self) -> (Vec<KeyId>, Vec<Signed<Revocation>>) {
+        let stored = crate::revocations::stored(&self.0).await;
+        let keys = self.0.rounds.lock().lease.revoked().iter().copied().collect();
+        (keys, stored.into_values().collect())
+    }
+
+    /// Admits the addresses of members that are not expelled, and before the first round only witnesses, or a core's parents.
     pub fn admission(&self) -> Admission {
         let shared = self.0.clone();
         Admission::members(move |ip| {

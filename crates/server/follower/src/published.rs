@@ -81,10 +81,9 @@ impl Published {
     }
 
     /// Until the members are next set.
-    pub fn admit(&self, member: &ridgeline_proof::Member) {
-        self.member_addresses.rcu(|known| {
-            HashSet::from_iter(known.iter().copied().chain(member.addresses.sources()))
-        });
+    pub fn admit(&self, addresses: impl Iterator<Item = IpAddr>) {
+        let added = HashSet::from_iter(addresses.map(|address| address.to_canonical()));
+        self.member_addresses.rcu(|known| &**known | &added);
     }
 
     pub fn is_member(&self, address: IpAddr) -> bool {

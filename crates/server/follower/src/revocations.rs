@@ -26,10 +26,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     if shared.me.role == Role::Edge {
         return std::future::pending().await;
     }
-    let path = shared.folder.path.join(FILE);
-    let read = blocking(move || state_file::read(&path, FORMAT)).await;
-    let read = read.inspect_err(|error| tracing::warn!("{error}; learning the revocations again"));
-    let mut kept: Kept = read.ok().flatten().unwrap_or_default();
+    let mut kept = stored(shared).await;
     let (mut views, mut saved, mut settled) = (shared.published.watch(), kept.len(), None);
     loop {
         let view = views.borrow_and_update().clone();
@@ -55,6 +52,13 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         }
         views.changed().await.expect("`shared` holds the sender");
     }
+}
+
+pub(crate) async fn stored(shared: &Shared) -> Kept {
+    let path = shared.folder.path.join(FILE);
+    let read = blocking(move || state_file::read(&path, FORMAT)).await;
+    let read = read.inspect_err(|error| tracing::warn!("{error}; learning the revocations again"));
+    read.ok().flatten().unwrap_or_default()
 }
 
 async fn save(shared: &Arc<Shared>, kept: Kept) -> io::Result<()> {

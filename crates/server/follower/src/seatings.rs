@@ -84,7 +84,7 @@ async fn call_back(shared: &Shared, replica: &Member, report: &SeatingReport) {
     let mut caller = Caller::default();
     let told = within(SEATING_TIME_MAX, tell(shared, &mut caller, address, report)).await;
     if matches!(told, Ok(true)) {
-        shared.published.admit(replica);
+        shared.published.admit(replica.addresses.sources());
     }
 }
 

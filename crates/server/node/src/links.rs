@@ -10,7 +10,7 @@ use ridgeline_filter::Filter;
 use ridgeline_follower::{Follower, Mark};
 use ridgeline_origin::Origin;
 use ridgeline_proof::Addresses;
-use ridgeline_registry::copies::{Followed, Heard, Keeper};
+use ridgeline_registry::copies::{Followed, Heard, Hearsay, Keeper};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::limits::{FOLDER_RELEASE_TIME_MAX, UPLOAD_THREADS_MAX};
@@ -65,7 +65,8 @@ impl Switchboard {
     fn connect(&self, link: Link, bulk: &Handle) {
         match (link.purpose(), &self.origin) {
             (Purpose::Repair, Some(origin)) => drop(bulk.spawn(origin.clone().serve(link))),
-            (Purpose::Raft, _) => self.connect_to_copy(link),
+            (Purpose::Raft, Some(_)) => self.connect_to_copy(link),
+            (Purpose::Raft, None) => drop(tokio::spawn(tell_hearsay(self.follower.clone(), link))),
             (Purpose::Revocation, _) => {}
             _ => {
                 let follower = self.follower.clone();
@@ -102,9 +103,7 @@ impl Switchboard {
         tokio::spawn(async move {
             if let Some(witness) = follower.witness() {
                 let followed = || Followed {
-                    heard: follower.mark().map(|Mark { era, sequence, catalogue_size, .. }| {
-                        Heard { era, sequence, catalogue_size }
-                    }),
+                    heard: heard_by(&follower),
                     catalogue: follower.catalogue().current(),
                     tables: witness.latest().map(|state| state.tables),
                 };
@@ -112,6 +111,20 @@ impl Switchboard {
             }
         });
     }
+}
+
+/// A core's part in a recovery of the registry.
+async fn tell_hearsay(follower: Follower, link: Link) {
+    let (revoked, revocations) = follower.revocations().await;
+    let hearsay = Hearsay { heard: heard_by(&follower), revoked, revocations };
+    if let Err(error) = hearsay.tell(link).await {
+        tracing::debug!(%error, "cannot tell a replica what this core has heard");
+    }
+}
+
+fn heard_by(follower: &Follower) -> Option<Heard> {
+    let Mark { era, sequence, catalogue_size, .. } = follower.mark()?;
+    Some(Heard { era, sequence, catalogue_size })
 }
 
 impl Drop for Ports {

@@ -96,7 +96,10 @@ impl Node {
         };
         let keeping = if ledger.hashes_log() { Keeping::StateAndLog } else { Keeping::State };
         let spread = match &state {
-            Some(state) => self.witness.spread(state, keeping).await,
+            Some(state) => {
+                self.certifier.departures.until_left(ledger.sequence()).await;
+                self.witness.spread(state, keeping).await
+            }
             None => Spread::TooFew,
         };
         self.note_progress(ledger.sequence(), spread);

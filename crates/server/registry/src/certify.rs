@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::timeout;
 
+use crate::copies::feed::Departures;
 use crate::copies::{Digest, Milestone, Statement};
 use crate::limits::{CALL_TIMEOUT, ENDORSED_LAG_MAX, READS_MAX};
 use crate::node::{Joined, Node};
@@ -29,6 +30,7 @@ pub(crate) struct Certifier {
     calls: Mutex<HashMap<Label, Arc<Semaphore>>>,
     /// The latest point of the log that this replica has had the seats sign.
     pub(crate) milestone: watch::Sender<Option<Arc<Milestone>>>,
+    pub(crate) departures: Departures,
 }
 
 /// One seat's signatures on a state.

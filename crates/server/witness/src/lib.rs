@@ -30,7 +30,7 @@ mod witness;
 pub use head::{Head, State};
 pub use metrics::Metrics;
 pub use polls::{Attested, Keeping, Spread};
-pub use rule::have_every_change;
+pub use rule::Proof;
 pub use witness::Witness;
 
 /// The level of control links from which an origin keeps a copy of the registry's log.

@@ -15,22 +15,29 @@
 //!    witness can forget that it had moved on. So until then a lease must include a holder under each.
 //!    That first change also carries every revocation over: its holders must have all that any answer showed.
 //!
-//! Two more rules let the registry be recovered from origins alone:
+//! Three more rules let the registry be recovered from origins alone:
 //!
 //! 5. An origin holds a change only once its copy of the log has it, unless it has first taken away the mark that
 //!    calls the copy *whole*. A copy gets that mark on reaching a state that its witness held while it counted,
 //!    and while it waited for the copy.
 //! 6. So the furthest of some copies has every acknowledged change, if the other witnesses could not have
 //!    acknowledged one without the origins of the whole ones, under that copy's seating or any later one.
+//! 7. Delivery resumes unasked only if nobody has heard of more than was recovered. Origins are asked, and cores
+//!    too unless the copies are enough with any one left out. If they are not enough at all, each must answer.
 
 #[cfg(test)]
 mod copies_model;
+#[cfg(test)]
+mod hearsay_model;
 #[cfg(test)]
 mod model;
 #[cfg(test)]
 mod sums;
 
+use ridgeline_proof::limits::{DEPARTED_MAX, SEATS_MAX, WITNESS_ORIGINS_MAX};
 use ridgeline_proof::{FormerPanel, Panel, Places, PublicKey, Rank, Seating, lab};
+
+const PLACES_MAX: usize = SEATS_MAX + WITNESS_ORIGINS_MAX + DEPARTED_MAX;
 
 /// The rules under one seating. Places are those of [`Seating::witnesses_and_departed`].
 #[derive(Clone, Debug)]
@@ -55,12 +62,36 @@ pub(crate) struct Heard {
     pub has_registry: bool,
 }
 
-/// Whether the furthest copy of the log among the origins with these keys has every acknowledged change.
-/// It was signed under the seating of the rank `reached`, and `latest` is the last that any of them knows.
-pub fn have_every_change(origins: &[PublicKey], latest: &Seating, reached: Rank) -> bool {
-    let all = latest.witnesses_and_departed().enumerate();
-    let places = all.filter(|(_, it)| origins.contains(&it.key)).map(|(place, _)| place);
-    Rule::new(latest, reached).leave_out_no_change(places.collect())
+/// How well some whole copies of the log show that the furthest has every acknowledged change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Proof {
+    /// A change may have been acknowledged without any of them.
+    #[default]
+    Lacking,
+    /// They are enough, unless one is stolen or rolled back.
+    Bare,
+    /// They are enough with any one left out.
+    WithOneToSpare,
+}
+
+impl Proof {
+    /// That of the copies of the origins with these keys. The furthest was signed under the seating of the
+    /// rank `reached`, and `latest` is the last that any of them knows.
+    pub fn of(origins: &[PublicKey], latest: &Seating, reached: Rank) -> Self {
+        let all = latest.witnesses_and_departed().enumerate();
+        let places = all.filter(|(_, it)| origins.contains(&it.key)).map(|(place, _)| place);
+        Rule::new(latest, reached).proof_of(places.collect())
+    }
+
+    /// Whether a core may know of an acknowledged change that the copies lack.
+    pub fn needs_cores(self) -> bool {
+        self < Self::WithOneToSpare
+    }
+
+    /// Whether delivery may resume though a node that was asked has not answered.
+    pub fn bears_silence(self) -> bool {
+        self > Self::Lacking
+    }
 }
 
 impl Rule {
@@ -116,6 +147,18 @@ impl Rule {
         let others = places.complement();
         !self.panel.acknowledges(others)
             && !self.former.iter().any(|former| former.acknowledges(others))
+    }
+
+    /// That of the whole copies at these places.
+    pub fn proof_of(&self, copies: Places) -> Proof {
+        let without = |place| copies.intersection(Places::from_iter([place]).complement());
+        if !self.leave_out_no_change(copies) {
+            Proof::Lacking
+        } else if (0..PLACES_MAX).all(|place| self.leave_out_no_change(without(place))) {
+            Proof::WithOneToSpare
+        } else {
+            Proof::Bare
+        }
     }
 
     /// Whether a witness that has copied from these has every acknowledged change that it may not lack.

@@ -10,36 +10,6 @@ use super::{ORIGINS, await_index, restore, rewind, start};
 use crate::common::{eventually, noise};
 
 #[test]
-#[should_panic(expected = "known issue: delivery resumes without the revocation")]
-fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
-    let mut overlay = start();
-    overlay.publish("/studio/a", b"a");
-    overlay.line("registry backup backup").succeeds();
-    for id in ORIGINS {
-        await_index(&overlay, id);
-        overlay.kill(id).unwrap();
-    }
-    overlay.revoke_key();
-    let kept = overlay.node("core-0").unwrap().data_dir.join("revocations");
-    eventually("the core has kept it", || kept.exists());
-    overlay.kill("core-0").unwrap();
-    overlay.wipe("registry-0");
-    ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
-    let mut verdict = serde_json::Value::Null;
-    eventually("the origins answer", || {
-        let outcome = overlay.line("registry restore backup cluster/nodes/registry-0/node.toml");
-        verdict = outcome.json["state"]["verdict"].clone();
-        outcome.code == 0
-    });
-    overlay.revive("registry-0");
-    let is_revoked = overlay.line("key list").succeeds()["keys"][0]["revoked"] == true;
-    assert!(
-        is_revoked || verdict == "rewound",
-        "known issue: delivery resumes without the revocation"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
 fn a_file_that_was_purged_and_published_again_outlasts_a_rewind() {
     let mut overlay = start();

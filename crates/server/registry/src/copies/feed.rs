@@ -1,9 +1,9 @@
 //! The leader's side: one link to each origin that keeps a copy.
 //!
-//! Entries leave as they are applied, and their milestone when the witnesses are asked to hold that state.
+//! Entries leave as they are applied, and their milestone just before the witnesses are asked to hold that state.
 //! Nothing waits for a reply. So an origin syncs them while it fetches the catalogue's page.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -11,19 +11,20 @@ use std::time::Duration;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use openraft::async_runtime::WatchReceiver;
+use parking_lot::Mutex;
 use ridgeline_control::{Link, LinkError, LinkReader, LinkWriter, Purpose, dial, within};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{Label, Member};
 use ridgeline_witness::LOG_COPIES_LEVEL;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::keeper::weight_of;
 use super::keepers;
 use super::message::{Base, Holdings, Offer, Request};
 use crate::limits::{
-    FEED_LONG_PAUSE, FEED_PAUSE_MAX, FEED_RETRY_PAUSE, HEARTBEAT, TRANSFER_TIMEOUT,
-    UNSIGNED_BYTES_MAX, install_timeout,
+    FEED_HEAD_START_MAX, FEED_LONG_PAUSE, FEED_PAUSE_MAX, FEED_RETRY_PAUSE, HEARTBEAT,
+    TRANSFER_TIMEOUT, UNSIGNED_BYTES_MAX, install_timeout,
 };
 use crate::node::{Joined, Node};
 use crate::state::ImageWriter;
@@ -47,6 +48,52 @@ pub(crate) async fn run(node: &Node, joined: &Joined) -> Infallible {
             }
             () = sleep(HEARTBEAT) => {}
         }
+    }
+}
+
+/// The last milestone that has left on each link on which entries flow.
+#[derive(Default)]
+pub(crate) struct Departures {
+    by_origin: Mutex<BTreeMap<Label, u64>>,
+    changed: Notify,
+}
+
+impl Departures {
+    /// Waits a moment for the milestone of this entry to have left for half of those origins. A node that
+    /// hears of a state which no copy has holds back delivery, if every replica is lost just then.
+    pub(crate) async fn until_left(&self, sequence: u64) {
+        let have_left = async {
+            loop {
+                let changed = self.changed.notified();
+                if self.has_left(sequence) {
+                    return;
+                }
+                changed.await;
+            }
+        };
+        let _ = timeout(FEED_HEAD_START_MAX, have_left).await;
+    }
+
+    fn has_left(&self, sequence: u64) -> bool {
+        let by_origin = self.by_origin.lock();
+        2 * by_origin.values().filter(|last| **last >= sequence).count() >= by_origin.len()
+    }
+}
+
+/// One link's place among the [`Departures`], until it is dropped.
+struct Flow<'a>(&'a Departures, &'a Label);
+
+impl Flow<'_> {
+    fn note(&self, sequence: u64) {
+        self.0.by_origin.lock().insert(self.1.clone(), sequence);
+        self.0.changed.notify_waiters();
+    }
+}
+
+impl Drop for Flow<'_> {
+    fn drop(&mut self) {
+        self.0.by_origin.lock().remove(self.1);
+        self.0.changed.notify_waiters();
     }
 }
 
@@ -170,6 +217,8 @@ impl Feed<'_> {
         let mut unsigned_bytes = 0;
         // The milestone that it is working towards. A later one must not put that off for ever.
         let mut next = None;
+        let flow = Flow(&self.node.certifier.departures, &self.origin.id);
+        flow.note(sent);
         while self.leads() {
             if next.is_none() {
                 next = milestones.borrow_and_update().clone();
@@ -205,6 +254,9 @@ impl Feed<'_> {
                 continue;
             };
             writer.meter().while_moving(TRANSFER_TIMEOUT, writer.send(&request)).await?;
+            if let Request::Milestone(milestone) = request {
+                flow.note(milestone.sequence());
+            }
         }
         Ok(Stop::NotLeading)
     }

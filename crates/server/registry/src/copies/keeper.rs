@@ -240,7 +240,11 @@ impl Keeper {
         let outcome = self.change(witness, move |store| store.append(batch)).await;
         let holdings = self.conclude(witness, goal, outcome.map_err(LinkError::Io)).await?;
         self.metrics.syncs.inc();
-        within(TRANSFER_TIMEOUT, link.send(&holdings)).await
+        match within(TRANSFER_TIMEOUT, link.send(&holdings)).await {
+            // A leader that has died may have sent more, which can still be read.
+            Err(LinkError::Io(_) | LinkError::Closed) => Ok(()),
+            sent => sent,
+        }
     }
 
     /// Decides by an attempt to take the copy to `goal` whether the witness is to wait for it.

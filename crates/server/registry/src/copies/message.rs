@@ -1,12 +1,15 @@
 //! What a replica and an origin's copy say to each other.
 
+use ridgeline_control::{Link, LinkError, within};
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::KEYS_MAX;
-use ridgeline_proof::{KeyRow, Name, SignedSeating, TablesChanges, codec};
+use ridgeline_proof::{
+    KeyId, KeyRow, Name, Revocation, Role, Signed, SignedSeating, TablesChanges, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use super::{Milestone, Position};
-use crate::limits::LATER_NAMES_MAX;
+use crate::limits::{LATER_NAMES_MAX, TRANSFER_TIMEOUT};
 use crate::raft::LogEntry;
 
 /// From the replica. An origin that cannot do as asked closes the link.
@@ -63,7 +66,7 @@ pub(crate) struct Description {
     pub(crate) revocations: Vec<KeyRow>,
 }
 
-/// How far an origin knows the registry to have got. Nobody has signed this.
+/// How far a node knows the registry to have got. Nobody has signed this.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Heard {
     /// The era.
@@ -72,6 +75,30 @@ pub struct Heard {
     pub sequence: u64,
     /// The size of the catalogue.
     pub catalogue_size: u64,
+}
+
+/// What a core sends a replica that calls it as it would an origin's copy.
+#[derive(Serialize, Deserialize)]
+pub struct Hearsay {
+    /// How far it has followed the registry, if at all.
+    pub heard: Option<Heard>,
+    /// The keys that it refuses.
+    #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
+    pub revoked: Vec<KeyId>,
+    /// The revocations of those that it has seen in the log.
+    #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
+    pub revocations: Vec<Signed<Revocation>>,
+}
+
+impl Hearsay {
+    /// Sends it, if the caller is a replica.
+    pub async fn tell(&self, mut link: Link) -> Result<(), LinkError> {
+        link.peer()
+            .member()
+            .filter(|peer| peer.role == Role::Registry)
+            .ok_or(LinkError::Stranger)?;
+        within(TRANSFER_TIMEOUT, link.send(self)).await
+    }
 }
 
 /// What an origin has followed since a state that the registry goes back to. It is only shown to the operator.

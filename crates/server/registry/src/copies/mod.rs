@@ -25,7 +25,7 @@ mod tests;
 
 pub use followed::Followed;
 pub use keeper::{Keeper, Metrics};
-pub use message::Heard;
+pub use message::{Heard, Hearsay};
 pub(crate) use milestone::{Digest, Milestone, Position, Statement};
 use ridgeline_proof::{Member, Role};
 

@@ -1,7 +1,7 @@
 //! An origin's store, fed from a real state.
 
 use std::fs::{self, File};
-use std::io::{Seek, Write};
+use std::io::{self, Seek, Write};
 use std::path::PathBuf;
 
 use openraft::EntryPayload;
@@ -13,11 +13,12 @@ use tempfile::TempDir;
 
 use super::message::Offer;
 use super::store::Store;
-use super::tail::{Batch, End, Tail};
+use super::tail::Batch;
 use super::{Digest, Milestone, Statement};
 use crate::raft::founding::first_ledger;
 use crate::raft::{LogEntry, LogId};
-use crate::state::{Action, Encoded, ImageWriter, Proposal, State, Step};
+use crate::recovery::{Fetched, replay};
+use crate::state::{Action, Encoded, ImageWriter, Ledger, Proposal, State, Step, frame};
 
 struct Scene {
     folder: TempDir,
@@ -88,28 +89,37 @@ impl Scene {
         let base = self.store.base();
         let milestone = self.sign(Digest::State(ledger.fingerprint()), &[1, 2]);
         let mut writer = ImageWriter::new(ledger, base.map_or(0, |[catalogue, _]| catalogue.size));
-        let mut image = tempfile::tempfile().unwrap();
-        while let Some(piece) = self.state.image_piece(&mut writer).unwrap() {
-            image.write_all(&piece).unwrap();
-        }
-        image.rewind().unwrap();
+        let image = file_of(std::iter::from_fn(|| self.state.image_piece(&mut writer).unwrap()));
         (Offer { milestone, is_whole: base.is_none() }, image)
+    }
+
+    /// The copy as a recovery gets it.
+    fn fetched(&self) -> Fetched {
+        let reading = self.store.read().unwrap();
+        let mut writer = ImageWriter::new(reading.ledger.clone(), 0);
+        let image = file_of(std::iter::from_fn(|| writer.next(&reading.logs).unwrap()));
+        Fetched { checkpoint: reading.checkpoint, image, tail: reading.tail.to_vec() }
+    }
+
+    /// The fingerprint of what a recovery makes of a copy that is said to reach `claimed`.
+    fn replay(&self, copy: Fetched, claimed: &Milestone) -> io::Result<Hash> {
+        let replayed =
+            replay(copy, claimed.position(), &self.path("replayed"), &operator().public());
+        Ok(replayed?.ledger().fingerprint())
     }
 
     /// A replay of the copy must lead to the state, in all that a replica stores.
     fn assert_replays(&self) {
-        let reading = self.store.read().unwrap();
-        let mut writer = ImageWriter::new(reading.ledger.clone(), 0);
-        let image = std::iter::from_fn(|| writer.next(&reading.logs).unwrap()).flatten();
-        let folder = tempfile::tempdir().unwrap();
-        let replayed = State::open(folder.path(), operator().public()).unwrap();
-        replayed.replace(replayed.load_image(&Vec::from_iter(image)[..]).unwrap()).unwrap();
-        let tail = Tail::read(&reading.tail, End::of(reading.checkpoint, &reading.ledger));
-        for entry in tail.batches.into_iter().flat_map(|batch| batch.entries) {
-            replayed.apply(entry).unwrap().unwrap();
-        }
-        assert_eq!(replayed.ledger().fingerprint(), self.state.ledger().fingerprint());
+        let replayed = self.replay(self.fetched(), &self.store.end().unwrap());
+        assert_eq!(replayed.unwrap(), self.state.ledger().fingerprint());
     }
+}
+
+fn file_of(pieces: impl Iterator<Item = Vec<u8>>) -> File {
+    let mut file = tempfile::tempfile().unwrap();
+    pieces.for_each(|piece| file.write_all(&piece).unwrap());
+    file.rewind().unwrap();
+    file
 }
 
 #[test]
@@ -179,6 +189,51 @@ fn nor_can_it_take_anything_from_one() {
         cut_short.set_len(cut_short.metadata().unwrap().len() - 1).unwrap();
         scene.store.take_checkpoint(&offer, cut_short).unwrap_err();
         scene.assert_replays();
+    }
+}
+
+/// Each is well formed, with right checksums, and the thief also has one replica's key.
+#[test]
+fn a_stolen_origin_gets_no_false_copy_replayed() {
+    let scene = Scene::new();
+    let start = scene.fetched();
+    let Batch { entries, milestone } = scene.grow(3);
+    let with_tail = |entries: &[LogEntry], milestone: &Milestone| Fetched {
+        checkpoint: start.checkpoint.clone(),
+        image: scene.fetched().image,
+        tail: frame(&Batch { entries: entries.to_vec(), milestone: milestone.clone() }),
+    };
+    let truth = scene.state.ledger().fingerprint();
+    assert_eq!(scene.replay(with_tail(&entries, &milestone), &milestone).unwrap(), truth);
+
+    let swapped = LogEntry { payload: EntryPayload::Blank, ..entries[1].clone() };
+    let altered = [entries[0].clone(), swapped, entries[2].clone()];
+    let (whole, image) = scene.checkpoint();
+    let mut richer = Ledger::clone(&scene.state.ledger());
+    richer.set_member(replica(7)).unwrap();
+    let false_image = || {
+        let mut writer = ImageWriter::new(richer.clone().into(), 0);
+        file_of(std::iter::from_fn(|| scene.state.image_piece(&mut writer).unwrap()))
+    };
+    let by_thief = scene.sign(Digest::State(richer.fingerprint()), &[0, 0, 3]);
+    let mut copies = vec![
+        ("an altered entry", with_tail(&altered, &milestone)),
+        ("a dropped entry", with_tail(&[&entries[..1], &entries[2..]].concat(), &milestone)),
+        ("a hidden end", with_tail(&entries[..2], &milestone)),
+        ("no tail", Fetched { tail: Vec::new(), ..with_tail(&entries, &milestone) }),
+        (
+            "another state",
+            Fetched { checkpoint: whole.milestone, image: false_image(), tail: Vec::new() },
+        ),
+        ("its own state", Fetched { checkpoint: by_thief, image: false_image(), tail: Vec::new() }),
+        ("a later image", Fetched { image, ..with_tail(&entries, &milestone) }),
+    ];
+    let added = [entries.clone(), scene.grow(1).entries].concat();
+    let by_thief = scene.sign(Digest::Log(scene.state.ledger().log_hash()), &[0, 0, 3]);
+    copies.push(("an added entry", with_tail(&added, &by_thief)));
+    copies.push(("an added entry under the last signatures", with_tail(&added, &milestone)));
+    for (fault, copy) in copies {
+        assert!(scene.replay(copy, &milestone).is_err(), "{fault}");
     }
 }
 

@@ -99,6 +99,11 @@ pub fn samples() -> Vec<Vec<u8>> {
             is_whole: true,
             tables: Some(ledger.tables.all_rows()),
         }),
+        codec::encode(&message::Hearsay {
+            heard: Some(message::Heard { era: 1, sequence: 9, catalogue_size: 7 }),
+            revoked: vec![TestKey::new("studio", 0).row.id],
+            revocations: TestKey::new("studio", 0).revoked_row().revocation.into_iter().collect(),
+        }),
         request(Call::Age(86_400)),
         request(Call::Offer(Offer::of(&ledger))),
         request(Call::Overdue(Box::new(Change::OfferSeating(seating(0, 1, &[0]))))),
@@ -131,6 +136,7 @@ pub fn read(bytes: &[u8]) -> bool {
         | codec::decode::<message::Offer>(bytes).is_ok()
         | codec::decode::<message::Description>(bytes).is_ok()
         | codec::decode::<message::Later>(bytes).is_ok()
+        | codec::decode::<message::Hearsay>(bytes).is_ok()
         | codec::decode::<Batch>(bytes).is_ok()
         | codec::decode::<Page>(bytes).is_ok()
         | codec::decode::<LogEntry>(bytes).is_ok()

@@ -4,9 +4,10 @@
 use std::io;
 use std::path::Path;
 
-use ridgeline_proof::{Branch, Hash, Label, Member, PublicKey, Role, era};
-use ridgeline_witness::have_every_change;
+use ridgeline_proof::{Branch, Hash, Label, Member, PublicKey, Role, SignedSeating, era};
+use ridgeline_witness::Proof;
 
+use super::cores::Cores;
 use super::origins::Origins;
 use super::replay::replay;
 use super::verdict::Findings;
@@ -118,17 +119,33 @@ pub(super) fn further_than(
     )))
 }
 
-/// What the origins' answers say of `ledger`, which has all of their furthest copy unless it is a rewind.
-pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]) -> Findings {
+fn latest_seating<'a>(ledger: &'a Ledger, origins: &'a Origins) -> Option<&'a SignedSeating> {
     let seatings = origins.answers().filter_map(|(_, it)| it.seating.as_ref());
-    let latest = seatings.chain(&ledger.seats().in_force).max_by_key(|it| it.rank());
-    let with_copy = origins.answers().filter(|(_, it)| it.is_whole && it.end.is_some());
-    let with_copy = Vec::from_iter(with_copy.map(|(origin, _)| origin.key));
-    let has_every_change = furthest(origins).is_some_and(|end| {
-        let mut seatings = latest.into_iter().chain([end.seating()]);
-        seatings.all(|seating| have_every_change(&with_copy, seating, end.position().rank))
-    });
+    seatings.chain(&ledger.seats().in_force).max_by_key(|it| it.rank())
+}
 
+fn whole_copies(origins: &Origins) -> Vec<PublicKey> {
+    let with_copy = origins.answers().filter(|(_, it)| it.is_whole && it.end.is_some());
+    with_copy.map(|(origin, _)| origin.key).collect()
+}
+
+/// How well the copies that were shown prove that the furthest has every acknowledged change.
+pub(super) fn proof(ledger: &Ledger, origins: &Origins) -> Proof {
+    let Some(end) = furthest(origins) else { return Proof::Lacking };
+    let under = |seating| Proof::of(&whole_copies(origins), seating, end.position().rank);
+    let seatings = latest_seating(ledger, origins).into_iter().chain([end.seating()]);
+    seatings.map(|seating| under(seating)).min().unwrap_or_default()
+}
+
+/// What the answers say of `ledger`, which has all of the furthest copy unless it is a rewind.
+pub(super) fn findings(
+    ledger: &Ledger,
+    origins: &Origins,
+    cores: &Cores,
+    passed_over: &[Label],
+) -> Findings {
+    let latest = latest_seating(ledger, origins);
+    let with_copy = whole_copies(origins);
     let mut needed: Vec<&Member> = keepers(ledger).collect();
     if needed.is_empty() {
         needed.extend(ledger.tables.serving_as(Role::Origin));
@@ -160,15 +177,17 @@ pub(super) fn findings(ledger: &Ledger, origins: &Origins, passed_over: &[Label]
         Some(branch) => heard.sequence > branch.sequence,
         None => !era::replaces(ledger.era, heard.era),
     };
-    // One with a whole copy has answered for nothing beyond that.
-    let telling = origins.answers().filter(|(_, it)| !(has_every_change && it.is_whole));
-    let is_behind_an_origin = telling.filter_map(|(_, it)| it.heard).any(is_ahead);
+    let of_origins = origins.answers().map(|(origin, it)| (&origin.id, it.heard));
+    let of_cores = cores.iter().map(|(id, it)| (id, it.as_ref().and_then(|it| it.heard)));
+    let ahead = of_origins.chain(of_cores).filter(|(_, heard)| heard.is_some_and(is_ahead));
+    let silent = cores.iter().filter(|(_, answer)| answer.is_none());
     Findings {
         wants_rewind: false,
-        has_every_change,
+        proof: proof(ledger, origins),
         has_a_copy: furthest(origins).is_some(),
         missing,
         has_no_word: !needed.is_empty() && with_copy.is_empty() && heard().next().is_none(),
-        is_behind_an_origin,
+        ahead: ahead.map(|(id, _)| id.clone()).collect(),
+        silent_cores: silent.map(|(id, _)| id.clone()).collect(),
     }
 }

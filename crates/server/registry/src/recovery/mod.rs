@@ -6,6 +6,7 @@
 //! folders are empty, and delivery resumes with a quorum of seats.
 
 mod choice;
+mod cores;
 mod losses;
 mod origins;
 mod replay;
@@ -19,7 +20,7 @@ use openraft::LogIdOptionExt;
 use ridgeline_control::Identity;
 use ridgeline_durable::{if_present, state_file};
 use ridgeline_proof::{
-    Branch, EraPermit, EraRequest, KeyId, Label, Member, MirrorUrl, Role, Seat, Signed,
+    Branch, EraPermit, EraRequest, KeyId, Label, Member, MirrorUrl, Revocation, Role, Seat, Signed,
     SignedSeating, Standing, era, random_bytes,
 };
 use serde::Serialize;
@@ -29,6 +30,9 @@ pub use self::losses::ServedAgain;
 use self::origins::Origins;
 use self::verdict::Findings;
 pub use self::verdict::Verdict;
+#[cfg(test)]
+pub(crate) use self::{origins::Fetched, replay::replay};
+use crate::limits::LAST_WORDS_PAUSE;
 use crate::raft::founding::first_ledger;
 use crate::raft::{Log, seat};
 use crate::replica::{cannot_open, open_seeds, own_record};
@@ -44,7 +48,7 @@ const DRAW_FORMAT: u8 = 1;
 pub struct Terms {
     /// Go back to the state at hand, whatever the origins hold.
     pub rewind: bool,
-    /// Origins that are not to be asked or waited for.
+    /// Origins and cores that are not to be asked or waited for.
     pub without: Vec<Label>,
     /// The replica's seeds, which may name origins that the state at hand does not.
     pub seeds: Vec<Signed<Member>>,
@@ -79,6 +83,10 @@ pub struct Summary {
     pub replayed_from: Option<Label>,
     /// The origins that were asked and have not answered.
     pub silent_origins: Vec<Label>,
+    /// The same for cores.
+    pub silent_cores: Vec<Label>,
+    /// The origins and cores that have heard of more than it has.
+    pub nodes_ahead: Vec<Label>,
     /// `None` until an era has begun from it.
     pub verdict: Option<Verdict>,
     /// After a rewind, what delivery waits for the operator to see.
@@ -102,6 +110,8 @@ impl Summary {
             other_replicas: others.map(|other| other.id.clone()).collect(),
             replayed_from: None,
             silent_origins: Vec::new(),
+            silent_cores: Vec::new(),
+            nodes_ahead: Vec::new(),
             verdict: None,
             served_again: None,
         }
@@ -267,6 +277,48 @@ fn choose(
     }
 }
 
+/// The furthest state, and all that origins and cores have said of it.
+struct Inquiry<'a> {
+    chosen: Candidate,
+    origins: Origins<'a>,
+    findings: Findings,
+    /// Witnesses acknowledge a revocation without the log.
+    revocations: Vec<Signed<Revocation>>,
+}
+
+impl<'a> Inquiry<'a> {
+    fn hold(
+        identity: &'a Identity,
+        data_dir: &Path,
+        own: Option<Candidate>,
+        terms: &'a Terms,
+    ) -> io::Result<Self> {
+        let mut origins = Origins::new(identity, &terms.without);
+        let chosen = choose(identity, data_dir, own, terms, &mut origins)?;
+        let ledger = &chosen.ledger;
+        let mut cores = Vec::new();
+        if choice::proof(ledger, &origins).needs_cores() {
+            cores = cores::ask(identity, ledger, &terms.without)?;
+        }
+        let mut findings = choice::findings(ledger, &origins, &cores, &terms.without);
+        findings.wants_rewind = terms.rewind || ledger.holds_back_delivery();
+
+        let witnessed = origins.answers().flat_map(|(_, told)| &told.revocations);
+        let mut revocations = Vec::from_iter(witnessed.filter_map(|row| row.revocation.clone()));
+        let answers = || cores.iter().filter_map(|(id, told)| Some((id, told.as_ref()?)));
+        revocations.extend(answers().flat_map(|(_, told)| told.revocations.clone()));
+        let mut completed = ledger.clone();
+        revocations.iter().for_each(|signed| completed.take_revocation(signed, identity.anchor()));
+        for (id, told) in answers() {
+            let is_lost = |key: &KeyId| completed.check_unrevoked(*key).is_ok();
+            if told.revoked.iter().any(is_lost) && !findings.ahead.contains(id) {
+                findings.ahead.push(id.clone());
+            }
+        }
+        Ok(Self { chosen, origins, findings, revocations })
+    }
+}
+
 fn begin_era(
     identity: &Identity,
     (log, data_dir): (Log, &Path),
@@ -276,14 +328,16 @@ fn begin_era(
 ) -> io::Result<Summary> {
     let me = own_record(identity)?;
     let had_state = own.as_ref().is_some_and(|own| own.state.ledger().applied.is_some());
-    let mut origins = Origins::new(identity, &terms.without);
-    let Candidate { state, ledger: last, origin, .. } =
-        choose(identity, data_dir, own, terms, &mut origins)?;
-    let findings = choice::findings(&last, &origins, &terms.without);
-    let verdict =
-        Findings { wants_rewind: terms.rewind || last.holds_back_delivery(), ..findings }.verdict();
-    let verdict =
-        verdict.map_err(|why| io::Error::other(format!("nothing was changed, since {why}")))?;
+    let mut inquiry = Inquiry::hold(identity, data_dir, own, terms)?;
+    let Findings { wants_rewind, has_a_copy, ref ahead, .. } = inquiry.findings;
+    if !ahead.is_empty() && has_a_copy && !wants_rewind {
+        std::thread::sleep(LAST_WORDS_PAUSE);
+        inquiry = Inquiry::hold(identity, data_dir, Some(inquiry.chosen), terms)?;
+    }
+    let Inquiry { chosen, origins, findings, revocations } = inquiry;
+    let Candidate { state, ledger: last, origin, .. } = chosen;
+    let unchanged = |why| io::Error::other(format!("nothing was changed, since {why}"));
+    let verdict = findings.verdict().map_err(unchanged)?;
     let mut served_again = None;
     if verdict == Verdict::Rewound {
         let told = origins.later_than(last.catalogue)?.into_iter().flatten().collect();
@@ -291,10 +345,7 @@ fn begin_era(
     }
 
     let mut ledger = enter_era(identity, data_dir, last.clone(), permit)?;
-    // Witnesses acknowledge a revocation without the log.
-    for row in origins.answers().flat_map(|(_, told)| &told.revocations) {
-        ledger.take_revocation(row, identity.anchor());
-    }
+    revocations.iter().for_each(|signed| ledger.take_revocation(signed, identity.anchor()));
     if verdict == Verdict::Rewound {
         ledger.hold_back_delivery();
     }
@@ -310,6 +361,8 @@ fn begin_era(
     let summary = Summary {
         replayed_from: origin,
         silent_origins: silent.map(|it| it.id.clone()).collect(),
+        silent_cores: findings.silent_cores,
+        nodes_ahead: findings.ahead,
         verdict: Some(verdict),
         served_again,
         mirrors_taken_off,

@@ -27,10 +27,10 @@ pub(super) struct Asked {
 }
 
 /// A copy as it has arrived. Nothing of it has been checked.
-pub(super) struct Fetched {
-    pub(super) checkpoint: Milestone,
-    pub(super) image: File,
-    pub(super) tail: Vec<u8>,
+pub(crate) struct Fetched {
+    pub(crate) checkpoint: Milestone,
+    pub(crate) image: File,
+    pub(crate) tail: Vec<u8>,
 }
 
 /// Where to look for an origin. Its records may differ in both.
@@ -151,7 +151,7 @@ fn places_in(seating: &Seating) -> impl Iterator<Item = Place> {
 }
 
 /// On a thread of its own, since the caller's may belong to a runtime.
-fn run<T: Send>(work: impl Future<Output = T> + Send) -> io::Result<T> {
+pub(super) fn run<T: Send>(work: impl Future<Output = T> + Send) -> io::Result<T> {
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let ended = std::thread::scope(|scope| scope.spawn(|| Ok(runtime()?.block_on(work))).join());
     ended.unwrap_or_else(|panic| std::panic::resume_unwind(panic))

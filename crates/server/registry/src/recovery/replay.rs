@@ -14,7 +14,7 @@ use crate::state::{State, read_image_ledger};
 
 /// Builds the state in `folder`, in place of anything there. Fails unless the seats have signed all of it,
 /// and it reaches `claimed`.
-pub(super) fn replay(
+pub(crate) fn replay(
     Fetched { checkpoint, mut image, tail }: Fetched,
     claimed: Position,
     folder: &Path,

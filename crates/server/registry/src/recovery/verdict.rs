@@ -1,6 +1,7 @@
-//! Whether a state may become the registry's, by what the origins have said. No I/O.
+//! Whether a state may become the registry's, by what origins and cores have said. No I/O.
 
 use ridgeline_proof::Label;
+use ridgeline_witness::Proof;
 use serde::Serialize;
 
 /// How sure it is that the new era has every change.
@@ -9,8 +10,8 @@ use serde::Serialize;
 pub enum Verdict {
     /// It has every change that witnesses acknowledged.
     Whole,
-    /// No origin that was asked knows of a later change. But the last ones may have reached none of them,
-    /// since too few are witnesses or some were passed over.
+    /// No origin or core that was asked knows of a later change. But the last ones may have reached none of them,
+    /// since too few origins are witnesses or some were passed over.
     NothingKnownLost,
     /// Changes are lost, or may be, so delivery waits for the operator.
     Rewound,
@@ -21,15 +22,17 @@ pub enum Verdict {
 pub(super) struct Findings {
     /// The operator has asked for one, now or for the state's own era.
     pub(super) wants_rewind: bool,
-    /// The copies that were shown have every acknowledged change.
-    pub(super) has_every_change: bool,
+    /// That of the copies that were shown.
+    pub(super) proof: Proof,
     pub(super) has_a_copy: bool,
     /// The origins that should know, and have not told, each with the reason. None that was passed over.
     pub(super) missing: Vec<(Label, String)>,
     /// There are origins, and none has told anything.
     pub(super) has_no_word: bool,
-    /// An origin has followed the registry beyond the state, and may have answered for that.
-    pub(super) is_behind_an_origin: bool,
+    /// The origins and cores that have heard of more than the state has.
+    pub(super) ahead: Vec<Label>,
+    /// The cores that were asked in vain.
+    pub(super) silent_cores: Vec<Label>,
 }
 
 impl Findings {
@@ -39,10 +42,11 @@ impl Findings {
         if self.wants_rewind {
             return Ok(Verdict::Rewound);
         }
-        if self.has_every_change {
-            return Ok(if self.is_behind_an_origin { Verdict::Rewound } else { Verdict::Whole });
+        let is_behind = !self.ahead.is_empty();
+        if self.proof.bears_silence() {
+            return Ok(if is_behind { Verdict::Rewound } else { Verdict::Whole });
         }
-        if self.is_behind_an_origin && !self.has_a_copy {
+        if is_behind && !self.has_a_copy {
             return Err(format!(
                 "the registry went on after this state, and no origin has a copy of its log. To go \
                  back to this state, {REWIND}"
@@ -56,7 +60,7 @@ impl Findings {
                 Vec::from_iter(missing).join(", ")
             ));
         }
-        match self.is_behind_an_origin || self.has_no_word {
+        match is_behind || self.has_no_word || !self.silent_cores.is_empty() {
             true => Ok(Verdict::Rewound),
             false => Ok(Verdict::NothingKnownLost),
         }
@@ -71,19 +75,22 @@ mod tests {
 
     #[test]
     fn delivery_resumes_unasked_only_if_no_change_is_known_or_feared_to_be_lost() {
-        // w: wants a rewind; e: has every change; c: has a copy; m: one is missing; n: no word; b: is behind.
+        // w: wants a rewind; e: has every change; c: has a copy; m: one is missing; n: no word; b: is behind;
+        // s: a core is silent.
         for (letters, expected) in [
             ("", Ok(Verdict::NothingKnownLost)),
             ("c", Ok(Verdict::NothingKnownLost)),
             ("ec", Ok(Verdict::Whole)),
             // Three of four have answered.
             ("ecm", Ok(Verdict::Whole)),
-            // The fourth had no room for its copy, and one of the three may be stolen.
+            ("ecs", Ok(Verdict::Whole)),
+            // One of the three may be stolen or rolled back.
             ("ecb", Ok(Verdict::Rewound)),
             ("cm", Err("--without")),
             ("mn", Err("--without")),
             ("b", Err("no origin has a copy")),
             ("cb", Ok(Verdict::Rewound)),
+            ("cs", Ok(Verdict::Rewound)),
             ("n", Ok(Verdict::Rewound)),
             ("wec", Ok(Verdict::Rewound)),
             ("wmb", Ok(Verdict::Rewound)),
@@ -91,11 +98,12 @@ mod tests {
             let missing = letters.contains('m').then(|| (label("origin-1"), "down".to_owned()));
             let findings = Findings {
                 wants_rewind: letters.contains('w'),
-                has_every_change: letters.contains('e'),
+                proof: if letters.contains('e') { Proof::Bare } else { Proof::Lacking },
                 has_a_copy: letters.contains('c'),
                 missing: Vec::from_iter(missing),
                 has_no_word: letters.contains('n'),
-                is_behind_an_origin: letters.contains('b'),
+                ahead: Vec::from_iter(letters.contains('b').then(|| label("origin-0"))),
+                silent_cores: Vec::from_iter(letters.contains('s').then(|| label("core-0"))),
             };
             match (findings.verdict(), expected) {
                 (Ok(verdict), Ok(expected)) => assert_eq!(verdict, expected, "{letters}"),

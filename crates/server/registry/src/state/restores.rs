@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use ridgeline_proof::{Audience, KeyRow, Label, Name, PublicKey, Role};
+use ridgeline_proof::{Audience, Label, Name, PublicKey, Revocation, Role, Signed};
 use ridgeline_registry_client::Refusal;
 
 use super::Ledger;
@@ -20,14 +20,12 @@ impl Ledger {
         self.sections.awaited_origins = Arc::new(origins.collect());
     }
 
-    /// For the same state. The row is a witness's, and counts only if it proves its key's end.
-    pub(crate) fn take_revocation(&mut self, row: &KeyRow, anchor: &PublicKey) {
-        let own = self.tables.keys.get(&row.id);
-        if let Some((own, signed)) = own.zip(row.revocation.as_ref())
-            && own.is_ended_by(signed, anchor)
-        {
+    /// For the same state. It counts only if it proves its key's end.
+    pub(crate) fn take_revocation(&mut self, signed: &Signed<Revocation>, anchor: &PublicKey) {
+        let Ok(Revocation { key }) = signed.peek_unverified() else { return };
+        if self.key(key).is_ok_and(|own| !own.is_revoked() && own.is_ended_by(signed, anchor)) {
             // The table has the row, so there is room.
-            let _ = self.revoke(row.id, signed.clone());
+            let _ = self.revoke(key, signed.clone());
         }
     }
 
