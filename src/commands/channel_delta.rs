@@ -134,7 +134,7 @@ impl DeltaArgs {
         to: &Name,
     ) -> Result<()> {
         let new = match client.record(to).await {
-            Err(RegistryError::Refused(Refusal::NotUpgraded | Refusal::Forbidden)) => None,
+            Err(RegistryError::Refused(Refusal::Forbidden)) => None,
             record => record.map_err(failed)?,
         };
         let is_secret = |record: &PublishRecord| record.secrecy == Secrecy::Secret;

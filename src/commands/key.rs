@@ -134,8 +134,8 @@ fn list(context: &Context, only: Option<Label>) -> Result<Report> {
         for account in tables.publishers.rows() {
             match client.restrictions(&account.name).await {
                 Ok(restrictions) => add_only.extend(restrictions.add_only_keys),
-                // A key is told only about its own publisher's, and an older registry has none.
-                Err(Error::Refused(Refusal::Forbidden | Refusal::NotUpgraded)) => {}
+                // A key is told only about its own publisher's.
+                Err(Error::Refused(Refusal::Forbidden)) => {}
                 Err(error) => return Err(failed(error)),
             }
         }

@@ -524,7 +524,7 @@ impl Job<'_> {
 
 /// Whether a name is live under a valid key.
 pub async fn is_served(publisher: &Publisher, name: Name) -> Result<bool> {
-    let outlook = publisher.registry().outlook(publisher.label(), Vec::new(), &[name]).await;
+    let outlook = publisher.registry().outlook(Vec::new(), &[name]).await;
     let outlook = outlook.map_err(registry::failed)?;
     let [NameState::Bound(binding)] = &outlook.states[..] else { return Ok(false) };
     Ok(!outlook.tables.is_revoked(binding.key))

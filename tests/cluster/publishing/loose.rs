@@ -177,8 +177,7 @@ fn a_publish_asks_the_registry_little_and_hears_only_of_its_own_rows() {
     }
     let tables = block_on(async {
         let publisher = studio(&overlay).await;
-        let outlook =
-            publisher.registry().outlook(&label("studio"), vec![], &[name("/studio/1")]).await;
+        let outlook = publisher.registry().outlook(vec![], &[name("/studio/1")]).await;
         outlook.unwrap().tables.head()
     });
     let heads = [tables.keys, tables.channels, tables.members, tables.publishers];

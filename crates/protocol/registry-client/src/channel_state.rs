@@ -4,7 +4,7 @@ use ridgeline_proof::{Name, Tables};
 use ridgeline_release::rollout::{ChannelState, Channels, Rows};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Change, Error, Query, Refusal, RegistryClient};
+use crate::{Answer, Change, Error, Query, RegistryClient};
 
 /// A channel and its rollout, as they were at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,17 +50,13 @@ pub struct StateChange {
 impl RegistryClient {
     /// Reads a channel and its rollout in one answer.
     pub async fn see_channel_state(&self, channel: &Name) -> Result<StateSighting, Error> {
-        match self.query(Query::ChannelState(channel.clone())).await {
-            Ok(Answer::ChannelState(seen)) => Ok(seen),
-            Ok(_) => Err(Error::Unexpected),
-            Err(Error::Refused(Refusal::NotUpgraded)) => {
-                Ok(StateSighting::in_tables(&self.tables().await?, channel))
-            }
-            Err(error) => Err(error),
+        match self.query(Query::ChannelState(channel.clone())).await? {
+            Answer::ChannelState(seen) => Ok(seen),
+            _ => Err(Error::Unexpected),
         }
     }
 
-    /// Gives a channel this state, or fails with [`Refusal::ChannelMoved`] if it has changed since it
+    /// Gives a channel this state, or fails with [`crate::Refusal::ChannelMoved`] if it has changed since it
     /// was `seen`. No quota stops the halt or the end of a rollout.
     pub async fn set_channel_state(
         &self,

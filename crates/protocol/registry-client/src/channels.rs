@@ -53,12 +53,9 @@ impl Sighting {
 impl RegistryClient {
     /// Reads where a channel is, and how it got there.
     pub async fn see_channel(&self, channel: &Name) -> Result<Sighting, Error> {
-        match self.query(Query::Channel(channel.clone())).await {
-            Ok(Answer::Channel(Some(seen))) => Ok(seen),
-            Ok(_) | Err(Error::Refused(Refusal::NotUpgraded)) => {
-                self.see_channel_in_log(channel).await
-            }
-            Err(error) => Err(error),
+        match self.query(Query::Channel(channel.clone())).await? {
+            Answer::Channel(Some(seen)) => Ok(seen),
+            _ => self.see_channel_in_log(channel).await,
         }
     }
 

@@ -31,14 +31,11 @@ impl RegistryClient {
             added: self.check_free(&names, bindings).await?,
             history_bytes: bindings.iter().map(history_bytes).sum(),
         };
-        let bounded = match lengths_max {
-            Some(lengths_max) => self.change(Change::ClaimWithin(claim.clone(), lengths_max)).await,
-            None => Err(Refusal::NotUpgraded.into()),
+        let change = match lengths_max {
+            Some(lengths_max) => Change::ClaimWithin(claim, lengths_max),
+            None => Change::Claim(claim),
         };
-        match bounded {
-            Err(Error::Refused(Refusal::NotUpgraded)) => self.change(Change::Claim(claim)).await?,
-            claimed => claimed?,
-        }
+        self.change(change).await?;
         // A rival may have got in since the first look.
         let checked = self.check_free(&names, bindings).await;
         if matches!(checked, Err(Error::Refused(_))) {

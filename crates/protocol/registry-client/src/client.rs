@@ -216,7 +216,7 @@ impl RegistryClient {
         let outcome = self.send(id, change.clone()).await;
         // Within an era it is signed only once, or a stolen leader could have it done twice.
         if let (Err(Error::Refused(Refusal::StaleOrder)), Some((_, last))) = (&outcome, last)
-            && self.moment().await?.is_some_and(|now| now.era != last.era)
+            && self.moment().await?.era != last.era
         {
             return self.send(id, change).await;
         }

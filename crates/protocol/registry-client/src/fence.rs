@@ -30,7 +30,7 @@ impl RegistryClient {
     }
 
     /// Makes sure that no publish, retire, undo or change of an expiry at or under `name`, whose author has
-    /// given up, takes effect after this returns. Until every replica is upgraded, it does nothing.
+    /// given up, takes effect after this returns.
     pub async fn fence(&self, name: &Name) -> Result<(), Error> {
         self.fence_off(Fenced::Names, name).await
     }
@@ -40,7 +40,6 @@ impl RegistryClient {
         let outcome = self.change(Change::Fence(name.clone(), orders)).await;
         *self.last_moment.lock() = None;
         match outcome {
-            Err(Error::Refused(Refusal::NotUpgraded)) if !self.confirms_readings() => Ok(()),
             // Such a key takes nothing back.
             Err(Error::Refused(Refusal::AddOnly(_))) => Ok(()),
             outcome => outcome,

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::limits::MOMENT_AGE_MAX;
-use crate::{Answer, Backing, Change, ChangeId, Error, Query, Refusal, RegistryClient, Request};
+use crate::{Answer, Backing, Change, ChangeId, Error, Query, RegistryClient, Request};
 
 /// For [`keeps_moment`] alone.
 static HAS_SIGNED: AtomicBool = AtomicBool::new(false);
@@ -122,15 +122,14 @@ impl Change {
 }
 
 impl RegistryClient {
-    /// The request for a change. It is signed if it needs that, and the registry can read orders.
+    /// The request for a change. It is signed if it needs that.
     pub async fn request(&self, id: ChangeId, change: Change) -> Result<Request, Error> {
         let from = match change {
             // Origins take these as a word on earlier bindings only.
             Change::Purge(_) | Change::Free(_) => self.moment().await?,
             _ if change.needs_order() => self.recent_moment().await?,
-            _ => None,
+            _ => return Ok(Request::Change(id, change)),
         };
-        let Some(from) = from else { return Ok(Request::Change(id, change)) };
         let order = SignedOrder::sign(self.identity(), id, from, change);
         Ok(Request::Change(id, Change::Ordered(order)))
     }
@@ -144,14 +143,14 @@ impl RegistryClient {
         }
     }
 
-    async fn recent_moment(&self) -> Result<Option<Moment>, Error> {
+    async fn recent_moment(&self) -> Result<Moment, Error> {
         if keeps_moment() {
             HAS_SIGNED.store(true, Relaxed);
             self.last_moment.lock().iter_mut().for_each(|(at, _)| *at = Instant::now());
         }
         let last = *self.last_moment.lock();
         match last {
-            Some((at, moment)) if at.elapsed() < MOMENT_AGE_MAX => Ok(Some(moment)),
+            Some((at, moment)) if at.elapsed() < MOMENT_AGE_MAX => Ok(moment),
             _ => self.moment().await,
         }
     }
@@ -164,16 +163,11 @@ impl RegistryClient {
         }
     }
 
-    /// `None` until every replica is upgraded.
-    pub(crate) async fn moment(&self) -> Result<Option<Moment>, Error> {
-        match self.query(Query::Moment).await {
-            Ok(Answer::Moment(moment)) => {
-                self.note_moment(moment);
-                Ok(Some(moment))
-            }
-            Ok(_) => Err(Error::Unexpected),
-            Err(Error::Refused(Refusal::NotUpgraded)) => Ok(None),
-            Err(error) => Err(error),
-        }
+    pub(crate) async fn moment(&self) -> Result<Moment, Error> {
+        let Answer::Moment(moment) = self.query(Query::Moment).await? else {
+            return Err(Error::Unexpected);
+        };
+        self.note_moment(moment);
+        Ok(moment)
     }
 }

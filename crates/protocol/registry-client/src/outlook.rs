@@ -1,12 +1,10 @@
 //! All that a publish needs from the registry before it uploads, in one request.
 
-use ridgeline_proof::{Challenge, Label, Name, Tables};
+use ridgeline_proof::{Challenge, Name, Tables};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::NAMES_MAX;
-use crate::{
-    Answer, Balance, Error, Moment, NameState, Query, Quota, Refusal, RegistryClient, Request,
-};
+use crate::{Answer, Balance, Error, Moment, NameState, Query, RegistryClient, Request};
 
 /// One publisher's part of the registry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,27 +24,9 @@ pub struct Outlook<Rows = Tables> {
 }
 
 impl RegistryClient {
-    /// Reads the outlook of this client's own `publisher`, for any number of names. It first makes up
+    /// Reads the outlook of this client's own publisher, for any number of names. It first makes up
     /// to four `checks`, and fails with the first refusal.
-    pub async fn outlook(
-        &self,
-        publisher: &Label,
-        checks: Vec<Query>,
-        names: &[Name],
-    ) -> Result<Outlook, Error> {
-        match self.outlook_in_pages(checks.clone(), names).await {
-            Err(Error::Refused(Refusal::NotUpgraded)) => {
-                self.outlook_in_parts(publisher, checks, names).await
-            }
-            outlook => outlook,
-        }
-    }
-
-    async fn outlook_in_pages(
-        &self,
-        mut checks: Vec<Query>,
-        names: &[Name],
-    ) -> Result<Outlook, Error> {
+    pub async fn outlook(&self, mut checks: Vec<Query>, names: &[Name]) -> Result<Outlook, Error> {
         let mut tables = Tables::default();
         let mut states = Vec::with_capacity(names.len());
         loop {
@@ -73,26 +53,5 @@ impl RegistryClient {
                 return Ok(Outlook { tables, balance, channels, states, challenge, moment });
             }
         }
-    }
-
-    /// For a leader that has yet to be upgraded.
-    async fn outlook_in_parts(
-        &self,
-        publisher: &Label,
-        checks: Vec<Query>,
-        names: &[Name],
-    ) -> Result<Outlook, Error> {
-        for check in checks {
-            self.query(check).await?;
-        }
-        let tables = self.tables().await?;
-        Ok(Outlook {
-            channels: Quota::count_channels(&tables).get(publisher).copied().unwrap_or(0),
-            tables,
-            balance: self.balance(publisher.clone()).await?,
-            states: self.look_up(names).await?,
-            challenge: self.challenge().await?,
-            moment: None,
-        })
     }
 }

@@ -6,9 +6,7 @@ use ridgeline_proof::{Binding, Hash, KeyId, Kind, Label, Name, UploadId, codec};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DELTA_BASES_MAX, NAMES_MAX, QUESTION_BYTES, name_batches};
-use crate::{
-    Answer, Change, Commit, Error, Known, Query, Refusal, RegistryClient, Span, starts_log,
-};
+use crate::{Answer, Change, Commit, Error, Known, Query, RegistryClient, Span};
 
 /// Tells one publish from another. A rerun is another publish.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -227,10 +225,7 @@ impl RegistryClient {
 
     /// Records that a publish of `name` has begun, and where its channel was.
     pub async fn begin(&self, name: &Name, start: ChannelStart) -> Result<(), Error> {
-        match (self.change(Change::Begin(name.clone(), start)).await, starts_log(name)) {
-            (Err(Error::Refused(Refusal::NotUpgraded)), Some(log)) => self.keep_channel(log).await,
-            (outcome, _) => outcome,
-        }
+        self.change(Change::Begin(name.clone(), start)).await
     }
 
     /// The first runs of the publish of `name`, finished or not. A thief's whose name has been freed
@@ -242,7 +237,7 @@ impl RegistryClient {
         }
     }
 
-    /// Fails with [`Refusal::Purged`] if the operator has purged one of these names.
+    /// Fails with [`crate::Refusal::Purged`] if the operator has purged one of these names.
     pub async fn check_unpurged(&self, names: &[Name]) -> Result<(), Error> {
         for batch in name_batches(names) {
             self.query(Query::CheckUnpurged(batch.to_vec())).await?;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use ridgeline_proof::{Grant, KeyId, Label, Name, Record, Signed};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Change, Error, Query, Refusal, RegistryClient};
+use crate::{Answer, Change, Error, Query, RegistryClient};
 
 /// The operator's word that a key may publish new names, and change nothing else. Only the registry
 /// needs to know, so relays are sent the plain grant.
@@ -57,13 +57,7 @@ impl RegistryClient {
 
     /// Adds a key that may do all that its publisher can.
     pub async fn grant_full(&self, grant: Signed<FullGrant>) -> Result<(), Error> {
-        match self.change(Change::GrantFull(grant.clone())).await {
-            Err(Error::Refused(Refusal::NotUpgraded)) => {
-                let FullGrant(plain) = grant.peek_unverified().or(Err(Refusal::Malformed))?;
-                self.change(Change::Grant(plain)).await
-            }
-            outcome => outcome,
-        }
+        self.change(Change::GrantFull(grant)).await
     }
 
     /// Adds a key that can only add names.

@@ -22,11 +22,10 @@ pub struct KeyStanding {
 }
 
 impl RegistryClient {
-    /// See [`Change::Replace`]. Until every replica is upgraded, it does nothing.
+    /// See [`Change::Replace`].
     pub async fn begin_replacing(&self, keys: &[KeyId]) -> Result<(), Error> {
         for keys in keys.chunks(NAMES_MAX) {
             match self.change(Change::Replace(keys.to_vec())).await {
-                Err(Error::Refused(Refusal::NotUpgraded)) if !self.confirms_readings() => {}
                 // Such a key replaces no other.
                 Err(Error::Refused(Refusal::AddOnly(_))) => {}
                 outcome => outcome?,

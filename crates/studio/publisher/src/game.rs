@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use ridgeline_proof::catalogue::ChannelMove;
 use ridgeline_proof::{Binding, Label, Name};
-use ridgeline_registry_client::{Error as RegistryError, NameState, Refusal, Span, Statement};
+use ridgeline_registry_client::{NameState, Span, Statement};
 use ridgeline_release::{game_name, given_game_name};
 
 use crate::{Error, Publisher};
@@ -39,11 +39,7 @@ impl Publisher {
     ) -> Result<Option<Label>, Error> {
         let own = game_name(release).ok();
         let wanted = Vec::from_iter([release.clone()].into_iter().chain(own));
-        let records = match self.registry().records(&wanted).await {
-            // No game has been recorded yet.
-            Err(RegistryError::Refused(Refusal::NotUpgraded)) => return Ok(None),
-            records => records?,
-        };
+        let records = self.registry().records(&wanted).await?;
         if let Some(latest) = records.into_iter().flatten().last() {
             return Ok(latest.statement.and_then(|statement| statement.game));
         }
@@ -105,10 +101,7 @@ impl Publisher {
         let targets = doubted.flat_map(|moved| [moved.to, moved.from]).flatten();
         let mut files = Vec::from_iter(targets.filter_map(|target| game_name(&target).ok()));
         files.dedup();
-        let records = match self.registry().records(&files).await {
-            Err(RegistryError::Refused(Refusal::NotUpgraded)) => return Ok(()),
-            records => records?,
-        };
+        let records = self.registry().records(&files).await?;
         for (file, record) in files.iter().zip(records) {
             let Some(Statement { game: Some(label), channel: start, .. }) =
                 record.and_then(|record| record.statement)

@@ -29,7 +29,7 @@ impl Publisher {
         names: &[Name],
     ) -> Result<Outlook, Error> {
         let asked = Instant::now();
-        let outlook = self.registry().outlook(self.label(), checks, names).await?;
+        let outlook = self.registry().outlook(checks, names).await?;
         *self.heard.tables.lock() = outlook.tables.clone();
         *self.era.lock() = outlook.moment.map(|moment| moment.era);
         if let Ok(mut last) = self.heard.challenge.try_lock() {

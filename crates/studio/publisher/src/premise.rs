@@ -37,7 +37,7 @@ impl Publisher {
         }
         // Far seats would take longer to confirm this than the receipts last.
         let leader = self.registry().clone().with_seating(None);
-        let tables = leader.outlook(self.label(), Vec::new(), &[]).await?.tables;
+        let tables = leader.outlook(Vec::new(), &[]).await?.tables;
         let Some(now) = &self.account(&tables)?.paywall else { return Ok(()) };
         for DeltaPremise { base, release, paywall } in at_stake {
             if now.outdates_delta(paywall, base, release) {

@@ -421,10 +421,8 @@ impl Rollout {
                 lost.extend(start.last_move.zip(start.target));
             }
         };
-        match self.client.facts(Topic::Starts, Span::One(self.rows.release.clone()), note).await {
-            Ok(()) | Err(RegistryError::Refused(Refusal::NotUpgraded)) => Ok(lost),
-            Err(error) => Err(error),
-        }
+        self.client.facts(Topic::Starts, Span::One(self.rows.release.clone()), note).await?;
+        Ok(lost)
     }
 
     fn put_back_log(&self) -> Option<Name> {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use ridgeline_config::{Config, PublisherKey};
 use ridgeline_durable::blocking;
 use ridgeline_proof::{KeyId, Name};
-use ridgeline_registry_client::{KeyStanding, Refusal};
+use ridgeline_registry_client::KeyStanding;
 
 use crate::publisher::keys_for;
 use crate::{Error, Published, Publisher};
@@ -60,11 +60,8 @@ impl Publisher {
             // The calls that waited for one look share the next.
             if *looked <= asked {
                 let began = Instant::now();
-                match Box::pin(succession.look()).await {
-                    Err(error) if error.refusal() != Some(&Refusal::NotUpgraded) => {
-                        tracing::warn!("cannot tell whether to sign with another key: {error}");
-                    }
-                    _ => {}
+                if let Err(error) = Box::pin(succession.look()).await {
+                    tracing::warn!("cannot tell whether to sign with another key: {error}");
                 }
                 *looked = began;
             }
@@ -178,11 +175,7 @@ impl Succession {
 
 /// Whether the second of two keys takes over from the first. A request that failed settles nothing.
 fn takes_over(standings: Result<Vec<KeyStanding>, Error>) -> Result<bool, Error> {
-    let standings = match standings {
-        // Such a registry knows of no replacements.
-        Err(error) if error.refusal() == Some(&Refusal::NotUpgraded) => return Ok(false),
-        standings => standings?,
-    };
+    let standings = standings?;
     let [old, own] = &standings[..] else { return Ok(false) };
     Ok(old.is_replaced && own.rank > old.rank && !own.is_add_only)
 }
@@ -262,10 +255,7 @@ mod tests {
 
     #[test]
     fn a_failed_question_about_a_replacement_is_not_taken_for_a_no() {
-        let after = |refusal| {
-            takes_over(Err(ridgeline_registry_client::Error::Refused(refusal).into())).ok()
-        };
-        assert_eq!(after(Refusal::Forbidden), None);
-        assert_eq!(after(Refusal::NotUpgraded), Some(false));
+        let refusal = ridgeline_registry_client::Refusal::Forbidden;
+        assert!(takes_over(Err(ridgeline_registry_client::Error::from(refusal).into())).is_err());
     }
 }

@@ -60,9 +60,6 @@ pub(crate) struct Upload {
     id: UploadId,
     group: Label,
     plan: Arc<Plan>,
-    /// `None` once a registry that is still being upgraded has refused them. It then derives the
-    /// record, which must not be half stated.
-    terms: Option<Terms>,
     /// The bound on bytes for the claim.
     lengths_max: Option<u64>,
     /// When the registry first found too little room.
@@ -126,7 +123,6 @@ impl Upload {
             publisher: publisher.clone(),
             id,
             group: group.clone(),
-            terms: Some(Terms::clone(&publisher.terms)),
             lengths_max: Some(publisher.quota(tables)?.live.bytes),
             short_of_room_since: None,
             total_bytes: plan.bytes(),
@@ -269,33 +265,23 @@ impl Upload {
             return client.sign_again(commit.upload, commit.bindings, commit.receipts).await;
         }
         if let Some(part) = part {
-            return client
-                .stage(commit, self.terms.clone().ok_or(Refusal::NotUpgraded)?, part)
-                .await;
+            return client.stage(commit, Terms::clone(&self.publisher.terms), part).await;
         }
         if let Some(next) = self.publisher.next_version.as_ref().filter(|next| next.is_in(&commit))
         {
             return next.commit(&self.publisher, commit, self.plan.standing.len()).await;
         }
-        if let Some(terms) = self.terms.clone() {
-            match client.publish(commit.clone(), terms).await {
-                Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
-                outcome => return outcome,
-            }
-        }
-        client.commit(commit.upload, commit.bindings, commit.receipts).await
+        client.publish(commit, Terms::clone(&self.publisher.terms)).await
     }
 
     /// Records the files of a new release that are live already, and so are in no commit.
     async fn list_standing_files(&mut self) -> Result<(), Error> {
         let Plan { bindings, standing, .. } = &*self.plan;
-        let statement = self.terms.as_ref().and_then(|terms| terms.statement.as_ref());
-        let Some(statement) = statement else { return Ok(()) };
+        let Some(statement) = &self.publisher.terms.statement else { return Ok(()) };
         if bindings.iter().all(|binding| binding.name != statement.name) {
             return Ok(());
         }
         match self.publisher.registry().list_files(self.id, statement, standing).await {
-            Err(registry::Error::Refused(Refusal::NotUpgraded)) => self.terms = None,
             Err(registry::Error::Refused(Refusal::UnknownName(file))) => {
                 return Err(Error::Withdrawn(file));
             }

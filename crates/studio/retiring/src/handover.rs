@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ridgeline_proof::{Binding, KeyId, Kind, Label, Name};
 use ridgeline_publisher::Publisher;
-use ridgeline_registry_client::{Error as RegistryError, Refusal, RegistryClient};
+use ridgeline_registry_client::RegistryClient;
 
 use crate::Error;
 
@@ -20,11 +20,7 @@ pub(crate) async fn leaving(
     if keys.is_empty() {
         return Ok(keys);
     }
-    let standings = match client.key_standings(publisher, keys.into_iter().collect()).await {
-        // Such a registry knows of no replacements.
-        Err(RegistryError::Refused(Refusal::NotUpgraded)) => Vec::new(),
-        standings => standings?,
-    };
+    let standings = client.key_standings(publisher, keys.into_iter().collect()).await?;
     let leaving = standings.into_iter().filter(|it| it.is_replaced || it.rank.is_none());
     Ok(leaving.map(|it| it.key).collect())
 }

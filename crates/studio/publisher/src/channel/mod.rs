@@ -19,7 +19,7 @@ mod rerun;
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_registry_client::{
     ChannelStart, Error as RegistryError, Life, Log, NameState, Refusal, RegistryClient, Run,
-    Sighting, Span, starts_log,
+    Sighting, Span,
 };
 use ridgeline_release::parts_mark_name;
 
@@ -198,7 +198,7 @@ impl Announcement {
         release: &Name,
         if_at: Option<&Name>,
     ) -> Result<Self, MoveError> {
-        let seen = tokio::try_join!(client.see_channel(channel), earlier_runs(client, release))?;
+        let seen = tokio::try_join!(client.see_channel(channel), client.earlier_runs(release))?;
         let (at_start, runs) = seen;
         let known = if runs.is_empty() { None } else { client.known(release).await? };
         let has_been_there = match &known {
@@ -292,24 +292,6 @@ impl Announcement {
 pub(crate) fn start_of(seen: &Sighting) -> ChannelStart {
     let last_move = seen.last_move.as_ref().map(|(position, _)| *position);
     ChannelStart { channel: seen.channel.clone(), target: seen.release.clone(), last_move }
-}
-
-/// A leader that has yet to be upgraded has only the name's binding, and the starts that were logged as
-/// entries of a channel.
-async fn earlier_runs(client: &RegistryClient, release: &Name) -> Result<Vec<Run>, RegistryError> {
-    match client.earlier_runs(release).await {
-        Err(RegistryError::Refused(Refusal::NotUpgraded)) => {
-            let known = client.known(release).await?;
-            let mut traces = Vec::from_iter(known.map(|known| known.first));
-            if let Some(log) = starts_log(release) {
-                let note = |position, _| traces.push(position);
-                client.log(Log::Channels, Span::One(log), 0, note).await?;
-            }
-            let run = |catalogue_size| Run { catalogue_size, start: None };
-            Ok(traces.into_iter().map(run).collect())
-        }
-        runs => runs,
-    }
 }
 
 /// Whether the channel has been moved to `release` since the entry at `first` bound it.
