@@ -106,9 +106,9 @@ impl TermsArgs {
             let root = Identity::operator(config.root_key()?);
             stored = context.block_on(stored_seatings(&root, &origins).map(Ok))?;
         }
-        if stored.is_empty() {
+        if stored.is_empty() && request.seen.is_none() {
             tracing::warn!(
-                "no origin has shown its seats. If the operator's folder is from a backup, first copy in \
+                "no origin or core has shown its seats. If the operator's folder is from a backup, first copy in \
                  the latest seats.toml that any node has"
             );
         }
@@ -380,7 +380,7 @@ fn report(summary: &Summary, done: bool) -> Report {
 
 #[cfg(unix)]
 fn describe_losses(again: &ServedAgain) -> String {
-    let ServedAgain { names, forgotten, channels, paywalls, is_whole } = again;
+    let ServedAgain { names, forgotten, channels, paywalls, is_whole, .. } = again;
     let mut text = excerpt(
         "These names had been withdrawn, and would be served again:",
         &Vec::from_iter(names),

@@ -202,6 +202,8 @@ fn lose_all_but_an_added_replica() -> (Overlay, Vec<u8>) {
     overlay.add_node("registry-2", "--role registry --region region-0");
     // It gets a vote only once the origin has stored its seat.
     wait_for_voters(&overlay, 3.0);
+    // A denial takes a new bulletin, so the core has heard of that seat too.
+    eventually("the edge has asked", || overlay.get("/studio/none", &[]) == Err(3));
     let record = fs::read(overlay.path("cluster/nodes/registry-2/credential.toml")).unwrap();
     folder.put_back(&overlay);
     ["registry-0", "registry-1"].iter().for_each(|id| overlay.wipe(id));
@@ -248,12 +250,21 @@ fn nor_does_one_that_reaches_no_origin_begin_an_era_without_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the new era leaves out a replica")]
 fn nor_does_one_that_is_told_to_do_without_every_origin() {
     let (mut overlay, _) = lose_all_but_an_added_replica();
     overlay.kill("origin-0").unwrap();
-    let outcome = overlay.line(&format!("{RESTORE} --without origin-0"));
-    assert!(outcome.code != 0, "known issue: the new era leaves out a replica");
+    let refusal = overlay.line(&format!("{RESTORE} --rewind --without origin-0")).fails_with(1);
+    assert!(refusal.contains("registry-2 has been added"), "{refusal}");
+}
+
+#[test]
+fn nor_does_one_that_is_offline() {
+    let (overlay, _) = lose_all_but_an_added_replica();
+    overlay.take_the_root_key_offline();
+    assert!(overlay.line(&format!("--config none {RESTORE}")).fails_with(1).contains("begin-era"));
+    let sign = "registry begin-era cluster/data/registry-0/era-request.toml -o era";
+    let refusal = overlay.line(sign).fails_with(1);
+    assert!(refusal.contains("registry-2 has been added"), "{refusal}");
 }
 
 #[test]
@@ -296,7 +307,7 @@ fn a_missed_change_of_a_witness_stops_an_era_also_on_new_hosts() {
             let replica = Seat::of(members.iter().find(|it| it.id.as_str() == asker).unwrap());
             let branch =
                 Branch { era: 1, sequence: 1, catalogue: catalogue::Head::of(&Default::default()) };
-            let request = EraRequest { draw: 0, replica, branch };
+            let request = EraRequest { draw: 0, replica, branch, seen: None };
             let terms = EraTerms { stored, ..EraTerms::default() };
             let refusal = overlay.operator().begin_era(&request, &terms).err();
             let names_it = refusal.map(|it| it.to_string().contains(&format!("date: {id} has")));

@@ -7,7 +7,7 @@ mod streams;
 
 use std::{fs, thread};
 
-use ridgeline_proof::testing::{label, name};
+use ridgeline_proof::testing::name;
 
 use super::{ORIGINS, block_on, start, studio};
 use crate::common::{Outcome, Overlay, eventually, noise, text};

@@ -49,9 +49,7 @@ fn a_freed_name_is_resumed_only_by_a_client_that_names_its_version() {
     assert_eq!(resume(&overlay, FREED, ""), 428);
 }
 
-#[test]
-fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
-    let mut overlay = free_and_publish_again();
+fn compact_and_empty_the_edge(overlay: &mut Overlay) {
     fs::create_dir(overlay.path("many")).unwrap();
     for number in 0..700 {
         fs::write(overlay.path(&format!("many/{number}")), "x").unwrap();
@@ -63,6 +61,12 @@ fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
     });
     overlay.wipe("edge-0");
     overlay.revive("edge-0");
+}
+
+#[test]
+fn an_edge_that_starts_empty_after_a_compaction_resumes_no_freed_name() {
+    let mut overlay = free_and_publish_again();
+    compact_and_empty_the_edge(&mut overlay);
     assert_eq!(resume(&overlay, FREED, ""), 428);
     assert_eq!(resume(&overlay, KEPT, ""), 206);
 }
@@ -79,14 +83,18 @@ fn no_name_takes_a_deleted_channels_place() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an edge forgets a deleted channel's files")]
 fn a_name_that_takes_the_place_of_a_deleted_channels_file_is_not_resumed_blindly() {
     const FILE: &str = "/studio/beta/pack";
-    let overlay = with_a_deleted_channel();
+    let mut overlay = with_a_deleted_channel();
     overlay.line(&format!("publish new {FILE}")).succeeds();
-    eventually("the edge serves it", || overlay.curl("edge-0", FILE, &[]).1 == b"the new file's");
-    let status = resume(&overlay, FILE, "");
-    assert_eq!(status, 428, "known issue: an edge forgets a deleted channel's files");
+    overlay.line("publish new /studio/betas/pack").succeeds();
+    assert_eq!(overlay.curl("edge-0", FILE, &[]).1, b"the new file's");
+    assert_eq!(resume(&overlay, FILE, ""), 428);
+    assert_eq!(resume(&overlay, "/studio/betas/pack", ""), 206);
+    assert_eq!(overlay.names("/studio/beta --all"), [FILE]);
+
+    compact_and_empty_the_edge(&mut overlay);
+    assert_eq!(resume(&overlay, FILE, ""), 428);
 }
 
 fn with_a_deleted_channel() -> Overlay {

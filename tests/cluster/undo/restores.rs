@@ -2,7 +2,7 @@
 
 mod followers;
 mod new_hosts;
-mod open;
+mod purges;
 mod replays;
 
 use std::time::{Duration, Instant};

@@ -141,6 +141,12 @@ impl Name {
             && split(release).is_some()
     }
 
+    /// The name that the registry frees once names are bound under this one, if it has been a channel. Any of
+    /// those may have stood for a file of that channel.
+    pub fn former_channel_mark(&self) -> Option<Self> {
+        self.join(".ridgeline/former-channel").ok()
+    }
+
     /// The names that this one is under, nearest first.
     pub fn folders(&self) -> impl Iterator<Item = Self> {
         let folders = self.0.rmatch_indices('/').map(|(at, _)| &self.0[..at]);

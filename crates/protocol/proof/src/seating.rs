@@ -69,6 +69,9 @@ pub struct EraRequest {
     pub replica: Seat,
     /// That state.
     pub branch: Branch,
+    /// The latest seating that an origin or a core has shown it. The operator's folder may have missed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seen: Option<SignedSeating>,
 }
 
 /// The operator's answer to an [`EraRequest`].

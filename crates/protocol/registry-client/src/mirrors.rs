@@ -43,6 +43,16 @@ impl MirrorEntry {
         let carried = self.in_force().into_iter().flat_map(|mirror| mirror.folders);
         carried.chain(self.unpurged.iter().cloned())
     }
+
+    fn keep_unpurged(&mut self, earlier: impl IntoIterator<Item = String>) {
+        let known = Vec::from_iter(self.folders());
+        let is_left = |old: &String| !known.iter().any(|folder| is_within(old, folder));
+        self.unpurged.extend(earlier.into_iter().filter(is_left));
+    }
+
+    fn era(&self) -> Option<u64> {
+        self.order.peek_unverified().ok().map(|order| order.era)
+    }
 }
 
 impl MirrorBook {
@@ -109,9 +119,7 @@ impl MirrorBook {
             unpurged: BTreeSet::new(),
         };
         let Some(at) = place else { return self.0.push(entry) };
-        let carried = Vec::from_iter(entry.folders());
-        let is_left = |old: &String| !carried.iter().any(|folder| is_within(old, folder));
-        entry.unpurged = self.0[at].folders().filter(is_left).collect();
+        entry.keep_unpurged(self.0[at].folders());
         self.0[at] = entry;
     }
 
@@ -151,18 +159,26 @@ impl MirrorBook {
     pub fn catch_up(&mut self, other: &Self) {
         for entry in &other.0 {
             match self.0.iter_mut().find(|own| own.url == entry.url) {
-                Some(own) if own.serial < entry.serial => *own = entry.clone(),
+                Some(own) if own.serial < entry.serial => {
+                    // A rewind in between may have made the other book forget.
+                    let kept = Vec::from_iter(own.folders().filter(|_| own.era() != entry.era()));
+                    *own = entry.clone();
+                    own.keep_unpurged(kept);
+                }
                 Some(_) => {}
                 None => self.0.push(entry.clone()),
             }
         }
     }
 
-    /// Whether `next` can have come of this book by the operator's orders.
-    pub fn leads_to(&self, next: &Self, anchor: &PublicKey) -> bool {
+    /// Whether `next` can have come of this book by the operator's orders, in this `era` if one is given.
+    pub fn leads_to(&self, next: &Self, era: Option<u64>, anchor: &PublicKey) -> bool {
         let is_signed = |entry: &MirrorEntry| {
             let order = entry.order.open(anchor);
+            let is_added = entry.is_in_force
+                && self.find(&entry.url).is_none_or(|old| old.order != entry.order);
             order.is_ok_and(|order| (order.url(), order.serial) == (&entry.url, entry.serial))
+                && !(is_added && era.is_some() && era != entry.era())
         };
         let goes_on = |old: &MirrorEntry| {
             next.find(&old.url).is_some_and(|new| {
@@ -344,11 +360,25 @@ mod tests {
     fn a_stolen_leaders_book_neither_goes_back_nor_invents() {
         let anchor = operator().public();
         let (added, removed) = (book(&[add(1, "/s")]), book(&[add(1, "/s"), remove(2)]));
-        assert!(added.leads_to(&removed, &anchor) && added.leads_to(&added, &anchor));
-        assert!(!removed.leads_to(&added, &anchor));
-        assert!(!removed.leads_to(&MirrorBook::default(), &anchor));
+        assert!(
+            added.leads_to(&removed, Some(0), &anchor) && added.leads_to(&added, Some(0), &anchor)
+        );
+        assert!(!removed.leads_to(&added, Some(0), &anchor));
+        assert!(!removed.leads_to(&MirrorBook::default(), Some(0), &anchor));
+        let lost_by_a_rewind = after(&removed, &add(3, "/s"), 0);
+        assert!(!removed.leads_to(&lost_by_a_rewind, Some(7), &anchor));
         let forged = secret("registry-0").sign(&add(3, "/s").peek_unverified().unwrap());
-        assert!(!removed.leads_to(&after(&removed, &forged, 0), &anchor));
+        assert!(!removed.leads_to(&after(&removed, &forged, 0), Some(0), &anchor));
+    }
+
+    #[test]
+    fn the_operators_book_takes_anothers_word_on_a_purge_only_within_one_era() {
+        for (era, is_free) in [(0, true), (7, false)] {
+            let mut own = book(&[add(1, "/s/a")]);
+            let theirs = order(2, era, MirrorAction::Add(mirror(URL, "/s/b", 0)));
+            own.catch_up(&after(&MirrorBook::default(), &theirs, era));
+            assert_eq!((may_sell(&own, "/s/a"), may_sell(&own, "/s/b")), (is_free, false));
+        }
     }
 
     #[test]

@@ -116,7 +116,12 @@ impl Switchboard {
 /// A core's part in a recovery of the registry.
 async fn tell_hearsay(follower: Follower, link: Link) {
     let (revoked, revocations) = follower.revocations().await;
-    let hearsay = Hearsay { heard: heard_by(&follower), revoked, revocations };
+    let hearsay = Hearsay {
+        heard: heard_by(&follower),
+        seating: follower.latest_seating(),
+        revoked,
+        revocations,
+    };
     if let Err(error) = hearsay.tell(link).await {
         tracing::debug!(%error, "cannot tell a replica what this core has heard");
     }

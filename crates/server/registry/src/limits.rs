@@ -321,6 +321,10 @@ pub const SERVED_PAUSE: Duration = Duration::from_millis(250);
 /// How often those sums are saved while they change. A crash loses the rest, on this replica.
 pub const SERVED_TIDY_PAUSE: Duration = Duration::from_secs(2);
 
+/// What publishing under a deleted channel counts for in an account's history. Every edge keeps its mark in memory
+/// for good, and the default quota then allows 300,000.
+pub const FORMER_CHANNEL_HISTORY_BYTES: u64 = 64 << 10;
+
 /// The lost and withdrawn names that the ledger keeps. It is written whole, so it must stay small.
 pub const BARRED_NAMES_MAX: usize = 1 << 16;
 

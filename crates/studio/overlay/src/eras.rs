@@ -1,7 +1,7 @@
 //! Signs the era that a restore or a recovery begins.
 //!
 //! The folder may be from a backup, and no registry is there to refuse its seating. So it is compared with
-//! the latest that the origins have stored.
+//! the latest that origins and cores have stored.
 
 use anyhow::{Result, ensure};
 use ridgeline_proof::{Era, EraPermit, EraRequest, Label, Member, Role, Seat, SignedSeating, era};
@@ -38,7 +38,7 @@ impl Operator {
             "{} is expelled or has another key, or the operator's folder lacks its record",
             request.replica.id
         );
-        let latest = self.latest_seating(&terms.stored)?;
+        let latest = self.latest_seating(terms.stored.iter().chain(&request.seen))?;
         let unseen = self.if_unseen(latest.as_ref(), &members)?;
         let mut missed = Vec::from_iter(unseen.iter().flat_map(|it| differences(it, &members)));
         if let Some(latest) = &latest {
@@ -80,11 +80,14 @@ impl Operator {
         Ok(self.last_seating()?.map_or(0, |seating| seating.era_number()))
     }
 
-    /// The latest seating that origins have stored, or that the folder knows to have been in force.
-    fn latest_seating(&self, stored: &[SignedSeating]) -> Result<Option<SignedSeating>> {
+    /// The latest seating that nodes have stored, or that the folder knows to have been in force.
+    fn latest_seating<'a>(
+        &self,
+        stored: impl Iterator<Item = &'a SignedSeating>,
+    ) -> Result<Option<SignedSeating>> {
         let in_force = self.config().seating()?;
-        let true_ones = stored.iter().filter(|it| it.check(&self.config().anchor).is_ok());
-        Ok(true_ones.chain(&in_force).max_by_key(|it| it.rank()).cloned())
+        let true_ones = stored.filter(|it| it.check(&self.config().anchor).is_ok()).cloned();
+        Ok(true_ones.chain(in_force).max_by_key(|it| it.rank()))
     }
 
     /// The nodes that this folder still gives a place, with a key that had lost it by the `latest` seating.

@@ -64,7 +64,7 @@ fn books() -> Vec<Vec<u8>> {
 fn book(bytes: &[u8]) -> bool {
     let Some(book) = message::<MirrorBook>(bytes) else { return false };
     book.copies_within("/a").for_each(drop);
-    MirrorBook::default().leads_to(&book, &operator().public())
+    MirrorBook::default().leads_to(&book, None, &operator().public())
 }
 
 fn keys() -> Table<KeyRow> {

@@ -43,8 +43,10 @@ pub(crate) async fn respond<B>(
     {
         return answer;
     }
+    let marks = file.name.folders().filter_map(|folder| folder.former_channel_mark());
+    let mut pasts = [file.name_id()].into_iter().chain(marks.map(|mark| mark.id()));
     if resuming::is_blind_resume(request, &file.name, content_type)
-        && connection.directory().was_freed(file.name_id())
+        && pasts.any(|name| connection.directory().was_freed(name))
     {
         return Err(StatusCode::PRECONDITION_REQUIRED);
     }

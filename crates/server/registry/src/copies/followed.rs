@@ -25,6 +25,7 @@ pub struct Followed {
 enum Withdrawal {
     Hold,
     End,
+    Free,
 }
 
 impl Followed {
@@ -45,8 +46,11 @@ impl Followed {
                 }
             } else if let Some(name) = entry.withdrawn() {
                 if withdrawn.len() < LATER_NAMES_MAX {
-                    let is_hold = matches!(entry, Entry::Hold { .. });
-                    let how = if is_hold { Withdrawal::Hold } else { Withdrawal::End };
+                    let how = match entry {
+                        Entry::Hold { .. } => Withdrawal::Hold,
+                        Entry::Free(_) => Withdrawal::Free,
+                        _ => Withdrawal::End,
+                    };
                     let worst = withdrawn.entry(name.clone()).or_insert(how);
                     *worst = how.max(*worst);
                 } else {
@@ -56,6 +60,7 @@ impl Followed {
             position = catalogue.next_kept(position + 1);
         }
         let tables = self.tables.as_ref().map(Tables::all_rows);
-        Ok(Later { withdrawn: withdrawn.into_keys().collect(), is_whole, tables })
+        let withdrawn = withdrawn.into_iter().map(|(name, how)| (name, how == Withdrawal::Free));
+        Ok(Later { withdrawn: withdrawn.collect(), is_whole, tables })
     }
 }

@@ -82,6 +82,8 @@ pub struct Heard {
 pub struct Hearsay {
     /// How far it has followed the registry, if at all.
     pub heard: Option<Heard>,
+    /// The latest that it knows to have been in force.
+    pub seating: Option<SignedSeating>,
     /// The keys that it refuses.
     #[serde(deserialize_with = "codec::at_most::<KEYS_MAX, _, _>")]
     pub revoked: Vec<KeyId>,
@@ -101,12 +103,12 @@ impl Hearsay {
     }
 }
 
-/// What an origin has followed since a state that the registry goes back to. It is only shown to the operator.
+/// What an origin has followed since a state that the registry goes back to. Nobody has signed it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Later {
-    /// The names that were deleted, and those that were retired and have not come back.
+    /// The names that were deleted, and those that were retired and have not come back. Each with whether it was freed.
     #[serde(deserialize_with = "codec::at_most::<LATER_NAMES_MAX, _, _>")]
-    pub(crate) withdrawn: Vec<Name>,
+    pub(crate) withdrawn: Vec<(Name, bool)>,
     /// False if there are more, or a compaction may have dropped some.
     pub(crate) is_whole: bool,
     /// Every row of its latest tables.

@@ -95,12 +95,13 @@ pub fn samples() -> Vec<Vec<u8>> {
             revocations: vec![TestKey::new("studio", 0).row],
         }),
         codec::encode(&message::Later {
-            withdrawn: vec![ridgeline_proof::testing::name("/studio/a")],
+            withdrawn: vec![(ridgeline_proof::testing::name("/studio/a"), true)],
             is_whole: true,
             tables: Some(ledger.tables.all_rows()),
         }),
         codec::encode(&message::Hearsay {
             heard: Some(message::Heard { era: 1, sequence: 9, catalogue_size: 7 }),
+            seating: Some(seating(0, 1, &[0])),
             revoked: vec![TestKey::new("studio", 0).row.id],
             revocations: TestKey::new("studio", 0).revoked_row().revocation.into_iter().collect(),
         }),

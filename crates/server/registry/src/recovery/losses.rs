@@ -1,4 +1,4 @@
-//! What a rewind would serve again, as the origins tell it. The operator reads this, and no rule does.
+//! What a rewind would serve again, as the origins tell it. A stolen one can only add to the lists.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -21,6 +21,9 @@ pub struct ServedAgain {
     pub channels: BTreeSet<Name>,
     /// Publishers whose paid folders or ticket keys had changed.
     pub paywalls: BTreeSet<Label>,
+    /// Those of `forgotten` that had been freed.
+    #[serde(skip)]
+    pub(super) freed: BTreeSet<Name>,
     /// Whether some origin could tell all of that.
     pub is_whole: bool,
 }
@@ -30,10 +33,13 @@ impl ServedAgain {
     pub(super) fn of(state: &State, ledger: &Ledger, told: Vec<Later>) -> io::Result<Self> {
         let mut again = Self::default();
         for Later { withdrawn, is_whole, tables } in told {
-            for name in withdrawn {
+            for (name, was_freed) in withdrawn {
                 match state.read(|_, names| names.find(&name))? {
                     Some((_, Life::Live)) => again.names.insert(name),
-                    None => again.forgotten.insert(name),
+                    None => {
+                        again.freed.extend(was_freed.then(|| name.clone()));
+                        again.forgotten.insert(name)
+                    }
                     Some(_) => continue,
                 };
             }

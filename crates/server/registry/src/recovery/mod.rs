@@ -284,6 +284,8 @@ struct Inquiry<'a> {
     findings: Findings,
     /// Witnesses acknowledge a revocation without the log.
     revocations: Vec<Signed<Revocation>>,
+    /// The latest that any has shown.
+    seating: Option<SignedSeating>,
 }
 
 impl<'a> Inquiry<'a> {
@@ -315,7 +317,11 @@ impl<'a> Inquiry<'a> {
                 findings.ahead.push(id.clone());
             }
         }
-        Ok(Self { chosen, origins, findings, revocations })
+        let seatings = origins.answers().map(|(_, told)| &told.seating);
+        let seatings = seatings.chain(answers().map(|(_, told)| &told.seating)).flatten();
+        let seatings = seatings.filter(|seating| seating.check(identity.anchor()).is_ok());
+        let seating = seatings.max_by_key(|seating| seating.rank()).cloned();
+        Ok(Self { chosen, origins, findings, revocations, seating })
     }
 }
 
@@ -334,7 +340,7 @@ fn begin_era(
         std::thread::sleep(LAST_WORDS_PAUSE);
         inquiry = Inquiry::hold(identity, data_dir, Some(inquiry.chosen), terms)?;
     }
-    let Inquiry { chosen, origins, findings, revocations } = inquiry;
+    let Inquiry { chosen, origins, findings, revocations, seating } = inquiry;
     let Candidate { state, ledger: last, origin, .. } = chosen;
     let unchanged = |why| io::Error::other(format!("nothing was changed, since {why}"));
     let verdict = findings.verdict().map_err(unchanged)?;
@@ -344,10 +350,11 @@ fn begin_era(
         served_again = Some(ServedAgain::of(&state, &last, told)?);
     }
 
-    let mut ledger = enter_era(identity, data_dir, last.clone(), permit)?;
+    let mut ledger = enter_era(identity, data_dir, last.clone(), seating, permit)?;
     revocations.iter().for_each(|signed| ledger.take_revocation(signed, identity.anchor()));
-    if verdict == Verdict::Rewound {
+    if let Some(again) = &served_again {
         ledger.hold_back_delivery();
+        state.keep_freeings(&mut ledger, &again.freed)?;
     }
     let mut mirrors_taken_off = Vec::new();
     if verdict != Verdict::Whole {
@@ -391,6 +398,7 @@ fn enter_era(
     identity: &Identity,
     data_dir: &Path,
     mut ledger: Ledger,
+    seen: Option<SignedSeating>,
     permit: impl FnOnce(&EraRequest) -> io::Result<EraPermit>,
 ) -> io::Result<Ledger> {
     let me = own_record(identity)?;
@@ -400,7 +408,7 @@ fn enter_era(
     }
     let branch =
         Branch { era: ledger.era, sequence: ledger.sequence(), catalogue: ledger.catalogue };
-    let request = EraRequest { draw: draw(data_dir)?, replica: Seat::of(&me), branch };
+    let request = EraRequest { draw: draw(data_dir)?, replica: Seat::of(&me), branch, seen };
     let EraPermit { seating, replicas: members } = permit(&request)?;
     if seating.check(identity.anchor()).is_err() {
         return Err(io::Error::other("the era was not signed by this overlay's operator"));

@@ -17,7 +17,7 @@ impl Ledger {
         if self.level() < 4 {
             return Err(Refusal::NotUpgraded);
         }
-        let era = self.seats().in_force.as_ref().map_or(0, |seating| seating.era_number());
+        let era = self.era_number();
         let before = self.sections.mirrors.clone();
         Arc::make_mut(&mut self.sections.mirrors).obey(signed, era)?;
         if before == self.sections.mirrors {
@@ -55,6 +55,12 @@ impl Ledger {
     pub(super) fn authorises_mirrors(&self, next: &Self, anchor: &PublicKey) -> bool {
         let is_same = Arc::ptr_eq(&self.sections.mirrors, &next.sections.mirrors)
             && self.tables.keys.head() == next.tables.keys.head();
-        is_same || self.mirrors().leads_to(next.mirrors(), anchor) && next.lists_its_mirrors()
+        // An empty replica also takes the mirrors that a recovery has kept.
+        let era = self.applied.as_ref().map(|_| next.era_number());
+        is_same || self.mirrors().leads_to(next.mirrors(), era, anchor) && next.lists_its_mirrors()
+    }
+
+    fn era_number(&self) -> u64 {
+        self.seats().in_force.as_ref().map_or(0, |seating| seating.era_number())
     }
 }

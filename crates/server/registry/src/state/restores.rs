@@ -1,13 +1,33 @@
 //! Holds delivery back after a rewind, which has lost retires and moves.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
+use ridgeline_proof::catalogue::Entry;
 use ridgeline_proof::{Audience, Label, Name, PublicKey, Revocation, Role, Signed};
 use ridgeline_registry_client::Refusal;
 
-use super::Ledger;
+use super::{Ledger, State};
 use crate::limits::BARRED_NAMES_MAX;
+
+impl State {
+    /// For the state that an era begins from, which must not know these names. Players may have had other
+    /// content under them, so edges must not resume them blindly.
+    pub(crate) fn keep_freeings(
+        &self,
+        ledger: &mut Ledger,
+        names: &BTreeSet<Name>,
+    ) -> io::Result<()> {
+        if names.is_empty() {
+            return Ok(());
+        }
+        let entries = Vec::from_iter(names.iter().cloned().map(Entry::Free));
+        ledger.sections.frees_kept_from.get_or_insert(ledger.catalogue.size);
+        self.index.load().add(ledger.catalogue.size, &entries)?;
+        self.logs.append(&entries, &[], ledger)
+    }
+}
 
 impl Ledger {
     pub(crate) fn audience(&self) -> Audience {

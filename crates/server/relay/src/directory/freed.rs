@@ -14,7 +14,7 @@ use ridgeline_proof::catalogue::withdrawals::ShortId;
 const FILE: &str = "freed";
 const FORMAT: u8 = 1;
 
-/// Only the root key can add to it.
+/// Only the root key can add to it, and publishers at a high price in history, for their deleted channels.
 pub struct Freed {
     path: PathBuf,
     names: RwLock<HashSet<ShortId>>,

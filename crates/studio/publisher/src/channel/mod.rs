@@ -18,8 +18,7 @@ mod rerun;
 
 use ridgeline_proof::{Hash, KeyId, Kind, Name};
 use ridgeline_registry_client::{
-    ChannelStart, Error as RegistryError, Life, Log, NameState, Refusal, RegistryClient, Run,
-    Sighting, Span,
+    ChannelStart, Error as RegistryError, Life, NameState, Refusal, RegistryClient, Sighting, Span,
 };
 use ridgeline_release::parts_mark_name;
 

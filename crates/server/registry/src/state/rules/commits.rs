@@ -36,6 +36,7 @@ impl Draft<'_> {
         let (before, count) = (self.ledger.balance(&publisher), bindings.len() as u64);
         let (mut added, mut unheld, mut history) = (Usage::default(), Usage::default(), 0);
         let mut is_dated = self.ledger.level() != 1;
+        let mut folders = HashSet::new();
         for mut binding in bindings {
             let start = self.entries.len();
             let mut stored_in = Some(&group);
@@ -49,6 +50,7 @@ impl Draft<'_> {
                 known => {
                     check_name(&self.ledger, self.names, &binding.name)?;
                     self.check_unclaimed(&binding.name, Some(upload))?;
+                    self.mark_former_channels(&binding.name, &mut folders)?;
                     added = added + Usage::of(&binding);
                     if !std::mem::replace(&mut is_dated, true) {
                         self.date(&publisher)?;

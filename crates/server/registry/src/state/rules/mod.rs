@@ -14,6 +14,7 @@ mod commits;
 mod dates;
 mod expiry;
 mod first_version;
+mod former_channels;
 pub(crate) mod games;
 mod groups;
 mod holds;

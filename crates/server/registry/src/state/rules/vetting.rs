@@ -17,7 +17,7 @@ use super::{Draft, Failure, Stage, is_folder_key};
 use crate::state::{Ledger, Names};
 
 /// How many of a deleted channel's last moves are read for one that no thief made.
-const FORMER_MOVES_MAX: usize = 16;
+pub(super) const FORMER_MOVES_MAX: usize = 16;
 
 /// A search for a live name that would hide a file of a channel. What a revoked key left there must
 /// not keep the channel from being put back.

@@ -1,4 +1,4 @@
-//! Known issues of rewinds, and of overlays in which no origin must hold a change.
+//! Rewinds past a purge or a freeing, which cannot be taken back.
 
 use std::fs;
 
@@ -7,11 +7,10 @@ use ridgeline_publisher::Item;
 use tokio::runtime::Runtime;
 
 use super::{ORIGINS, await_index, restore, rewind, start};
-use crate::common::{eventually, noise};
+use crate::common::{Overlay, eventually, noise};
 
-#[test]
-#[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
-fn a_file_that_was_purged_and_published_again_outlasts_a_rewind() {
+/// `/studio/replays/1` was purged and published again after the backup.
+fn rewound_past_a_revival() -> Overlay {
     let mut overlay = start();
     fs::write(overlay.path("replay"), noise(1, 9000)).unwrap();
     // One call puts them in one tree. `--each` may give this file a tree of its own, which it would get again.
@@ -31,12 +30,28 @@ fn a_file_that_was_purged_and_published_again_outlasts_a_rewind() {
     overlay.line("registry resume").succeeds();
     overlay.publish("/studio/new", b"new");
     eventually("the edge follows the rewind", || overlay.get("/studio/new", &[]).is_ok());
+    overlay
+}
+
+#[test]
+fn a_name_whose_bytes_a_rewind_cannot_bring_back_is_mended_as_the_runbook_says() {
+    let overlay = rewound_past_a_revival();
+    overlay.line("retire /studio/replays/1 --now").succeeds();
+    overlay.line("publish replay /studio/replays/1 --revive").succeeds();
+    for at in 0..3 {
+        assert_eq!(overlay.get(&format!("/studio/replays/{at}"), &[]).unwrap(), noise(at, 9000));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the backup's binding is of erased bytes")]
+fn a_file_that_was_purged_and_published_again_outlasts_a_rewind() {
+    let overlay = rewound_past_a_revival();
     let got = overlay.get("/studio/replays/1", &["--timeout", "10"]);
     assert!(got.is_ok(), "known issue: the backup's binding is of erased bytes");
 }
 
 #[test]
-#[should_panic(expected = "known issue: the freeing is lost")]
 fn a_new_edge_resumes_no_name_whose_freeing_a_rewind_has_lost() {
     let mut overlay = start();
     overlay.export("thief");
@@ -59,5 +74,5 @@ fn a_new_edge_resumes_no_name_whose_freeing_a_rewind_has_lost() {
         status = overlay.curl("edge-0", "/studio/patch", &["-H", "Range: bytes=4-"]).0;
         matches!(status, 206 | 428)
     });
-    assert!(status == 428, "known issue: the freeing is lost");
+    assert_eq!(status, 428);
 }
