@@ -81,6 +81,10 @@ metrics! {
         served_downloads: Family<[(&'static str, String); 2], Gauge>,
         /// Entries and names that expiries have read while this replica led.
         expiry_reads: Counter,
+        /// Their passes.
+        expiry_passes: Counter,
+        /// What those took, without their waits for other replicas.
+        expiry_microseconds: Counter,
         /// Entries in the catalogue.
         catalogue_entries: Gauge,
         /// Publishers that have live names, and whose group has no origin left.

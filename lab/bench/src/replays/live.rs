@@ -112,6 +112,13 @@ pub(super) fn run(args: &Args, mut plan: Plan, scratch: &Path, report: &mut Repo
         let times = viewers.into_iter().map(|viewer| viewer.join().expect("it does not panic"));
         times.collect::<Result<Vec<_>>>()
     })?;
+    let slowest =
+        |piece: usize| times.iter().map(|it| it[piece].0.as_secs_f64() * 1e3).fold(0.0, f64::max);
+    report.add(
+        "the longest for each piece",
+        "ms",
+        Vec::from_iter((0..args.pieces as usize).map(slowest)),
+    );
     let (listed, served) = times.concat().into_iter().unzip();
     report.add("until the viewer has the playlist: median, p99, longest", "ms", spread(listed));
     report.add("and the piece's first byte", "ms", spread(served));

@@ -1,8 +1,9 @@
 //! `ridgeline lab replays`: how fast an overlay takes content in. Every byte is read back, but for
-//! the millions of files of `churn`, `recovery` and `volume` and the playlists with no viewer, of which a sample is.
+//! the millions of files of `churn`, `recovery` and `volume` and the playlists with no viewer, of which a sample is. `expiry` reads none.
 
 mod changes;
 mod churn;
+mod expiry;
 mod far;
 mod filling;
 mod live;
@@ -47,6 +48,8 @@ enum Case {
     Changes(changes::Args),
     /// Every replica loses its disk, and the registry is recovered while a player asks
     Recovery(filling::Filling),
+    /// An expiry's passes among very many names
+    Expiry(filling::Filling),
     /// What one publish fetches from the registry of a large overlay. Needs root
     Tables(tables::Args),
     /// A small publish, alone and beside another publisher's bulk
@@ -75,6 +78,7 @@ pub fn run(args: &Args, steps: Steps) -> Result<Report> {
         Case::Live(args) => live::run(args, plan, scratch.path(), &mut report)?,
         Case::Changes(args) => changes::run(args, plan, &mut report)?,
         Case::Recovery(args) => recovery::run(*args, plan, &mut report)?,
+        Case::Expiry(args) => expiry::run(*args, plan, &mut report)?,
         Case::Tables(args) => tables::run(args, &start(plan)?, scratch.path(), &mut report)?,
         Case::Churn(args) => churn::run(*args, [plan, plan_in("lasting")], &mut report)?,
         Case::Volume(args) => volume::run(args, plan, &mut report)?,

@@ -216,6 +216,8 @@ async fn expire_all(node: &Arc<Node>) -> io::Result<()> {
                 let before = older_than(node, &ledger, age).position;
                 let waited = expire(node, &of, before, &mut search).await?;
                 let worked = (node.now() - began).saturating_sub(waited);
+                node.metrics.expiry_microseconds.inc_by(worked.as_micros() as u64);
+                node.metrics.expiry_passes.inc();
                 schedule = schedule.after(node.now(), age, worked);
             }
             due.insert(of, (schedule, search));
