@@ -92,12 +92,16 @@ fn with_a_revocation_that_only_a_core_has_seen() -> Overlay {
 
 #[test]
 fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
-    let overlay = with_a_revocation_that_only_a_core_has_seen();
+    let mut overlay = with_a_revocation_that_only_a_core_has_seen();
     let state = outcome_of(&overlay, RESTORE);
     assert_eq!(
         (&state["verdict"], &state["silent_cores"]),
         (&json!("rewound"), &json!(["core-0"]))
     );
+    overlay.revive("registry-0");
+    assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
+    // No change is known to be lost, so the older command will do too.
+    assert_eq!(overlay.line("registry redo").succeeds()["resumed"], true);
 }
 
 #[test]
@@ -106,8 +110,8 @@ fn a_core_that_has_started_again_gives_it_back_before_the_era_begins() {
     overlay.restart("core-0").unwrap();
     let mut state = Value::Null;
     eventually("the core answers", || {
-        overlay.wipe("registry-0");
         state = outcome_of(&overlay, RESTORE);
+        overlay.wipe("registry-0");
         state["silent_cores"] == json!([])
     });
     assert_eq!(state["revoked"], json!([overlay.key]));

@@ -72,8 +72,13 @@ impl RegistryClient {
 
     /// Whether delivery waits for the operator, after a rewind.
     pub async fn holds_back_delivery(&self) -> Result<bool, Error> {
+        Ok(!self.awaited_nodes().await?.is_empty())
+    }
+
+    /// The nodes that may know of changes which this era lacks, while delivery waits.
+    pub async fn awaited_nodes(&self) -> Result<Vec<Label>, Error> {
         match self.query(Query::AwaitedOrigins).await? {
-            Answer::AwaitedOrigins(origins) => Ok(!origins.is_empty()),
+            Answer::AwaitedOrigins(nodes) => Ok(nodes),
             _ => Err(Error::Unexpected),
         }
     }

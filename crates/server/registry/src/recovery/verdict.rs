@@ -36,6 +36,12 @@ pub(super) struct Findings {
 }
 
 impl Findings {
+    /// Whether delivery waits for nothing but cores that have not answered.
+    pub(super) fn lacks_only_cores(&self) -> bool {
+        let others = Self { silent_cores: Vec::new(), ..self.clone() };
+        others.verdict() == Ok(Verdict::NothingKnownLost)
+    }
+
     /// The error tells the operator what to do.
     pub(super) fn verdict(&self) -> Result<Verdict, String> {
         const REWIND: &str = "add --rewind. Delivery then waits until you have seen what it loses";
@@ -46,18 +52,18 @@ impl Findings {
         if self.proof.bears_silence() {
             return Ok(if is_behind { Verdict::Rewound } else { Verdict::Whole });
         }
-        if is_behind && !self.has_a_copy {
-            return Err(format!(
-                "the registry went on after this state, and no origin has a copy of its log. To go \
-                 back to this state, {REWIND}"
-            ));
-        }
         if !self.missing.is_empty() {
             let missing = self.missing.iter().map(|(id, why)| format!("{id} ({why})"));
             return Err(format!(
                 "these origins may hold later changes: {}. Start them, or upgrade them. For each that is gone for good \
                  or has lost its disk, add `--without ID`. To replay nothing, {REWIND}",
                 Vec::from_iter(missing).join(", ")
+            ));
+        }
+        if is_behind && !self.has_a_copy {
+            return Err(format!(
+                "the registry went on after this state, and no origin has a copy of its log. To go \
+                 back to this state, {REWIND}"
             ));
         }
         match is_behind || self.has_no_word || !self.silent_cores.is_empty() {
@@ -89,6 +95,7 @@ mod tests {
             ("cm", Err("--without")),
             ("mn", Err("--without")),
             ("b", Err("no origin has a copy")),
+            ("mb", Err("--without")),
             ("cb", Ok(Verdict::Rewound)),
             ("cs", Ok(Verdict::Rewound)),
             ("n", Ok(Verdict::Rewound)),

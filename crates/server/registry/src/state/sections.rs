@@ -32,7 +32,7 @@ pub(crate) struct Sections {
     pub(super) replaced_keys: Arc<BTreeSet<(KeyId, KeyId)>>,
     pub(crate) seats: Seats,
     pub(super) signatures: Arc<Signatures>,
-    /// The origins that may know of retires and moves that a restore has lost.
+    /// The origins that may know of changes that a restore has lost, or else the cores.
     pub(super) awaited_origins: Arc<BTreeSet<Label>>,
     /// The size of the catalogue when the first seats took over.
     pub(super) entries_before_seats: u64,
