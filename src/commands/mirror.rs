@@ -10,7 +10,7 @@ use ridgeline_overlay::Operator;
 use ridgeline_proof::limits::{CHANNEL_WINDOW, MIRROR_ADDRESSES_MAX, REVOCATION_WINDOW};
 use ridgeline_proof::{Hash, Mirror, MirrorAction, MirrorOrder, MirrorUrl, random_bytes};
 use ridgeline_registry_client::limits::MIRROR_FOLDERS_MAX;
-use ridgeline_registry_client::{MirrorBook, MirrorEntry};
+use ridgeline_registry_client::{MirrorBook, MirrorEntry, RegistryClient};
 use ridgeline_wire::mirror::SECRET_HEADER;
 use serde_json::json;
 
@@ -53,10 +53,9 @@ struct AddArgs {
     /// A folder that it may carry, or /PUBLISHER. Names that need a ticket are left out. May be repeated
     #[arg(long, required = true, value_parser = paywall::parse_folder)]
     folder: Vec<String>,
-    /// The share of launchers that ask it first. The rest do only when their edges cannot serve them
-    #[arg(long, value_name = "PERCENT", default_value_t = 0)]
-    #[arg(value_parser = clap::value_parser!(u8).range(..=100))]
-    share: u8,
+    /// The share of launchers that ask it first, by default 0. The rest do only when their edges cannot serve them
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=100))]
+    share: Option<u8>,
     /// An address that it fetches from. By default those that it had, or else its host's. May be repeated
     #[arg(long, value_name = "ADDRESS")]
     from: Vec<IpAddr>,
@@ -148,6 +147,10 @@ fn add(args: AddArgs, desk: &Desk) -> Result<Report> {
         }
     }
     let before = desk.find(&url).and_then(MirrorEntry::in_force);
+    if let Some(before) = before.as_ref().filter(|before| share.is_none() && before.share > 0) {
+        tracing::warn!("its share falls from {}% to 0, since --share is not given", before.share);
+    }
+    let share = share.unwrap_or(0);
     let addresses = match &before {
         _ if !from.is_empty() => from,
         Some(before) if !before.addresses.is_empty() => before.addresses.clone(),
@@ -157,6 +160,10 @@ fn add(args: AddArgs, desk: &Desk) -> Result<Report> {
     let drawn = kept.is_none().then(|| format!("{:032x}", u128::from_be_bytes(random_bytes())));
     let secret = kept.or(drawn.as_ref().map(|secret| Hash::of(secret.as_bytes())));
     let mirror = Mirror { url: url.clone(), folders, share, addresses, secret };
+    if desk.registry.is_some() {
+        let client = registry::as_operator(desk.context.config()?)?;
+        desk.context.block_on(check_folders(&mirror, &client))?;
+    }
     let (delivery, book) = desk.send(desk.next_serial(&url)?, MirrorAction::Add(mirror.clone()))?;
     if delivery.parcel.is_none() {
         // Edges hear of it as they do of a channel's move.
@@ -173,11 +180,34 @@ fn add(args: AddArgs, desk: &Desk) -> Result<Report> {
              {SECRET_HEADER}: {secret}\n"
         );
     }
+    text += "`ridgeline status` shows whether it works.\n";
     let purges = Purges::left_at(&book, &url);
     let json = json!({
         "mirror": shown(&mirror), "secret": drawn, "purge_at_mirrors": purges, "parcel": delivery.parcel,
     });
     Ok(Report::new(format!("{text}{}{delivery}", describe_left(&url, &purges)), json))
+}
+
+/// A mirror goes by the name of the file that is served, so a folder that has only a channel carries nothing.
+async fn check_folders(mirror: &Mirror, client: &RegistryClient) -> Result<()> {
+    let tables = client.tables().await.map_err(failed)?;
+    for folder in &mirror.folders {
+        let mut channels = tables.channels.rows().filter(|row| row.channel.is_within(folder));
+        let missed = channels.find(|row| !mirror.carries(&row.release)).map(|row| {
+            format!(
+                "the channel {} points to {}, which this mirror would not carry; give the folder that \
+                 has its releases",
+                row.channel, row.release
+            )
+        });
+        match (paid_folders::has_names(folder, client).await.map_err(failed)?, missed) {
+            (false, Some(missed)) => return Err(Exit::Usage.because(anyhow!(missed))),
+            (true, Some(missed)) => tracing::warn!("{missed}"),
+            (false, None) => tracing::warn!("nothing is published in {folder} yet"),
+            (true, None) => {}
+        }
+    }
+    Ok(())
 }
 
 /// None if its host has no address here, as on a machine with no network.
@@ -200,7 +230,10 @@ fn remove(url: &MirrorUrl, desk: &Desk) -> Result<Report> {
     let (delivery, book) = desk.send(desk.next_serial(url)?, MirrorAction::Remove(url.clone()))?;
     let purges = Purges::left_at(&book, url);
     Ok(Report::new(
-        format!("{url} is removed.\n{}{delivery}", describe_left(url, &purges)),
+        format!(
+            "{url} is removed. Disconnect it from the edges too, or it can fill again.\n{}{delivery}",
+            describe_left(url, &purges)
+        ),
         json!({"url": url, "purge_at_mirrors": purges, "parcel": delivery.parcel}),
     ))
 }

@@ -112,7 +112,7 @@ pub async fn check_channel(
 }
 
 /// Whether `folder` is a name, or has a live one under it.
-async fn has_names(folder: &str, registry: &RegistryClient) -> Result<bool, Error> {
+pub async fn has_names(folder: &str, registry: &RegistryClient) -> Result<bool, Error> {
     let itself = registry.look_up(&Vec::from_iter(folder.parse::<Name>())).await?;
     if itself.iter().any(|state| matches!(state, NameState::Bound(_))) {
         return Ok(true);

@@ -131,7 +131,9 @@ fn a_folder_that_has_missed_a_restore_is_told_the_era_to_go_above() {
     let file = "cluster/nodes/registry-0/node.toml";
     // They would tell the command of that era.
     overlay.pause("origin-0").unwrap();
-    overlay.line(&format!("registry restore backup {file} --without origin-0 --without core-0")).succeeds();
+    overlay
+        .line(&format!("registry restore backup {file} --without origin-0 --without core-0"))
+        .succeeds();
     overlay.resume("origin-0").unwrap();
     overlay.restart("registry-0").unwrap();
     let log = overlay.path("cluster/logs/registry-0.log");

@@ -15,7 +15,9 @@ fn restore_elsewhere(overlay: &mut Overlay) {
     overlay.line("overlay expel registry-0 --force").succeeds();
     overlay.line("overlay stopped registry-0").succeeds();
     // The core admits no replica on a new host.
-    overlay.line("registry restore backup cluster/nodes/registry-1/node.toml --without core-0").succeeds();
+    overlay
+        .line("registry restore backup cluster/nodes/registry-1/node.toml --without core-0")
+        .succeeds();
     overlay.adopt(&serde_json::from_value(added["member"].clone()).unwrap()).unwrap();
     overlay.wait_until_healthy("registry-1").unwrap();
 }

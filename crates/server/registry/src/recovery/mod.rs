@@ -353,7 +353,11 @@ fn begin_era(
     let mut ledger = enter_era(identity, data_dir, last.clone(), seating, permit)?;
     revocations.iter().for_each(|signed| ledger.take_revocation(signed, identity.anchor()));
     if let Some(again) = &served_again {
-        ledger.hold_back_delivery(if findings.lacks_only_cores() { Role::Core } else { Role::Origin });
+        ledger.hold_back_delivery(if findings.lacks_only_cores() {
+            Role::Core
+        } else {
+            Role::Origin
+        });
         state.keep_freeings(&mut ledger, &again.freed)?;
     }
     let mut mirrors_taken_off = Vec::new();
