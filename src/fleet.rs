@@ -11,6 +11,7 @@ use ridgeline_config::{Config, listing_order};
 use ridgeline_proof::{Label, Member, Publisher};
 
 use crate::context::Context;
+use crate::mirror_check::MirrorCheck;
 
 /// How long the edges have to give the table of members. What is already known then stands.
 const LEARN_TIME_MAX: Duration = Duration::from_secs(2);
@@ -55,6 +56,13 @@ impl Fleet {
         let admitted = members.iter().filter(|member| !member.is_expelled());
         self.known().admitted = admitted.map(|it| (it.id.clone(), it.clone())).collect();
         self.add(members);
+    }
+
+    /// Checks the mirrors that are in force. `None` if no edge says which those are.
+    pub async fn mirrors(&self) -> Option<Vec<MirrorCheck>> {
+        let client = self.client.as_ref()?;
+        let mirrors = tokio::time::timeout(LEARN_TIME_MAX, client.mirrors()).await.ok()?.ok()?;
+        Some(MirrorCheck::all(client, &mirrors).await)
     }
 
     /// A publisher with live names in a group whose origins have all been expelled. This takes the

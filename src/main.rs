@@ -9,6 +9,7 @@ mod identity;
 mod lab;
 mod listing;
 mod logging;
+mod mirror_check;
 mod output;
 mod registry;
 mod scratch;

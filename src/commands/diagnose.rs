@@ -1,5 +1,5 @@
 //! `ridgeline diagnose`. It times a download as a launcher makes it, then each transport to the nearest
-//! edges, and then the disk.
+//! edges, then the mirrors, and then the disk.
 
 mod findings;
 mod probe;
@@ -19,10 +19,14 @@ use self::probe::{Probe, Route};
 use super::get::{PlayerArgs, failed};
 use crate::context::Context;
 use crate::exit::Exit;
+use crate::mirror_check::MirrorCheck;
 use crate::output::{Report, table};
 
 /// Rates are measured one after another, so only for this many of the nearest edges.
 const EDGES_TIMED_MAX: usize = 2;
+
+/// The same for the mirrors that answer soonest.
+const MIRRORS_TIMED_MAX: usize = 2;
 
 /// The edges that are greeted at once.
 const GREETINGS_MAX: usize = 32;
@@ -44,18 +48,19 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     let secrets = args.player.secrets()?;
     let cannot_write = || format!("cannot write to {}; choose another --dir", args.dir.display());
     let scratch = tempfile::tempfile_in(&args.dir).with_context(cannot_write)?;
-    let (answers, sample, downloads) = context.block_on(async {
+    let (answers, mirrors, sample, downloads) = context.block_on(async {
         let answers = greet_edges(&config).await;
-        let is_any_up = answers.iter().any(|answer| answer.error.is_none());
-        let Some(name) = args.name.as_ref().filter(|_| is_any_up) else {
-            return Ok((answers, None, Vec::new()));
-        };
+        if answers.iter().all(|answer| answer.error.is_some()) {
+            return Ok((answers, Vec::new(), None, Vec::new()));
+        }
+        let mirrors = check_mirrors(&config).await;
+        let Some(name) = &args.name else { return Ok((answers, mirrors, None, Vec::new())) };
         let sample = choose_sample(&client, name, &secrets).await?;
-        let downloads = time_downloads(&config, &answers, &sample).await;
-        Ok((answers, Some(sample), downloads))
+        let downloads = time_downloads(&config, &answers, &mirrors, &sample).await;
+        Ok((answers, mirrors, Some(sample), downloads))
     })?;
     let disk_bytes_per_second = probe::disk(scratch).with_context(cannot_write)?;
-    let measured = Measured { answers, downloads, disk_bytes_per_second };
+    let measured = Measured { answers, mirrors, downloads, disk_bytes_per_second };
     let findings = measured.findings();
     let text = format!("{}\n{}", describe(&measured, sample.as_ref()), findings.join("\n"));
     if measured.answers.iter().all(|answer| answer.error.is_some()) {
@@ -81,6 +86,16 @@ async fn greet_edges(config: &Config) -> Vec<Probe> {
     answers
 }
 
+/// Nearest first. There are none if this launcher uses no mirror, or no edge lists them.
+async fn check_mirrors(config: &Config) -> Vec<MirrorCheck> {
+    let client = Route::AsConfigured.client(config).ok().filter(|_| config.use_mirrors);
+    let Some(client) = client else { return Vec::new() };
+    let mirrors = client.mirrors().await.unwrap_or_default();
+    let mut checks = MirrorCheck::all(&client, &mirrors).await;
+    checks.sort_by_key(|check| check.wait_ms.unwrap_or(u64::MAX));
+    checks
+}
+
 /// The longest file that `name` leads to. Those of a secret release have no names, so it is the manifest.
 async fn choose_sample(client: &Client, name: &Name, secrets: &[Secret]) -> Result<Name> {
     let mut sample = match client.channel(name).await {
@@ -104,16 +119,26 @@ async fn choose_sample(client: &Client, name: &Name, secrets: &[Secret]) -> Resu
     Ok(sample)
 }
 
-async fn time_downloads(config: &Config, answers: &[Probe], sample: &Name) -> Vec<Probe> {
+async fn time_downloads(
+    config: &Config,
+    answers: &[Probe],
+    mirrors: &[MirrorCheck],
+    sample: &Name,
+) -> Vec<Probe> {
     let mut routes = vec![Route::AsConfigured];
     let nearest = answers.iter().filter(|answer| answer.error.is_none()).take(EDGES_TIMED_MAX);
     for edge in nearest.filter_map(|answer| answer.edge.as_ref()) {
         let vias = config.via.map_or(vec![Via::Direct, Via::Tcp, Via::Http], |only| vec![only]);
         routes.extend(vias.into_iter().map(|via| Route::Edge(edge.clone(), Some(via))));
     }
+    let carries = |it: &&MirrorCheck| {
+        it.error.is_none() && it.folders.iter().any(|folder| sample.is_within(folder))
+    };
+    let carriers = mirrors.iter().filter(carries).take(MIRRORS_TIMED_MAX);
+    routes.extend(carriers.map(|it| Route::Mirror(it.url.clone())));
     let mut downloads = Vec::new();
     for route in routes {
-        downloads.push(Probe::download(config, route, sample).await);
+        downloads.extend(Probe::download(config, route, sample).await);
     }
     downloads
 }
@@ -123,6 +148,13 @@ fn describe(measured: &Measured, sample: Option<&Name>) -> String {
     let problem = |probe: &Probe| probe.error.clone().unwrap_or_default();
     let answers = measured.answers.iter().map(|it| [it.source(), wait(it), problem(it)]);
     let mut text = format!("{}\n", table(["EDGE", "ANSWER", "PROBLEM"], answers).trim_end());
+    if !measured.mirrors.is_empty() {
+        let mirrors = measured.mirrors.iter().map(|it| {
+            let wait = it.wait_ms.map_or("-".into(), |wait| format!("{wait} ms"));
+            [it.url.to_string(), wait, it.error.clone().unwrap_or_default()]
+        });
+        text += &format!("\n{}\n", table(["MIRROR", "ANSWER", "PROBLEM"], mirrors).trim_end());
+    }
     if let Some(sample) = sample {
         let downloads = measured.downloads.iter().map(|it| {
             let rate = it.bytes_per_second.map_or("-".into(), bit_rate);
@@ -135,7 +167,7 @@ fn describe(measured: &Measured, sample: Option<&Name>) -> String {
                 problem(it),
             ]
         });
-        let rows = table(["EDGE", "VIA", "CAME BY", "FIRST BYTE", "RATE", "PROBLEM"], downloads);
+        let rows = table(["SOURCE", "VIA", "CAME BY", "FIRST BYTE", "RATE", "PROBLEM"], downloads);
         text += &format!("\nDownloads of {sample}:\n{}\n", rows.trim_end());
     }
     text + &format!("\nThe disk writes {}.\n", bit_rate(measured.disk_bytes_per_second))

@@ -1,18 +1,21 @@
 //! `ridgeline status`: whether players are being served, a line for the registry, each origin
-//! group and each region's cores and edges, then each node that needs a look.
+//! group and each region's cores and edges and each mirror, then each node that needs a look.
 
+mod mirrors;
 mod reboots;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, anyhow};
 use futures_util::FutureExt;
+use futures_util::future::join;
 use indicatif::DecimalBytes;
 use ridgeline_proof::{Publisher, Role, Standing};
 use ridgeline_watch::probe::Health;
 use ridgeline_watch::{Delivery, Figures, Overview, Reading, Spread, Witnesses};
 use serde_json::json;
 
+use self::mirrors::MirrorStatus;
 use crate::context::Context;
 use crate::exit::Exit;
 use crate::fleet::Fleet;
@@ -33,7 +36,7 @@ pub struct Args {
 
 pub fn run(args: Args, context: &Context) -> Result<Report> {
     let fleet = Fleet::new(context)?;
-    context.block_on(fleet.learn().map(Ok))?;
+    let ((), checks) = context.block_on(join(fleet.learn(), fleet.mirrors()).map(Ok))?;
     let overview = Overview::glance(&fleet.members());
     let (mut verdict, spread) = (overview.verdict().clone(), overview.revocation());
     let stranded = context.block_on(fleet.stranded_publisher().map(Ok))?;
@@ -47,9 +50,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
     let nodes: Vec<_> = overview.readings().cloned().collect();
     let healthy = count_healthy(&nodes);
-    let rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
+    let mut rows = if args.all { by_node(&nodes) } else { by_region(&nodes) };
+    let with_counts = |check| MirrorStatus::of(check, &nodes);
+    let mirrors = checks.map(|checks| Vec::from_iter(checks.into_iter().map(with_counts)));
+    if let Some(table) = mirrors.as_deref().and_then(|it| mirrors::describe(it, &nodes)) {
+        rows += &format!("\n{table}");
+    }
     let (unexpelled, unrotated) = (fleet.unexpelled(), fleet.unrotated());
     let mut troubles = troubles(&nodes);
+    troubles.extend(mirrors.iter().flatten().filter_map(MirrorStatus::trouble));
     for id in &unexpelled {
         troubles += &format!("{id}: its expulsion has not reached the registry\n");
     }
@@ -81,6 +90,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
         "witnesses": Witnesses::of(&nodes),
         "expulsions_not_in_force": unexpelled,
         "rotations_not_in_force": unrotated,
+        "mirrors": mirrors,
         "nodes": nodes,
     });
     let roles = [Role::Registry, Role::Origin, Role::Core, Role::Edge];

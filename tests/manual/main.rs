@@ -94,6 +94,7 @@ fn the_examples_work() {
     let chosen = std::env::var("PAGE").unwrap_or_default();
     let mut pages = Page::all_under(&["README.md", "docs/guides", "docs/runbooks"]);
     pages.retain(|page| !page.script.is_empty() && page.to_string().contains(&chosen));
+    pages.retain(|page| cfg!(feature = "program-tests") || !page.script.contains("start_nginx"));
     assert!(!pages.is_empty(), "no such page has examples");
     let faults: Vec<String> = pages.iter().filter_map(|page| examples::run(page).err()).collect();
     assert_none(&faults);

@@ -48,6 +48,17 @@ start_node() {
   ridgeline node ".ridgeline/nodes/$1/node.toml" &
 }
 
+# Runs nginx as one process, with this in its `http` block. A page that calls it needs the feature `program-tests`.
+start_nginx() {
+  mkdir nginx
+  {
+    echo "daemon off; master_process off; pid pid; events {} http { access_log off;"
+    printf '%s_temp_path temporary;\n' client_body proxy fastcgi uwsgi scgi
+    echo "$1 }"
+  } >nginx/nginx.conf
+  /usr/sbin/nginx -e stderr -p "$PWD/nginx" -c nginx.conf &
+}
+
 # Checks which release game/ holds.
 has_installed() {
   [ "$(ridgeline installed game --json | field release)" = "$1" ]

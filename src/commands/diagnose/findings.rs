@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use super::probe::Probe;
+use crate::mirror_check::MirrorCheck;
 
 /// One rate counts as better than another only at this many times, since each is a short sample.
 const CLEARLY: f64 = 2.0;
@@ -14,6 +15,7 @@ const FAR_MS: f64 = 600.0;
 pub(super) struct Measured {
     /// Nearest first.
     pub answers: Vec<Probe>,
+    pub mirrors: Vec<MirrorCheck>,
     /// The launcher's own choice comes first.
     pub downloads: Vec<Probe>,
     pub disk_bytes_per_second: f64,
@@ -42,6 +44,11 @@ impl Measured {
         found.extend(self.blocked_transport().map(str::to_owned));
         if self.downloads.iter().any(|download| download.missed_caches) {
             found.push("No cache in the config sent anything. Check that one runs there.".into());
+        }
+        let silent = self.mirrors.iter().filter(|it| it.error.is_some()).map(|it| &it.url);
+        let failed = self.downloads.iter().filter(|it| it.error.is_some());
+        for url in silent.chain(failed.filter_map(|it| it.mirror.as_ref())) {
+            found.push(format!("The mirror {url} gives nothing. Downloads do without it."));
         }
         found.push(self.limit());
         found
@@ -76,7 +83,9 @@ impl Measured {
             return "The disk is slower than the network. Close programs that use it, or install to another.".into();
         }
         let rate_of = |probe: &Probe| probe.bytes_per_second.unwrap_or(0.0);
-        let best = self.downloads.iter().max_by(|a, b| rate_of(a).total_cmp(&rate_of(b)));
+        // A player cannot choose a mirror.
+        let routes = self.downloads.iter().filter(|it| it.mirror.is_none());
+        let best = routes.max_by(|a, b| rate_of(a).total_cmp(&rate_of(b)));
         match best.filter(|best| rate_of(best) > CLEARLY * rate) {
             Some(best) => format!(
                 "One route was much faster than the launcher's choice. If a second run agrees, try `--edge {} --via {}`.",
@@ -126,6 +135,7 @@ mod tests {
         ] {
             let measured = Measured {
                 answers: vec![probe(("direct", "udp", 0.0))],
+                mirrors: Vec::new(),
                 downloads: downloads.map(probe).into(),
                 disk_bytes_per_second: disk,
             };

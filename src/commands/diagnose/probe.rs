@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
 use ridgeline_client::{Client, Config, Error, Via};
-use ridgeline_proof::{Label, Name};
+use ridgeline_proof::{Label, MirrorUrl, Name};
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -29,22 +29,33 @@ pub(super) enum Route {
     /// Any edges and caches, as a launcher would.
     AsConfigured,
     Edge(Label, Option<Via>),
+    /// This mirror first. Edges still give the records, and the content if it fails.
+    Mirror(MirrorUrl),
 }
 
 impl Route {
-    fn client(&self, config: &Config) -> Result<Client, Error> {
+    pub fn client(&self, config: &Config) -> Result<Client, Error> {
         let mut config = config.clone();
         config.timeout = config.timeout.min(PATIENCE);
         config.outage_wait = Duration::ZERO;
-        if let Self::Edge(id, via) = self {
-            config.edges.retain(|edge| edge.id == *id);
-            config.via = *via;
-            config.learn_edges = false;
-            config.find_caches = false;
-            config.caches.clear();
-            // What one route shows must not steer the launcher's later downloads.
-            config.memory = Default::default();
+        match self {
+            Self::AsConfigured => return Client::new(config),
+            Self::Edge(id, via) => {
+                config.edges.retain(|edge| edge.id == *id);
+                config.via = *via;
+                config.learn_edges = false;
+                config.use_mirrors = false;
+            }
+            Self::Mirror(url) => {
+                config.first_mirror = Some(url.clone());
+                config.ticket.clear();
+                config.ticket_file = None;
+            }
         }
+        config.find_caches = false;
+        config.caches.clear();
+        // What one route shows must not steer the launcher's later downloads.
+        config.memory = Default::default();
         Client::new(config)
     }
 }
@@ -52,8 +63,9 @@ impl Route {
 /// What one route gave.
 #[derive(Default, Serialize)]
 pub(super) struct Probe {
-    /// `None` for the launcher's own choice.
+    /// The launcher's own choice has neither this nor a mirror.
     pub edge: Option<Label>,
+    pub mirror: Option<MirrorUrl>,
     pub via: &'static str,
     /// How most content came.
     pub transport: Option<&'static str>,
@@ -72,6 +84,9 @@ impl Probe {
         let (edge, via) = match route {
             Route::AsConfigured => (None, config.via),
             Route::Edge(id, via) => (Some(id.clone()), *via),
+            Route::Mirror(url) => {
+                return Self { mirror: Some(url.clone()), via: "mirror", ..Self::default() };
+            }
         };
         let via = match via {
             None => "any",
@@ -83,7 +98,8 @@ impl Probe {
     }
 
     pub fn source(&self) -> String {
-        self.edge.as_ref().map_or("any".into(), Label::to_string)
+        let mirror = || self.mirror.as_ref().map_or("any".into(), MirrorUrl::to_string);
+        self.edge.as_ref().map_or_else(mirror, Label::to_string)
     }
 
     /// Times a connection and a first proven answer.
@@ -97,11 +113,15 @@ impl Probe {
         probe
     }
 
-    pub async fn download(config: &Config, route: Route, sample: &Name) -> Self {
+    /// `None` for a mirror if the sample needs a ticket, since no mirror carries that.
+    pub async fn download(config: &Config, route: Route, sample: &Name) -> Option<Self> {
         let mut probe = Self::new(config, &route);
-        let outcome = async { probe.read(config, &route.client(config)?, sample).await }.await;
-        probe.error = outcome.err().map(|error| error.to_string());
-        probe
+        match async { probe.read(config, &route.client(config)?, sample).await }.await {
+            Err(Error::NotEntitled { .. }) if probe.mirror.is_some() => return None,
+            Err(error) => probe.error = Some(error.to_string()),
+            Ok(()) => {}
+        }
+        Some(probe)
     }
 
     /// A short file is read again and again, as one stream.
@@ -129,7 +149,14 @@ impl Probe {
         let senders = client.report().edges;
         self.transport = senders.iter().max_by_key(|it| it.bytes).map(|it| it.transport);
         let has_cache = senders.iter().any(|sender| sender.id.starts_with("cache "));
-        self.missed_caches = self.edge.is_none() && !config.caches.is_empty() && !has_cache;
+        let is_own_choice = self.edge.is_none() && self.mirror.is_none();
+        self.missed_caches = is_own_choice && !config.caches.is_empty() && !has_cache;
+        if let Some(url) = &self.mirror
+            && senders.iter().all(|sender| sender.id != url.as_str())
+        {
+            self.bytes_per_second = None;
+            self.error = Some("it sent nothing that verifies, so edges served this".into());
+        }
         Ok(())
     }
 }

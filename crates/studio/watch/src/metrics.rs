@@ -24,7 +24,7 @@ impl Sample {
         Some(Self { name: bare(name).to_owned(), labels: labels.to_owned(), value })
     }
 
-    /// Ridgeline's label values are enum names and labels, which hold no comma or quote.
+    /// Ridgeline's label values are enum names, labels and mirrors' URLs, which hold no comma or quote.
     fn label(&self, key: &str) -> Option<&str> {
         let mut pairs = self.labels.trim_end_matches('}').split(',');
         pairs.find_map(|pair| pair.strip_prefix(key)?.strip_prefix("=\"")?.strip_suffix('"'))

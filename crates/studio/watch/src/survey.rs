@@ -116,6 +116,11 @@ impl Figures {
 }
 
 impl Reading {
+    /// Its `/metrics`, if it gave them.
+    pub fn metrics(&self) -> Option<&Metrics> {
+        self.metrics.as_ref()
+    }
+
     /// Reads one node.
     pub fn of(member: &Member) -> Self {
         let Member { id, role, region, group, standing, addresses, .. } = member.clone();
