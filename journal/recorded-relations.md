@@ -73,6 +73,14 @@ Three kinds of file were kept so: rotten ones, those of what may be another game
 | Whole if there is room | The loss would remain, and depend on the disk |
 | **Whole if it may be the player's** | Chosen. It costs up to a second game, once, after damage to the record. The record now tells the two kinds of doubt apart |
 
+## A game that another launcher installed
+
+Writing the guide to mirrors showed that a studio's move would cost each player up to a second game. No update had written their files, so each counted
+as a mod, was kept when a patch replaced it, and was never patched in place.
+
+Taking a folder that mostly matches for the game would be a guess, and would delete a bundled mod with no copy. The launcher knows that it installed the game,
+so it says so by `--adopt`. That counts only for the first update, so a launcher can always give it.
+
 ## What no recorded fact ends
 
 Where an install cannot know, it keeps the bytes and warns.

@@ -31,6 +31,12 @@ pub struct Args {
     // journal/safe-updates.md.
     #[arg(long)]
     replace: bool,
+    /// If DIR is no install yet, take the files in it that match the release as shipped, and not as the
+    /// player's. Use it for a game that your earlier launcher installed
+    // Off by default, since a mod that a release has bundled would later be deleted with no copy. See
+    // journal/recorded-relations.md.
+    #[arg(long)]
+    adopt: bool,
     /// A file or folder in DIR that may be updated while it runs, such as the launcher that calls
     /// this command. May be repeated
     #[arg(long, value_name = "PATH")]
@@ -80,7 +86,7 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
             args.progress.apply(install).replacing(args.replace).with_launcher(args.launcher);
         let install = install.with_secrets(secrets).with_rate_limit(args.limit_rate.unwrap_or(0));
         let install = install.with_rollout_id(args.rollout_id).in_background(args.background);
-        let mut install = install.first_parts_only(args.first_parts);
+        let mut install = install.adopting(args.adopt).first_parts_only(args.first_parts);
         for part in args.with.iter().chain(&args.without) {
             install = install.with_part(part.clone(), args.with.contains(part));
         }

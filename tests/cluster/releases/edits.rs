@@ -179,6 +179,25 @@ fn a_mod_outlives_the_rollback_though_the_record_is_damaged() {
 }
 
 #[test]
+fn a_game_that_another_launcher_installed_is_patched_without_copies_once_it_is_adopted() {
+    for (option, copies) in [("", &["1"][..]), (" --adopt", &[])] {
+        let overlay = small();
+        let update = || {
+            kept(&overlay, &overlay.line(&format!("update /studio/stable game{option}")).succeeds())
+        };
+        make(&overlay.path("game"), &[("game", file("1")), ("rules", file("my rules"))]);
+        overlay.release("1", &[("game", file("1")), ("rules", file("1"))]);
+        assert_eq!(update(), ["my rules"]);
+
+        make(&overlay.path("game"), &[("mod", file("my mod"))]);
+        overlay.release("2", &[("game", file("2")), ("mod", file("my mod")), ("rules", file("2"))]);
+        assert_eq!(update(), copies);
+        overlay.release("3", &[("game", file("3"))]);
+        assert_eq!(update(), ["my mod"], "only the first update adopts");
+    }
+}
+
+#[test]
 fn equal_files_that_were_linked_get_their_own_modes_back() {
     let overlay = small();
     overlay.release("1", &[("copy", file("111")), ("game", Thing::Program("111".into()))]);

@@ -6,7 +6,8 @@
  * It reads these environment variables: SECRET opens secret releases, RATE_LIMIT is in bytes a
  * second, REGION is tried first, REPLACE allows another game, and STOP_AFTER_BYTES makes it cancel
  * itself. FILE_IN_RELEASE makes stat, read and get take that file of the release NAME.
- * OTHER_SECRET is a second secret, BACKGROUND gives way to a game, and REPORT prints how it went. */
+ * OTHER_SECRET is a second secret, BACKGROUND gives way to a game, ADOPT takes over a game that another
+ * launcher installed, and REPORT prints how it went. */
 
 #include <inttypes.h>
 #include <stdio.h>
@@ -104,6 +105,7 @@ static ridgeline_status configure(ridgeline_client *client) {
     ridgeline_set_rate_limit(client, rate ? strtoull(rate, NULL, 10) : 0);
     ridgeline_set_rollout_id(client, getenv("ROLLOUT_ID"));
     ridgeline_set_replacing(client, getenv("REPLACE") != NULL);
+    ridgeline_set_adopting(client, getenv("ADOPT") != NULL);
     ridgeline_set_background(client, getenv("BACKGROUND") != NULL);
     ridgeline_status status = ridgeline_set_secret(client, getenv("SECRET"));
     const char *other = getenv("OTHER_SECRET");

@@ -114,6 +114,11 @@ ridgeline_status ridgeline_set_background(const ridgeline_client *client, int32_
  * deletes it. By default they refuse. */
 ridgeline_status ridgeline_set_replacing(const ridgeline_client *client, int32_t allowed);
 
+/* Unless is_on is 0, an update of a folder that is no install yet takes the files in it that match the
+ * release as shipped, and not as the player's. Later patches then keep no copies of them. Use it for a
+ * game that your earlier launcher installed. */
+ridgeline_status ridgeline_set_adopting(const ridgeline_client *client, int32_t is_on);
+
 /* Names a file or folder, relative to an install, that later updates may replace while it runs.
  * This process's own program and libraries always may be. */
 ridgeline_status ridgeline_add_launcher(const ridgeline_client *client, const char *path);

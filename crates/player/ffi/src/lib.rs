@@ -186,6 +186,15 @@ pub extern "C" fn ridgeline_set_rate_limit(
     })
 }
 
+/// Says whether a first update takes the matching files of its folder as shipped.
+#[unsafe(no_mangle)]
+pub extern "C" fn ridgeline_set_adopting(client: Option<&Session>, is_on: i32) -> Status {
+    guard(Caller::on(client), || {
+        client.ok_or_else(null)?.settings.lock().adopting = is_on != 0;
+        Ok(())
+    })
+}
+
 /// Allows or forbids replacing one game with another.
 #[unsafe(no_mangle)]
 pub extern "C" fn ridgeline_set_replacing(client: Option<&Session>, allowed: i32) -> Status {

@@ -60,6 +60,7 @@ pub(crate) struct Settings {
     /// Calls that are running share it too.
     pub rate_limit: RateLimit,
     pub replacing: bool,
+    pub adopting: bool,
     pub is_background: bool,
     pub launcher: Vec<PathBuf>,
     pub rollout_id: Option<String>,
@@ -99,6 +100,7 @@ impl Session {
             finder: Finder::new(client.clone(), None),
             rate_limit: RateLimit::default(),
             replacing: false,
+            adopting: false,
             is_background: false,
             launcher: Vec::new(),
             rollout_id: None,
@@ -240,10 +242,18 @@ impl Session {
     }
 
     fn install(&self, folder: &Path, gauge: Gauge) -> Install {
-        let Settings { finder, rate_limit, replacing, launcher, rollout_id, is_background } =
-            self.settings.lock().clone();
+        let Settings {
+            finder,
+            rate_limit,
+            replacing,
+            adopting,
+            launcher,
+            rollout_id,
+            is_background,
+        } = self.settings.lock().clone();
         let install = Install::new(self.client.clone(), folder)
             .with_secrets(finder.secrets().to_vec())
+            .adopting(adopting)
             .in_background(is_background);
         let install =
             install.replacing(replacing).with_launcher(launcher).with_rollout_id(rollout_id);

@@ -33,6 +33,7 @@ impl Install {
             folder: folder.into(),
             listener: Arc::new(|_| {}),
             replacing: false,
+            adopting: false,
             launcher: Vec::new(),
             secrets: Vec::new(),
             is_background: false,
@@ -48,6 +49,12 @@ impl Install {
     /// Allows a release of another game to take the installed one's place, and so to delete it.
     pub fn replacing(self, replacing: bool) -> Self {
         Self { options: Options { replacing, ..self.options } }
+    }
+
+    /// Says that a folder which is no install yet holds the game as another launcher has installed it. The files that
+    /// match the release then count as shipped, and not as the player's, so later patches keep no copies of them.
+    pub fn adopting(self, adopting: bool) -> Self {
+        Self { options: Options { adopting, ..self.options } }
     }
 
     /// Names files or folders of the install that may be updated while they run, such as a launcher

@@ -247,6 +247,10 @@ impl Call {
             )
         }));
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
+        // In an install, such a file is a mod that the release has bundled.
+        if self.options.adopting && kept.record.rows.is_empty() {
+            changes.own_adopted(manifest);
+        }
         changes.mend_rot_in_place(&record.rows, &disk, manifest);
         changes.ship_once(&scope.once, manifest);
 

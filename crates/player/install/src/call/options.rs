@@ -52,6 +52,7 @@ pub(crate) struct Options {
     pub listener: Arc<dyn Fn(Progress) + Send + Sync>,
     pub before_commit: Arc<dyn Fn() + Send + Sync>,
     pub replacing: bool,
+    pub adopting: bool,
     pub launcher: Vec<PathBuf>,
     /// A call keeps only its release's.
     pub secrets: Vec<Secret>,

@@ -97,6 +97,16 @@ impl Changes {
         Self { actions, rows: rows.into_iter().collect(), adopted, given: Vec::new() }
     }
 
+    /// Makes the entries that were right already the install's own.
+    pub fn own_adopted(&mut self, wanted: &Manifest) {
+        for entry in &self.adopted {
+            let row = self.rows.get_mut(&wanted.entries()[*entry].path);
+            if let Some(placed) = row.and_then(|row| row.placed.as_mut()) {
+                placed.owner = Owner::Install;
+            }
+        }
+    }
+
     /// Has the files that are shipped once written only where nothing is, and then given to the player.
     pub fn ship_once(&mut self, once: &Once, wanted: &Manifest) {
         for action in &mut self.actions {
