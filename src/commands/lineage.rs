@@ -32,11 +32,19 @@ pub async fn record(publisher: &Publisher, own: Vec<Mark>) {
 /// Vouches for those under a new key. It comes before their names are signed again, after which players update.
 /// A failure must not keep those offline.
 pub async fn vouch(publisher: &Publisher) {
-    if let Err(error) = publisher.vouch_for_releases().await {
-        tracing::warn!(
-            "cannot vouch for earlier releases, so players may get today's defaults in their `once` files: {error}"
-        );
-    }
+    let why = match publisher.vouch_for_releases().await.as_deref() {
+        Ok([]) => return,
+        Ok(left @ [first, ..]) => format!(
+            "it cannot publish {} names such as {first}. That needs a key for the whole publisher, and a name \
+             that is not retired and has no other content",
+            left.len()
+        ),
+        Err(error) => error.to_string(),
+    };
+    tracing::warn!(
+        "this key does not vouch for every earlier release, so some players may get today's defaults in \
+         their `once` files: {why}"
+    );
 }
 
 /// How many of the `marks` [after](marks_after) `base` this machine can vouch for. A valid key shows nothing,

@@ -755,6 +755,40 @@ fn a_voucher_that_a_thief_has_published_protects_nothing() {
     overlay.assert_installed("2");
 }
 
+/// Has a thief take the name of the retired first release's voucher with this `text`. Gives what `key resign` then
+/// says, and what that release's settings become.
+fn after_a_thief_takes_a_vouchers_name(text: &str) -> (String, String) {
+    let overlay = small();
+    overlay.line("overlay export publisher studio thief").succeeds();
+    overlay.release_in_parts("1", "game settings", ONCE);
+    overlay.update();
+    let digest = ridgeline_proof::Hash::of(&overlay.get("/studio/1", &["--range", "0-"]).unwrap());
+    overlay.stage("2", ONCE);
+    overlay.update_to("2");
+    overlay.retire_and_wait("1");
+    fs::write(overlay.path("taken"), text).unwrap();
+    let name = format!("/studio/.ridgeline/own-{}", &digest.to_string()[..32]);
+    overlay.line(&format!("publish taken {name} --config thief/ridgeline.toml")).succeeds();
+    overlay.replace_key();
+    let resigned = overlay.line("key resign studio");
+    let said = resigned.stderr.clone();
+    resigned.succeeds();
+    overlay.update();
+    (said, overlay.text_at("settings"))
+}
+
+#[test]
+fn a_voucher_that_a_thief_published_first_becomes_the_studios() {
+    let (said, settings) = after_a_thief_takes_a_vouchers_name("");
+    assert!(!said.contains("does not vouch"), "{said}");
+    assert_eq!(settings, "1");
+}
+
+#[test]
+fn signing_again_says_so_if_a_vouchers_name_has_other_content() {
+    assert!(after_a_thief_takes_a_vouchers_name("junk").0.contains("does not vouch"));
+}
+
 #[test]
 fn a_change_of_keys_leaves_what_was_shipped_once_before_a_release_with_no_delta() {
     let overlay = small();

@@ -4,6 +4,7 @@
 //! record notes such releases, and a new key publishes an empty file for each.
 
 use ridgeline_durable::blocking;
+use ridgeline_proof::Name;
 use ridgeline_registry_client::NameState;
 use ridgeline_release::ancestors::Mark;
 use ridgeline_release::voucher_name;
@@ -18,26 +19,35 @@ impl Publisher {
         written.map_err(|cause| Error::Record { path: self.ledger.path().to_owned(), cause })
     }
 
-    /// Publishes a [voucher](voucher_name) for each release in the record. A key for one folder cannot.
-    pub async fn vouch_for_releases(&self) -> Result<(), Error> {
+    /// Publishes a [voucher](voucher_name) for each release in the record. Gives the names that it cannot: those out of
+    /// this key's reach, and those that are retired or have other content.
+    pub async fn vouch_for_releases(&self) -> Result<Vec<Name>, Error> {
         let record = self.vouched().await?;
         let name_of = |mark| voucher_name(self.label(), mark).ok();
-        let mut names = Vec::from_iter(record.releases().iter().filter_map(name_of));
+        let names = Vec::from_iter(record.releases().iter().filter_map(name_of));
         if names.is_empty() {
-            return Ok(());
+            return Ok(names);
         }
         let prefix = self.prefix(&self.tables().await?)?;
-        names.retain(|name| name.as_str().starts_with(&prefix));
-        let mut due = Vec::new();
+        let (mut due, mut left) = (Vec::new(), Vec::new());
         for (state, name) in self.registry().look_up(&names).await?.into_iter().zip(names) {
-            // One that is bound already is signed again as any other name is.
-            if matches!(state, NameState::Unknown) {
+            let is_free = match state {
+                // It is signed again as any other name of ours is.
+                NameState::Bound(binding) if record.contains(&binding) => continue,
+                // A thief may have been first. Publishing it makes it ours.
+                NameState::Bound(binding) => binding.length == 0,
+                NameState::Retired(_) => false,
+                NameState::Unknown => true,
+            };
+            if is_free && name.as_str().starts_with(&prefix) {
                 due.push(Item::bytes(name, Vec::new()));
+            } else {
+                left.push(name);
             }
         }
         if !due.is_empty() {
             self.publish(due).await?;
         }
-        Ok(())
+        Ok(left)
     }
 }
