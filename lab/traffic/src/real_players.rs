@@ -8,7 +8,7 @@ use crate::load::{Visit, percentile};
 use crate::rig::{Carried, Doors, Lines};
 
 /// What a trial adds for them.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize)]
 pub struct LineFigures {
     /// Checked bytes, as a share of the content that all the lines could carry.
     pub line_percent: f64,

@@ -381,9 +381,8 @@ impl Trial {
             None => Vec::new(),
         };
         let strain = self.strain(before, after, &tally, attack);
-        let late_ms = lines.as_ref().map(|lines| lines.rig_late_ms);
         Ok(Figures {
-            verdict: Verdict::of(&strain, late_ms, &likeness),
+            verdict: Verdict::of(&strain, lines.as_ref(), &likeness),
             likeness,
             strain,
             fetched_percent: None,

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::real_players::Likeness;
+use crate::real_players::{Likeness, LineFigures};
 
 /// The share of its rate that a flood of forged packets must reach.
 const FLOOD_SHARE_MIN: f64 = 0.95;
@@ -13,6 +13,9 @@ const BUSY_PERCENT_MAX: f64 = 90.0;
 
 /// How late the lines may deliver on average: a twentieth of the shortest usual round trip.
 const LATE_MS_MAX: f64 = 1.0;
+
+/// The longest that they may hold one packet up. Longer than this, and a player's TCP times out.
+const STALL_MS_MAX: u128 = 200;
 
 /// What the rig may lose by accident: as much as a usual line loses on purpose.
 const LOST_PERCENT_MAX: f64 = 0.1;
@@ -60,8 +63,9 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    /// `late_ms` is how late real players' lines ran, if there were any.
-    pub(crate) fn of(strain: &Strain, late_ms: Option<f64>, likeness: &[Likeness]) -> Self {
+    /// `lines` are those of real players, if there were any.
+    pub(crate) fn of(strain: &Strain, lines: Option<&LineFigures>, likeness: &[Likeness]) -> Self {
+        let late_ms = lines.map(|lines| lines.rig_late_ms);
         let mut reasons = Vec::new();
         if strain.forged_per_second < FLOOD_SHARE_MIN * strain.forged_wanted_per_second {
             reasons.push(format!(
@@ -78,6 +82,9 @@ impl Verdict {
         }
         if let Some(late_ms) = late_ms.filter(|&late_ms| late_ms > LATE_MS_MAX) {
             reasons.push(format!("the lines ran {late_ms:.1} ms late"));
+        }
+        if let Some(stall) = lines.map(|it| it.rig_stall_ms).filter(|&stall| stall > STALL_MS_MAX) {
+            reasons.push(format!("a thread of the lines stood still for {stall} ms"));
         }
         if late_ms.is_some() && strain.wire_wait_ms > LATE_MS_MAX {
             reasons.push(format!("sends waited {:.1} ms for the wire", strain.wire_wait_ms));
@@ -113,6 +120,10 @@ mod tests {
     use super::*;
     use crate::real_players::Sample;
 
+    fn lines(rig_late_ms: f64, rig_stall_ms: u128) -> Option<LineFigures> {
+        Some(LineFigures { rig_late_ms, rig_stall_ms, ..LineFigures::default() })
+    }
+
     #[test]
     fn a_lean_crowd_that_fares_otherwise_than_its_whole_clients_voids_a_trial() {
         let sample = |players, line_percent, first_byte| Sample {
@@ -133,7 +144,7 @@ mod tests {
             (sample(0, 90.0, 300.0), false),
         ] {
             let likeness = Likeness { is_other: false, whole, lean };
-            let verdict = Verdict::of(&Strain::default(), Some(0.3), &[likeness]);
+            let verdict = Verdict::of(&Strain::default(), lines(0.3, 40).as_ref(), &[likeness]);
             assert_eq!(verdict.valid, is_valid, "{likeness}");
         }
     }
@@ -143,19 +154,20 @@ mod tests {
         let easy =
             Strain { forged_wanted_per_second: 3e6, forged_per_second: 2.9e6, ..Strain::default() };
         let full = Strain { players_busy_percent: 96.0, ..easy };
-        for (strain, late_ms, reason) in [
+        for (strain, lines, reason) in [
             (easy, None, None),
-            (easy, Some(0.3), None),
-            (full, Some(0.3), Some("players' cores were 96% busy")),
-            (easy, Some(2.0), Some("2.0 ms late")),
+            (easy, lines(0.3, 40), None),
+            (full, lines(0.3, 40), Some("players' cores were 96% busy")),
+            (easy, lines(2.0, 40), Some("2.0 ms late")),
+            (easy, lines(0.3, 945), Some("stood still for 945 ms")),
             (Strain { forged_per_second: 2.8e6, ..easy }, None, Some("reached 2800000 of")),
             (Strain { parents_busy_percent: 99.0, ..easy }, None, Some("parents' cores")),
             (Strain { rig_lost_percent: 0.5, ..easy }, None, Some("lost 0.5%")),
-            (Strain { wire_wait_ms: 3.0, ..easy }, Some(0.3), Some("3.0 ms for the wire")),
+            (Strain { wire_wait_ms: 3.0, ..easy }, lines(0.3, 40), Some("3.0 ms for the wire")),
             (Strain { stolen_percent: 19.0, ..easy }, None, Some("host took 19%")),
             (Strain { out_of_descriptors: true, ..easy }, None, Some("descriptors")),
         ] {
-            let verdict = Verdict::of(&strain, late_ms, &[]);
+            let verdict = Verdict::of(&strain, lines.as_ref(), &[]);
             assert_eq!(verdict.valid, reason.is_none(), "{verdict:?}");
             assert!(verdict.invalid_because.concat().contains(reason.unwrap_or_default()));
         }

@@ -355,7 +355,9 @@ fn judge(outcome: Option<anyhow::Result<()>>, check: &Check<'_>) -> (Ending, Opt
         (false, true) => Ending::Refused,
         (false, false) => Ending::NeverBegun,
     };
-    (ending, Some(format!("{error:#}")))
+    let cause = format!("{error:#}");
+    let is_cold = check.file == check.library.popular_files() && cause != WRONG_BYTES;
+    (ending, Some(if is_cold { format!("cold bytes: {cause}") } else { cause }))
 }
 
 impl Shared {

@@ -19,8 +19,6 @@ use crate::rig::carrier::PACKETS_JOINED;
 use crate::rig::segments::Send;
 use crate::rig::{Carried, Lines, player_number};
 
-const STALLED: &str = "no byte came in time";
-
 /// Linux's own ports begin here.
 const FIRST_PORT: u16 = 32_768;
 
@@ -48,6 +46,8 @@ struct Seat {
     /// When that began, or last got a byte.
     moved: Time,
     has_begun: bool,
+    /// When the edge's last datagram of any kind arrived.
+    heard: Time,
     player: Lean,
 }
 
@@ -108,7 +108,7 @@ impl Crowd {
     pub fn run(&mut self, carried: &mut Carried) {
         let Some(due) = self.alarms.take(Time::now()) else { return };
         self.due.extend(due);
-        while let Ok(order) = self.door.orders.try_recv() {
+        for order in self.door.orders.take() {
             self.obey(order);
         }
         for (address, alarm) in self.due.drain(..) {
@@ -137,6 +137,7 @@ impl Crowd {
                         download: None,
                         moved: now,
                         has_begun: false,
+                        heard: now,
                         player: Lean::new(self.door.key),
                     })
                 });
@@ -174,6 +175,7 @@ impl Seat {
     /// Says when to call again.
     fn poll(&mut self, now: Time, uplink: &mut Uplink) -> Time {
         while let Some((came, crossing)) = self.on_the_way.pop_front_if(|(due, _)| *due <= now) {
+            self.heard = came;
             match &crossing {
                 Crossing::Compared(header) => self.player.receive(now, came, header),
                 Crossing::Whole(datagram) => self.player.receive(now, came, datagram),
@@ -198,9 +200,18 @@ impl Seat {
             return self.end(now, News::Finished);
         }
         if now >= given_up {
-            return self.end(now, News::Failed(STALLED));
+            return self.end(now, News::Failed(self.why_stalled()));
         }
         self.next_wake().map_or(polled.next, |wake| wake.min(polled.next)).min(given_up)
+    }
+
+    fn why_stalled(&self) -> &'static str {
+        match (self.has_begun, self.heard > self.moved + STALL_MAX / 2) {
+            (false, false) => "no first byte came in time, and the edge was silent",
+            (false, true) => "no first byte came in time, though the edge answered",
+            (true, false) => "it stalled, and the edge was silent",
+            (true, true) => "it stalled, though the edge answered",
+        }
     }
 
     fn end(&mut self, now: Time, news: News) -> Time {

@@ -6,19 +6,21 @@
 
 mod crowd;
 mod expected;
+mod tray;
 mod uplink;
 
 use std::net::Ipv4Addr;
 use std::ops::Range;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Instant;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use ridgeline_proof::{KeyId, NameId};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 pub(super) use self::crowd::Crowd;
 use self::expected::Expected;
+use self::tray::{Slot, Tray};
 use self::uplink::Uplink;
 use super::{LastMile, SERVER, player_ipv4};
 use crate::library::Library;
@@ -37,23 +39,25 @@ pub struct Edge {
 /// The way to each thread of the lines.
 #[derive(Debug)]
 pub struct Doors {
-    threads: Vec<mpsc::Sender<Order>>,
+    threads: Vec<Slot<Order>>,
     library: Arc<Library>,
 }
 
 /// The inside of one of them.
 pub(super) struct Door {
-    orders: mpsc::Receiver<Order>,
+    orders: Tray<Order>,
     key: KeyId,
     expected: Arc<Expected>,
     uplink: Uplink,
 }
 
+#[derive(Debug)]
 enum Order {
     Start(Ipv4Addr, Download),
     Leave(Ipv4Addr),
 }
 
+#[derive(Debug)]
 struct Download {
     name: NameId,
     bytes: Range<u64>,
@@ -81,7 +85,7 @@ pub enum Mixed<P> {
 #[derive(Debug)]
 pub struct Remote {
     address: Ipv4Addr,
-    thread: mpsc::Sender<Order>,
+    thread: Slot<Order>,
     library: Arc<Library>,
 }
 
@@ -96,9 +100,9 @@ impl Doors {
         let mut doors = Self { threads: Vec::new(), library: library.clone() };
         let mut insides = Vec::new();
         for _ in 0..threads {
-            let (sender, orders) = mpsc::channel();
+            let orders = Tray::new();
             let uplink = Uplink::open(edge.port)?;
-            doors.threads.push(sender);
+            doors.threads.push(orders.slot());
             insides.push(Door { orders, key: edge.key, expected: expected.clone(), uplink });
         }
         Ok((doors, insides))
@@ -140,10 +144,7 @@ impl Remote {
         let bytes = check.offset()..self.library.length(file);
         let (news, mut heard) = unbounded_channel();
         let download = Download { name: check.name().id(), bytes, counted, news };
-        self.thread
-            .send(Order::Start(self.address, download))
-            .ok()
-            .context("the lines are gone")?;
+        ensure!(self.thread.put(Order::Start(self.address, download)), "the lines are gone");
         loop {
             match heard.recv().await.context("the lines are gone")? {
                 News::Begun(at) => check.note_begun(at),
@@ -159,6 +160,6 @@ impl Remote {
 impl Drop for Remote {
     fn drop(&mut self) {
         // If the lines are gone, so is the player.
-        let _ = self.thread.send(Order::Leave(self.address));
+        self.thread.put(Order::Leave(self.address));
     }
 }
