@@ -3,6 +3,10 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
+use ridgeline_overlay::local::Cluster;
+use ridgeline_traffic::library::PUBLISHER;
+
 /// The names of one publish.
 pub(super) const NAMES_PER_CALL: u64 = 4000;
 
@@ -21,6 +25,12 @@ pub(super) struct Filling {
 }
 
 impl Filling {
+    /// Lets the publisher have so many names, with room to spare.
+    pub(super) fn raise_quota(self, cluster: &Cluster) -> Result<()> {
+        let quota = (2 * self.names).to_string();
+        cluster.run(&["publisher", "set", PUBLISHER, "--quota-names", &quota]).map(drop)
+    }
+
     /// The numbers of each publish's files, while there is time.
     pub(super) fn calls(self) -> impl Iterator<Item = Range<u64>> {
         let began = Instant::now();

@@ -13,8 +13,8 @@ use ridgeline_traffic::library::PUBLISHER;
 use tokio::runtime::Runtime;
 
 use super::filling::{Filling, PATIENCE};
-use super::volume::{FILE_BYTES, fill};
-use super::{Report, content, name, read_back, start};
+use super::volume::{FILE_BYTES, fill, read_sample};
+use super::{Report, content, name, start};
 
 const REPLICAS: [&str; 3] = ["registry-0", "registry-1", "registry-2"];
 const PLAYER_PAUSE: Duration = Duration::from_millis(20);
@@ -25,13 +25,7 @@ const AFTERMATH: Duration = Duration::from_secs(12);
 pub(super) fn run(filling: Filling, mut plan: Plan, report: &mut Report) -> Result<()> {
     plan.patience = PATIENCE;
     let mut cluster = start(plan)?;
-    cluster.run(&[
-        "publisher",
-        "set",
-        PUBLISHER,
-        "--quota-names",
-        &(2 * filling.names).to_string(),
-    ])?;
+    filling.raise_quota(&cluster)?;
     let runtime = Runtime::new()?;
     let names = runtime.block_on(fill(filling, false, cluster.config()))?;
     report.add("published", "names", [names as f64]);
@@ -61,7 +55,7 @@ pub(super) fn run(filling: Filling, mut plan: Plan, report: &mut Report) -> Resu
         "bytes",
         [fetched(&cluster)? - before],
     );
-    runtime.block_on(read_back(cluster.config(), (0..names).step_by(997), FILE_BYTES))
+    runtime.block_on(read_sample(cluster.config(), names))
 }
 
 fn recover(cluster: &mut Cluster, report: &mut Report) -> Result<()> {

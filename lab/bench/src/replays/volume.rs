@@ -30,13 +30,7 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     plan.registries = 1;
     plan.origins = 1;
     let mut cluster = start(plan)?;
-    cluster.run(&[
-        "publisher",
-        "set",
-        PUBLISHER,
-        "--quota-names",
-        &(2 * args.filling.names).to_string(),
-    ])?;
+    args.filling.raise_quota(&cluster)?;
     let runtime = Runtime::new()?;
     let began = Instant::now();
     let names = runtime.block_on(fill(args.filling, args.separate_trees, cluster.config()))?;
@@ -49,7 +43,7 @@ pub(super) fn run(args: &Args, mut plan: Plan, report: &mut Report) -> Result<()
     cluster.wait_until_healthy("origin-0")?;
     report.add("from its start until it is healthy", "s", [began.elapsed().as_secs_f64()]);
     report.add("its peak memory since", "MB", [peak_megabytes(&cluster)?]);
-    runtime.block_on(read_back(cluster.config(), (0..names).step_by(997), FILE_BYTES))
+    runtime.block_on(read_sample(cluster.config(), names))
 }
 
 /// Gives the number of names.
@@ -67,6 +61,11 @@ pub(super) async fn fill(filling: Filling, separate_trees: bool, config: &Config
     let calls = stream::iter(filling.calls()).map(call);
     let counts = calls.buffer_unordered(CALLS_AT_ONCE).map(|outcome| Ok(outcome??));
     counts.try_fold(0, async |sum, count| Ok(sum + count)).await
+}
+
+/// Reads back about one in a thousand of the `names` that [`fill`] has published.
+pub(super) async fn read_sample(config: &Config, names: u64) -> Result<()> {
+    read_back(config, (0..names).step_by(997), FILE_BYTES).await
 }
 
 fn peak_megabytes(cluster: &Cluster) -> Result<f64> {
