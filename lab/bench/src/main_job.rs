@@ -7,20 +7,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ridgeline_overlay::local::Tweak;
 use ridgeline_proof::Role;
-use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_traffic::attack::{self, Kind, Sources, Stream};
 use ridgeline_traffic::cores::{self, Layout, Needs};
 use ridgeline_traffic::library::Library;
-use ridgeline_traffic::limits::{COPIES_MAX, DISK_WARMING_PASSES_MAX};
+use ridgeline_traffic::limits::COPIES_MAX;
 use ridgeline_traffic::load::{Player, Players};
 use ridgeline_traffic::options::{Steps, within};
 use ridgeline_traffic::scratch::is_on_disk;
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Comparison, Figures, Trial};
-use ridgeline_traffic::{framing, http, native, rig};
+use ridgeline_traffic::{filling, framing, http, native, rig};
 use serde::Serialize;
 
 use crate::peers::{Defended, Traffic};
@@ -328,7 +327,7 @@ impl Setting<'_> {
     fn measure<P: Player>(&self, mut trial: Trial, players: &Players<P>) -> Result<Figures> {
         let Self { args, stage, step, .. } = self;
         if args.cache == Cache::Warm && args.disk.is_some() {
-            self.warm_disk(&trial, players)?;
+            filling::warm_disk(stage, &trial, players, *step)?;
         } else if args.cache == Cache::Warm {
             trial.warm(players)?;
             let measures_an_edge = matches!(args.target, Target::Edge | Target::Registry);
@@ -364,32 +363,10 @@ impl Setting<'_> {
         if !args.cold_tenth {
             return trial.steady(players, attack.as_ref());
         }
-        let before = self.fetched_and_delivered()?;
+        let before = filling::fetched_and_delivered(stage)?;
         let figures = trial.steady(players, attack.as_ref())?;
-        let after = self.fetched_and_delivered()?;
+        let after = filling::fetched_and_delivered(stage)?;
         let fetched_percent = Some(100.0 * (after[0] - before[0]) / (after[1] - before[1]));
         Ok(Figures { fetched_percent, ..figures })
-    }
-
-    /// Reads the library until a pass makes the relay fetch under a hundredth of it.
-    fn warm_disk<P: Player>(&self, trial: &Trial, players: &Players<P>) -> Result<()> {
-        let mut fetched = 0.0;
-        for _ in 0..DISK_WARMING_PASSES_MAX {
-            let before = self.fetched_and_delivered()?[0];
-            trial.warm_once(players)?;
-            fetched = (self.fetched_and_delivered()?[0] - before) / trial.library.bytes() as f64;
-            (self.step)(&format!("warming the disk: {:.1}% was fetched", 100.0 * fetched))?;
-            if fetched < 0.01 {
-                return Ok(());
-            }
-        }
-        bail!("the relay still fetches {:.0}% of the files: see relay.disk_mib", 100.0 * fetched)
-    }
-
-    /// In bytes, by the measured relay's own count.
-    fn fetched_and_delivered(&self) -> Result<[f64; 2]> {
-        let metrics = self.stage.cluster.metrics(self.stage.target().id.as_str())?;
-        let fetched = metrics.sum("relay_upstream_segments") * SEGMENT_BYTES as f64;
-        Ok([fetched, metrics.sum("serve_content_bytes")])
     }
 }

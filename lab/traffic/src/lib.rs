@@ -6,6 +6,7 @@
 
 pub mod attack;
 pub mod cores;
+pub mod filling;
 pub mod framing;
 pub mod http;
 pub mod library;

@@ -72,7 +72,7 @@ pub fn run(args: &Args, step: Steps<'_>) -> Result<Results> {
     if let Some(server) = args.servers.iter().find(|server| !allowed(server)) {
         bail!("\"{server}\" needs --rig nic");
     }
-    let is_possible = |work: &Work| args.network.has_rig() || *work != Work::RealPlayers;
+    let is_possible = |work: &Work| args.network.has_rig() || !work.is_real();
     ensure!(args.work.iter().all(is_possible), "real players need --rig nic");
     let servers: Vec<_> = or_all(&args.servers).iter().copied().filter(allowed).collect();
     let mut programs = servers.iter().flat_map(|server| server.programs());

@@ -43,7 +43,7 @@ impl Row {
 
     pub fn unit(&self) -> &'static str {
         match self.work {
-            Work::RealPlayers | Work::ColdLargeDisk => "MB/processor s",
+            work if work.is_judged_by_cost() => "MB/processor s",
             work if work.is_small() => "files/s",
             _ => "MB/s",
         }
@@ -56,7 +56,7 @@ impl Row {
 
 fn speed(work: Work, Run { figures, .. }: &Run) -> f64 {
     match work {
-        Work::RealPlayers | Work::ColdLargeDisk => 1e3 / figures.cpu_seconds_per_gb,
+        work if work.is_judged_by_cost() => 1e3 / figures.cpu_seconds_per_gb,
         work if work.is_small() => figures.downloads_per_second,
         _ => figures.megabytes_per_second,
     }

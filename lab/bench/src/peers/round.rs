@@ -16,7 +16,7 @@ use ridgeline_traffic::native::{self, Habits};
 use ridgeline_traffic::scratch::is_on_disk;
 use ridgeline_traffic::stage::{Stage, Venue};
 use ridgeline_traffic::trial::{Figures, Trial};
-use ridgeline_traffic::{http, pipelined};
+use ridgeline_traffic::{filling, http, pipelined};
 
 use super::daemon::{Daemon, Place};
 use super::results::Run;
@@ -70,7 +70,7 @@ impl Round {
         let window = Duration::from_secs(args.seconds as u64);
         let players = args.players.unwrap_or(work.players());
         let mut trial = stage.publish(library, players * workers, window)?;
-        if work == Work::RealPlayers {
+        if work.is_real() {
             trial = trial.behind(args.lines);
         }
         if work == Work::SmallPipelined {
@@ -165,7 +165,7 @@ impl Round {
             tls: None,
             huge_pages: server == Server::NginxHugePages,
             disk_mib: self.work.disk_mib(self.machine.workers(), self.shrink),
-            reads_disk: self.work == Work::BeyondMemoryDisk,
+            reads_disk: self.work.reads_disk(),
         };
         let (_origin, origin) = nginx::origin(stage, &Place::upstream(stage, &layout.backend)?)?;
         let parent = Place::upstream(stage, &layout.parent)?;
@@ -215,17 +215,16 @@ impl Round {
             return trial.each_once(players, None);
         }
         trial.warm(players)?;
+        if self.work == Work::RealPlayersDisk && peer.is_none() {
+            filling::warm_disk(&self.stage, trial, players, &|_| Ok(()))?;
+        }
         let flooded = self.machine == Machine::Flooded;
         let attack = flooded.then(|| self.stage.attack(&FULL_FLOOD, &trial.library));
         let measure = || trial.steady(players, attack.as_ref());
         let popular = &trial.library.names()[..trial.library.files() / 10];
-        match (self.work, peer) {
-            (Work::BeyondMemoryDisk, Some(peer)) => {
-                page_cache::rationed(peer.folder(), popular, measure)
-            }
-            (Work::BeyondMemoryDisk, None) => {
-                page_cache::rationed(&self.stage.target().data_dir, &[], measure)
-            }
+        match (self.work.reads_disk(), peer) {
+            (true, Some(peer)) => page_cache::rationed(peer.folder(), popular, measure),
+            (true, None) => page_cache::rationed(&self.stage.target().data_dir, &[], measure),
             _ => measure(),
         }
     }

@@ -16,6 +16,9 @@ const MEMORY_MIB: usize = 1024;
 /// The memory cache of [`Work::BeyondMemory`], whose files are ten times as large.
 const SMALL_MEMORY_MIB: usize = 128;
 
+/// The same for [`Work::RealPlayersDisk`].
+const REAL_MEMORY_MIB: usize = 192;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum, strum::Display)]
 #[serde(rename_all = "kebab-case")]
 pub(super) enum Work {
@@ -37,6 +40,8 @@ pub(super) enum Work {
     BeyondMemory,
     #[strum(to_string = "Ten times the memory cache, real disk")]
     BeyondMemoryDisk,
+    #[strum(to_string = "Real players, ten times the memory cache, real disk")]
+    RealPlayersDisk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum, strum::Display)]
@@ -118,8 +123,25 @@ impl Work {
             Self::ColdLarge => &[Ridgeline, Http, Nginx, NginxHugePages, FourWorkers],
             Self::SmallPipelined | Self::ColdSmall => &[Ridgeline, Http, Nginx],
             Self::BeyondMemory => &[Ridgeline, Http, Nginx, NginxHugePages],
-            Self::ColdLargeDisk | Self::BeyondMemoryDisk => &[Ridgeline, Nginx],
+            Self::ColdLargeDisk | Self::BeyondMemoryDisk | Self::RealPlayersDisk => {
+                &[Ridgeline, Nginx]
+            }
         }
+    }
+
+    /// Whether its players are behind lines.
+    pub fn is_real(self) -> bool {
+        matches!(self, Self::RealPlayers | Self::RealPlayersDisk)
+    }
+
+    /// Whether it is judged by processor time, since something else bounds its rate.
+    pub fn is_judged_by_cost(self) -> bool {
+        self.is_real() || self == Self::ColdLargeDisk
+    }
+
+    /// Whether most hits wait for a disk.
+    pub fn reads_disk(self) -> bool {
+        matches!(self, Self::BeyondMemoryDisk | Self::RealPlayersDisk)
     }
 
     pub fn is_cold(self) -> bool {
@@ -142,14 +164,17 @@ impl Work {
             Self::ColdLarge | Self::ColdLargeDisk => (48 * workers, 16 * MIB),
             Self::Small | Self::SmallPipelined | Self::ColdSmall => (16_000, 16 * 1024),
             Self::BeyondMemory | Self::BeyondMemoryDisk => (10 * SMALL_MEMORY_MIB / 16, 16 * MIB),
+            Self::RealPlayersDisk => (10 * REAL_MEMORY_MIB / 16, 16 * MIB),
         };
-        Library::new(label, files / shrink, &[size], 1.0)
+        let library = Library::new(label, files / shrink, &[size], 1.0);
+        if self == Self::RealPlayersDisk { library.entered_anywhere() } else { library }
     }
 
     /// For each worker.
     pub fn players(self) -> usize {
         match self {
             Self::RealPlayers => 80,
+            Self::RealPlayersDisk => 140,
             Self::Large | Self::BeyondMemory | Self::BeyondMemoryDisk => 48,
             Self::Small | Self::ColdSmall => 192,
             Self::SmallPipelined => 16 * IN_FLIGHT,
@@ -167,8 +192,14 @@ impl Work {
         if let Some(disk) = self.disk_mib(workers, shrink) {
             return format!("relay = {{ memory_mib = {}, disk_mib = {disk} }}", disk / 2);
         }
-        let small = matches!(self, Self::BeyondMemory | Self::BeyondMemoryDisk);
-        let memory = if small { SMALL_MEMORY_MIB / shrink } else { MEMORY_MIB * workers };
+        let memory = match self {
+            Self::BeyondMemory | Self::BeyondMemoryDisk => SMALL_MEMORY_MIB / shrink,
+            Self::RealPlayersDisk => {
+                let memory = REAL_MEMORY_MIB / shrink;
+                return format!("relay = {{ memory_mib = {memory}, disk_mib = {} }}", 40 * memory);
+            }
+            _ => MEMORY_MIB * workers,
+        };
         format!("relay.memory_mib = {memory}")
     }
 }
@@ -192,7 +223,7 @@ impl Server {
     /// The settings of its kernel. Ridgeline needs none.
     pub fn tuning(self, work: Work) -> Tuning {
         match (work, self) {
-            (Work::RealPlayers, Self::Nginx | Self::NginxHttps) => Tuning::FOR_DISTANCE,
+            (_, Self::Nginx | Self::NginxHttps) if work.is_real() => Tuning::FOR_DISTANCE,
             (_, Self::NginxBbr) => Tuning { congestion_control: "bbr", ..Tuning::STOCK },
             _ => Tuning::STOCK,
         }

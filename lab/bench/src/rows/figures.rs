@@ -32,6 +32,7 @@ fn peer(report: &Value, server: usize, field: &str) -> f64 {
 }
 
 const GOODPUT: &str = "megabytes_per_second";
+const DISK: &str = "disk_megabytes_per_second";
 const COST: &str = "cpu_seconds_per_gb";
 const FIRST_BYTE: &str = "first_byte_p99_ms";
 const MB_PER_GBIT: f64 = 125.0;
@@ -65,9 +66,8 @@ pub(super) const FIRST_BYTE_GROWTH: Figure = figure("first byte p99 times", |rep
 pub(super) const FETCHED: Figure = figure("% fetched", |reports| quiet(reports, "fetched_percent"));
 
 /// What the edge read from its disk, against what players got.
-pub(super) const READ: Figure = figure("% read from disk", |reports| {
-    100.0 * quiet(reports, "disk_megabytes_per_second") / quiet(reports, GOODPUT)
-});
+pub(super) const READ: Figure =
+    figure("% read from disk", |reports| 100.0 * quiet(reports, DISK) / quiet(reports, GOODPUT));
 
 /// The worker's own time, without that of the cores that receive for it.
 pub(super) const WORKER_COST: Figure =
@@ -80,6 +80,14 @@ pub(super) const TIMES_NGINX: Figure =
 /// The same for goodput, of the two servers in one `lab peers`.
 pub(super) const GOODPUT_TIMES_NGINX: Figure =
     figure("times nginx", |reports| peer(&reports[0], 0, GOODPUT) / peer(&reports[0], 1, GOODPUT));
+
+/// The same for bytes for each processor second.
+pub(super) const PEERS_TIMES_NGINX: Figure =
+    figure("times nginx", |reports| peer(&reports[0], 1, COST) / peer(&reports[0], 0, COST));
+pub(super) const PEERS_COST: Figure = figure("s/GB", |reports| peer(&reports[0], 0, COST));
+pub(super) const PEERS_READ: Figure = figure("% read from disk", |reports| {
+    100.0 * peer(&reports[0], 0, DISK) / peer(&reports[0], 0, GOODPUT)
+});
 
 /// The first `lab peers` has several edges, and the second has one.
 pub(super) const COST_TIMES_ONE_EDGE: Figure = figure("cost times one edge's", |reports| {

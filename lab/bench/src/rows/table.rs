@@ -192,6 +192,20 @@ fn cost() -> Vec<Row> {
         ];
         row(name, &[&common, &format!("{common} {HTTP} --nginx")], &figures)
     };
+    let from_disk = |name: &str, options: &str, times: f64| {
+        let command = format!(
+            "peers --rig nic --as-installed --interrupt-interval 500 --work real-players-disk \
+            --servers ridgeline,nginx --repeats 1 --seconds 5 {options}"
+        );
+        let figures = [
+            (PEERS_TIMES_NGINX, AtLeast(times)),
+            (PEERS_COST, Free),
+            (PEERS_READ, AtMost(100.0)),
+            (PEERS_LINES, AtLeast(95.0)),
+            (PEERS_FAILED, AtMost(0.0)),
+        ];
+        row(name, &[&command], &figures)
+    };
     let fast = "--players 240 --line-rate 5-100";
     let slow = "--players 2500 --line-rate 1-5";
     let edges = "peers --rig nic --work real-players --servers ridgeline --repeats 1 --seconds 5";
@@ -202,6 +216,8 @@ fn cost() -> Vec<Row> {
         beside_nginx("cost/2500", slow, 3.0),
         beside_nginx("cost/240-no-offload", &format!("{fast} --no-udp-offload"), 1.5),
         beside_nginx("cost/2500-no-offload", &format!("{slow} --no-udp-offload"), 1.5),
+        from_disk("cost/140-disk", "--players 140 --line-rate 5-100", 2.5),
+        from_disk("cost/900-disk", "--players 900 --line-rate 1-5", 2.0),
         row(
             "cost/three-edges",
             &[&format!("{edges} --edges 3"), edges],
