@@ -167,6 +167,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Two flooded rows, beside 0.4.0](floods-beside-0.4.0.md) | A record |
 | [Beside earlier versions](beside-earlier-versions.md) | A record |
 | [A crowd that 32 cores can carry](lean-crowd.md) | Stands |
+| [The first byte's tail was the rig's](the-rigs-own-stall.md) | Stands |
 | [A launch as a command](a-launch-as-a-command.md) | Stands |
 | [Loss at the receive queue](loss-at-the-receive-queue.md) | Stands |
 | [A worker that is full, or late](a-full-or-late-worker.md) | Stands |
