@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs rows of docs/performance/overload.md, and prints a line for each.
+# Runs rows of journal/earlier-overload.md, and prints a line for each.
 # Usage: benches/overload.sh ROWS [BINARY] [OPTIONS...], as root, with jq and 16 cores for each lane.
 # ROWS is a pattern for their names, such as 'edge-cpu/.*'. `list` prints the names.
 # The options go to every `lab overload`.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs rows of docs/performance/peers.md once each, and prints a line for each.
+# Runs rows of journal/earlier-peers.md once each, and prints a line for each.
 # Usage: benches/peers.sh ROWS [BINARY] [OPTIONS...], as root, with jq, a current nginx on PATH, and
 # 16 cores or more. ROWS is a pattern for their names, such as 'real|large'. `list` prints the names.
 # The options go to every `lab peers`, such as --repeats 3, or --relay-program OLD --servers ridgeline.

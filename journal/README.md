@@ -162,6 +162,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Release review](release-review.md) | A record |
 | [The full notes of 0.5.0 and earlier](earlier-releases.md) | A record |
 | [Figures of scale and publishing, from 0.3.1 and earlier](earlier-scale-figures.md) | A record |
+| [Figures of an edge by TCP and HTTP](earlier-edge-figures.md), with the runs [beside nginx](earlier-peers.md) and [under overload](earlier-overload.md) | A record |
 | [The target, beside 0.3.1](target-beside-0.3.1.md) | A record |
 | [What the fixes since 0.4.0 cost](cost-of-the-fixes-in-0.5.md) | A record |
 | [Two flooded rows, beside 0.4.0](floods-beside-0.4.0.md) | A record |

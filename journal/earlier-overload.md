@@ -27,9 +27,9 @@ first arrival until nine tenths of its players have left.
 cargo build --release && sudo TMPDIR=/dev/shm LANES=2 PLAYERS='own http' benches/overload.sh 'edge-cpu/.*|stalls'
 ```
 
-`benches/overload.sh list` gives every row, and all run on [the rig](rig.md). To limit an upper tier, those below it get
+`benches/overload.sh list` gives every row, and all run on [the rig](../docs/performance/rig.md). To limit an upper tier, those below it get
 caches of 64 MiB. Figures that miss a goal are bold. They are of TCP and HTTP, and were last measured on 0.3.1 or earlier.
-[The rows](rows.md#bots-with-true-tokens-and-overload) have overload by datagrams.
+[The rows](../docs/performance/rows.md#bots-with-true-tokens-and-overload) have overload by datagrams.
 
 ## Past the edge's processor
 

@@ -1,10 +1,10 @@
 # Beside nginx
 
-Each server gets one CPU, the same files and the same players, on [the rig](rig.md). Ridgeline verifies
+Each server gets one CPU, the same files and the same players, on [the rig](../docs/performance/rig.md). Ridgeline verifies
 every segment at every hop, and nginx nothing. Ridgeline is ahead for real players, small files
 and HTTPS, level on large files, and behind on those that are not in its memory.
 
-This page is of TCP and HTTP, and was last measured on 0.3.1 or earlier. [The rows](rows.md#what-a-byte-costs) compare datagrams, which our client uses by default.
+This page is of TCP and HTTP, and was last measured on 0.3.1 or earlier. [The rows](../docs/performance/rows.md#what-a-byte-costs) compare datagrams, which our client uses by default.
 
 ![The median of each server on each kind of work](peers.svg)
 
@@ -26,7 +26,7 @@ This page is of TCP and HTTP, and was last measured on 0.3.1 or earlier. [The ro
 
 These are medians and ranges of three runs, on a virtual machine with 32 Zen 3 CPUs, or Zen 5 for real players. The small, cold and large HTTPS rows
 had half of it, beside another benchmark. A ratio near its goal settles little. Cold caches are full and evicting, and
-nginx is not charged for writing its own out. [Floods](flood.md) are compared apart.
+nginx is not charged for writing its own out. [Floods](../docs/performance/flood.md) are compared apart.
 
 ## Real players
 
@@ -70,7 +70,7 @@ That needs 32 CPUs, 40 GB in `/dev/shm` and 12 GB on a real disk. Without the ri
 
 | Work | Files | Players |
 |---|---|---|
-| Real players | 8 of 16 MiB | 80, on [the default lines](rig.md#real-players) |
+| Real players | 8 of 16 MiB | 80, on [the default lines](../docs/performance/rig.md#real-players) |
 | 16 MiB hits | 8 (`--shrink 4`) | 48 for each worker |
 | 16 KiB hits | 2,000 (`--shrink 8`) | 192, or 16 connections with 32 requests in flight on each |
 
