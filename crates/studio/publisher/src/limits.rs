@@ -75,6 +75,9 @@ pub const REPLIES_OWED_MAX: usize = 2;
 /// in the page cache.
 pub const SEND_WINDOW_BYTES: u64 = 1 << 30;
 
+/// Such a step also ends at about this many trees, most of which origins make. They are idle for seconds at its end.
+pub const SEND_WINDOW_TREES: usize = 1024;
+
 /// How long an origin may take to say what a publisher stores.
 pub const QUESTION_TIME_MAX: Duration = Duration::from_secs(5);
 
@@ -116,9 +119,12 @@ pub const SENT_BYTES_PER_NAME: u32 = 64;
 /// If a recipe must make this much of such a tree, only one origin in each region follows it.
 pub const SHARED_MADE_BYTES_MIN: u32 = 1 << 20;
 
-/// The recipes and fetches that an origin is given ahead. Replies come in order, so more would delay the word that
+/// The recipes that an origin is given ahead. Replies come in order, so more would delay the word that
 /// another tree can be fetched.
-pub const WORK_AHEAD_MAX: usize = 8;
+pub const BUILDS_AHEAD_MAX: usize = 8;
+
+/// The same for fetches. Among three origins, each fetches two trees for one that it makes.
+pub const PULLS_AHEAD_MAX: usize = 2 * BUILDS_AHEAD_MAX;
 
 /// An origin that has failed so often to fetch a tree is sent it.
 pub const PULLS_MAX: usize = 2;

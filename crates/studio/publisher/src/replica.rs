@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use ridgeline_control::LinkError;
 use ridgeline_proof::{Hash, Member, Receipt, Signed, UploadId};
 use ridgeline_registry_client::limits::back_off;
-use ridgeline_upload::limits::{BUILDING_LEVEL, REQUEST_TREES_MAX};
+use ridgeline_upload::limits::{BUILDING_LEVEL, REQUEST_TREES_MAX, TREE_BYTES_MAX};
 use ridgeline_upload::{Offered, Refused, Request, Success};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -19,6 +19,7 @@ use crate::board::Board;
 use crate::derivations::Using;
 use crate::limits::{
     CENSUS_PAUSE, EAGER_BYTES_MAX, PATIENCE, RETRY_PAUSE, SEAL_TIME_PER_TREE, SEND_WINDOW_BYTES,
+    SEND_WINDOW_TREES,
 };
 use crate::line::Line;
 use crate::plan::{Plan, PlannedTree};
@@ -166,23 +167,16 @@ impl Replica {
         }
         if self.upload.is_none() {
             let tasks = self.prepare(line, lacking).await?;
-            let sent = tasks.iter().map(|task| u64::from(task.derivation.sent.bytes()));
-            (self.report)(Event::Lacked(sent.sum()));
+            (self.report)(Event::Lacked(sent_for(&tasks)));
             self.note_stored(tasks.iter().map(|task| task.lacking.tree));
             return Ok(());
         }
         while !lacking.is_empty() {
-            let mut bytes = 0;
-            let fits = |it: &&Lacking| {
-                bytes += u64::from(it.need.ranges.bytes());
-                bytes <= SEND_WINDOW_BYTES
-            };
-            let mut window =
-                Vec::from_iter(lacking.drain(..lacking.iter().take_while(fits).count()));
-            while !window.is_empty() {
-                let tasks = self.prepare(line, window).await?;
+            let mut tasks = self.prepare_window(line, &mut lacking).await?;
+            while !tasks.is_empty() {
                 let left = self.transfer(line, tasks).await?;
-                window = left.into_iter().map(|task| task.lacking).collect();
+                tasks =
+                    self.prepare(line, left.into_iter().map(|task| task.lacking).collect()).await?;
             }
         }
         self.jobs.mark_changed();
@@ -320,6 +314,28 @@ impl Replica {
         line.call(&weigh, self.publisher.patience).await.map(drop)
     }
 
+    /// Takes the first of the `lacking` trees, until enough is to be sent for them.
+    async fn prepare_window(
+        &mut self,
+        line: &mut Line,
+        lacking: &mut Vec<Lacking>,
+    ) -> Result<Vec<Task>, Failure> {
+        let mut tasks = Vec::new();
+        while !lacking.is_empty()
+            && tasks.len() < SEND_WINDOW_TREES
+            && sent_for(&tasks) + (TREE_BYTES_MAX as u64) < SEND_WINDOW_BYTES
+        {
+            let mut bytes = 0;
+            let fits = |it: &&Lacking| {
+                bytes += u64::from(it.need.ranges.bytes());
+                bytes <= SEND_WINDOW_BYTES
+            };
+            let next = Vec::from_iter(lacking.drain(..lacking.iter().take_while(fits).count()));
+            tasks.extend(self.prepare(line, next).await?);
+        }
+        Ok(tasks)
+    }
+
     /// Works out how these trees are to go, and in which order.
     async fn prepare(
         &mut self,
@@ -378,6 +394,10 @@ impl Replica {
             _ => Err(LinkError::Malformed.into()),
         }
     }
+}
+
+fn sent_for(tasks: &[Task]) -> u64 {
+    tasks.iter().map(|task| u64::from(task.derivation.sent.bytes())).sum()
 }
 
 fn bytes_of(lacking: &[Lacking]) -> u64 {

@@ -20,8 +20,8 @@ use tokio::time::timeout;
 
 use crate::board::{Probe, Way};
 use crate::limits::{
-    BOARD_PAUSE, PULLS_MAX, SENT_BYTES_PER_NAME, SHARED_BYTES_MIN, SHARED_MADE_BYTES_MIN,
-    WORK_AHEAD_MAX,
+    BOARD_PAUSE, BUILDS_AHEAD_MAX, PULLS_AHEAD_MAX, PULLS_MAX, SENT_BYTES_PER_NAME,
+    SHARED_BYTES_MIN, SHARED_MADE_BYTES_MIN,
 };
 use crate::line::{Line, Part, Receiver, Sender, unless_stalled};
 use crate::plan::Plan;
@@ -39,8 +39,10 @@ struct Queue {
     left_trees: HashSet<usize>,
     /// The requests that await their replies.
     unanswered: usize,
-    /// Those of them that the origin does more for than to read them.
-    working: usize,
+    /// Those of them that have a recipe to follow.
+    building: usize,
+    /// Those that have a tree fetched.
+    pulling: usize,
     /// The recipes that pack which have come out right, and wrong.
     packed: (usize, usize),
 }
@@ -64,8 +66,12 @@ struct Flight {
 }
 
 impl Flight {
-    fn is_work(&self) -> bool {
-        self.way != Way::Send || !self.task.derivation.recipe.steps.is_empty()
+    fn is_build(&self) -> bool {
+        self.way == Way::Send && !self.task.derivation.recipe.steps.is_empty()
+    }
+
+    fn is_pull(&self) -> bool {
+        matches!(self.way, Way::Pull(_))
     }
 }
 
@@ -121,7 +127,8 @@ impl Replica {
             left: Vec::new(),
             left_trees: HashSet::new(),
             unanswered: 0,
-            working: 0,
+            building: 0,
+            pulling: 0,
             packed: (0, 0),
         };
         let meter = line.meter();
@@ -236,11 +243,11 @@ impl Transfer<'_> {
                     if may_pull { board.way_among(*number, helps, tree, now) } else { Way::Send };
                 let is_ready = match way {
                     Way::Send if task.derivation.recipe.steps.is_empty() => true,
-                    _ if queue.working >= WORK_AHEAD_MAX => false,
                     Way::Send => {
-                        !task.derivation.after.iter().any(|it| queue.unstored.contains(it))
+                        queue.building < BUILDS_AHEAD_MAX
+                            && !task.derivation.after.iter().any(|it| queue.unstored.contains(it))
                     }
-                    Way::Pull(_) => true,
+                    Way::Pull(_) => queue.pulling < PULLS_AHEAD_MAX,
                     Way::Wait => false,
                 };
                 if is_ready && is_shared && way == Way::Send {
@@ -252,7 +259,8 @@ impl Transfer<'_> {
             if let Some(way) = chosen {
                 let flight = Flight { task: queue.waiting.remove(at)?, way };
                 queue.unanswered += 1;
-                queue.working += usize::from(flight.is_work());
+                queue.building += usize::from(flight.is_build());
+                queue.pulling += usize::from(flight.is_pull());
                 return Some(flight);
             }
             at += 1;
@@ -263,7 +271,7 @@ impl Transfer<'_> {
     async fn ask(&self, sender: &mut Sender, task: Task, way: Way) -> Result<(), Failure> {
         let Replica { plan, group, board, report, .. } = self.replica;
         if let Way::Pull(holder) = way {
-            let bytes = u64::from(task.lacking.need.ranges.bytes()) * WORK_AHEAD_MAX as u64;
+            let bytes = u64::from(task.lacking.need.ranges.bytes()) * PULLS_AHEAD_MAX as u64;
             let (root, from) = (plan.trees[task.lacking.tree].root, group[holder].id.clone());
             let pull = Request::Pull { root, from, time_max: board.borrow().time_to_pull(bytes) };
             return Ok(sender.send(&Part::of(&pull), true).await?);
@@ -296,7 +304,8 @@ impl Transfer<'_> {
                     continue;
                 }
             };
-            let (is_work, Flight { mut task, way }) = (flight.is_work(), flight);
+            let [builds, pulls] = [flight.is_build(), flight.is_pull()].map(usize::from);
+            let Flight { mut task, way } = flight;
             let tree = task.lacking.tree;
             let is_stored = match receiver.reply(&self.moved).await? {
                 Ok(_) => true,
@@ -307,7 +316,8 @@ impl Transfer<'_> {
             };
             let queue = &mut *self.queue.lock();
             queue.unanswered -= 1;
-            queue.working -= usize::from(is_work);
+            queue.building -= builds;
+            queue.pulling -= pulls;
             if way == Way::Send && task.derivation.recipe.packs() {
                 *if is_stored { &mut queue.packed.0 } else { &mut queue.packed.1 } += 1;
             }
