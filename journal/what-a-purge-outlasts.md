@@ -14,7 +14,7 @@ Bytes with no name are on an origin for an upload. So ask what has become of the
 
 - **A restore** casts doubt only on bytes that an upload pins which the catalogue had not aborted when the era began. No other can have made a lost commit with this origin's receipt.
   Origins abort a file's uploads before they erase it, so the catalogue already has that fact for one that was down.
-- **A purge** outlasts every upload of the publisher that began before the file was gone. It deletes those with no link, and waits for the others.
+- **A purge** outlasts every upload of the publisher that began before it. It deletes those with no link, and waits for the others.
 
 The index judges when it has read exactly the entries from before the era. It used to judge when it heard of the era, and then doubted every older entry that it read.
 What is in doubt is kept for one hold. That was so for whole trees, and is now so for a file in a shared one.
@@ -43,4 +43,8 @@ An origin that was down for a whole hold still keeps the bytes for another. To e
 
 - A killed upload can no longer be resumed after any purge by its publisher.
 - `retire --now` says "withdrew" beside a publish that takes over 20 s more, and after a restore that has spared one of the publisher's uploads. It said "deleted" then, and could be wrong.
-- An idle link whose last upload failed counts as under way, until it is used again or closed. A limit on silence would abort a publish that is hashing a large build again.
+- An origin that a publish has lost its link to takes that publish for stopped, so a purge then makes it start over.
+- An idle link whose last upload failed counts as under way for ten minutes. A short limit would abort a publish that is hashing a large build again.
+
+**A wrong guess:** that a purge should also outlast the uploads that begin while the file is being erased, since they can borrow it. That doubled its time beside
+publishers that keep being killed, and `lab check --aim missed-purges` gave up on it. Such an upload has the bytes itself, and could as well have come a moment after the answer.

@@ -57,8 +57,9 @@ fn judge(
     let held = if row.is_only_an_upload() { 0 } else { settings.hold_seconds };
     let abandon_after = Duration::from_secs(settings.abandon_after_seconds.max(held));
     let is_given_up = row.dropped || row.is_only_an_upload() && live.iter().all(is_revoked);
-    let is_over =
-        !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
+    let is_awaited = row.dropped && row.leaves.urgency == Urgency::Now;
+    let is_over = !row.is_needed()
+        && (is_awaited || idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after));
     let patience = match row.leaves.urgency {
         _ if live.is_empty() => COLLECT_GRACE,
         Urgency::Now => COLLECT_GRACE,
@@ -318,6 +319,15 @@ mod tests {
     fn a_retired_tree_does_not_wait_to_be_abandoned() {
         assert_eq!(judge(&row(0, true, 1), &pins(1), COLLECT_GRACE, HOUR), Verdict::Abort(pins(1)));
         assert_eq!(judge(&row(0, true, 0), &[], COLLECT_GRACE, HOUR), Verdict::Delete);
+    }
+
+    #[test]
+    fn a_tree_that_a_purge_waits_for_has_no_grace() {
+        let mut row = row(0, true, 1);
+        assert_eq!(judge(&row, &pins(1), Duration::ZERO, HOUR), Verdict::Keep);
+        row.leaves.urgency = Urgency::Now;
+        assert_eq!(judge(&row, &pins(1), Duration::ZERO, HOUR), Verdict::Abort(pins(1)));
+        assert_eq!(judge(&row, &[], Duration::ZERO, HOUR), Verdict::Delete);
     }
 
     #[test]

@@ -94,6 +94,10 @@ pub const PULL_TIME_MIN: Duration = Duration::from_secs(2);
 /// How long a purge waits for its publisher's trees that are being made or fetched. It then says that it is still erasing.
 pub const IN_HAND_TIME_MAX: Duration = Duration::from_secs(2);
 
+/// A purge takes an upload for stopped once it has asked nothing for so long, though it has a link. Checking a build of
+/// 100 GB again takes less.
+pub const UPLOAD_SILENCE_MAX: Duration = Duration::from_mins(10);
+
 /// The trees of one allowance that wait to be made, or are being fetched from peers. Its links then read no further.
 pub const QUEUED_TREES_MAX: usize = 64;
 

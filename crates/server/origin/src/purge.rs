@@ -2,7 +2,7 @@
 //!
 //! A file may have been packed once more beside other files, while its name kept an earlier tree. Such a copy is
 //! known by its digest. But an unfinished upload may have any part of the file, in any form. So a purge does not look
-//! into uploads. It outlasts all of the publisher's that began before the content was gone: it deletes those that have
+//! into uploads. It outlasts all of the publisher's that began before it: it deletes those that have
 //! no link, and waits for the others to commit or die.
 //!
 //! The collector does the erasing, so it races no commit, and a leaf that a live or held name is bound to is never touched.
@@ -10,12 +10,12 @@
 use std::collections::HashSet;
 use std::io;
 
-use ridgeline_proof::{Hash, Label, Name, UploadId};
+use ridgeline_proof::{Hash, Label, Name, Time, UploadId};
 use ridgeline_upload::limits::PURGED_MAX;
 use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
 
 use crate::Replica;
-use crate::limits::{LISTED_TREES_MAX, REVIEW_BATCH};
+use crate::limits::{LISTED_TREES_MAX, REVIEW_BATCH, UPLOAD_SILENCE_MAX};
 use crate::session::{disk, invalid};
 use crate::store::{Edit, Pin, TreeRow, Urgency};
 
@@ -41,7 +41,7 @@ impl Purge {
             return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
         }
         if after.is_none() {
-            self.linked = replica.under_way.uploads(&publisher).into_keys().collect();
+            self.linked = linked(replica, &publisher).collect();
             replica.blocking(Replica::make_room_to_erase).await.map_err(disk)?;
             replica.catch_up().await?;
         }
@@ -76,7 +76,7 @@ impl Purge {
         let may_bring = |row: &TreeRow| row.publisher == publisher && !row.leaves.are_all_bound();
         let mut why =
             replica.store.rows(&fetching)?.iter().flatten().any(may_bring).then_some(Kept::Erasing);
-        self.linked.extend(replica.under_way.uploads(&publisher).into_keys());
+        self.linked.extend(linked(replica, &publisher));
         let earlier = match self.earlier.take().filter(|(whose, _)| *whose == publisher) {
             Some((_, earlier)) => earlier,
             None => unfinished(replica, &publisher, self.linked.clone())?,
@@ -86,7 +86,6 @@ impl Purge {
         let next = roots.last().copied().filter(|_| roots.len() == LISTED_TREES_MAX);
         let mut changes = Vec::new();
         let mut settled = Vec::new();
-        let mut is_content_here = false;
         for (&root, row) in roots.iter().zip(replica.store.rows(&roots)?) {
             let Some(row) = row else { continue };
             let Some(copy) = &row.stored else { continue };
@@ -100,7 +99,6 @@ impl Purge {
                 .read(|index| Ok((index.disputes(&root)?, index.not_aborted(&row.pins)?)))?;
             let mut marked = row.clone();
             let mut kept = content.mark(&mut marked, layout);
-            is_content_here |= kept == Some(Kept::Erasing);
             if disputes.is_empty() {
                 let is_linked = open.iter().any(|pin| self.linked.contains(&pin.upload));
                 kept =
@@ -112,8 +110,7 @@ impl Purge {
                 changes.push((root, row, Some(marked)));
             }
         }
-        // Until it is gone, a new upload may borrow it.
-        self.earlier = (!is_content_here).then_some((publisher, earlier));
+        self.earlier = Some((publisher, earlier));
         if !changes.is_empty() || !settled.is_empty() {
             // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
             let replace = crate::collector::replace;
@@ -124,6 +121,15 @@ impl Purge {
         }
         Ok((why, next))
     }
+}
+
+/// The uploads that may yet commit. A link that is kept for later still names its last one.
+fn linked(replica: &Replica, publisher: &Label) -> impl Iterator<Item = UploadId> + use<> {
+    let (uploads, now) = (replica.under_way.uploads(publisher), Time::now());
+    uploads
+        .into_iter()
+        .filter(move |(_, asked)| now < *asked + UPLOAD_SILENCE_MAX)
+        .map(|(id, _)| id)
 }
 
 /// Adds to `uploads` those that pin bytes of the publisher which no name has. Blocks.
@@ -151,10 +157,9 @@ fn outlast(row: &mut TreeRow, is_earlier: impl Fn(&Pin) -> bool, is_linked: bool
     if !row.pins.iter().any(is_earlier) || row.is_needed() && !has_unclaimed {
         return None;
     }
-    match row.is_needed() {
-        _ if is_linked => {}
-        true => row.leaves.urgency = Urgency::Now,
-        false => row.dropped = true,
+    if !is_linked {
+        row.dropped = !row.is_needed();
+        row.leaves.urgency = Urgency::Now;
     }
     Some(Kept::Erasing)
 }
