@@ -259,7 +259,8 @@ async fn receipts_stay_fresh_while_their_commit_crosses_a_slow_detour() {
         ridgeline_registry_client::Commit { upload: UPLOAD, bindings, receipts: receipts.into() };
     let request =
         group.publisher(&group.key).request(ChangeId([1; 16]), Change::Commit(commit)).await;
-    link.send(&request.unwrap()).await.unwrap();
+    // Squeezed, it would cross in time.
+    link.send_bytes(&ridgeline_proof::codec::encode(&request.unwrap())).await.unwrap();
     let reply = Reply::receive(&mut link).await.unwrap();
     assert!(began.elapsed() > ridgeline_registry_client::limits::RECEIPT_AGE_MAX);
     assert!(matches!(reply, Reply::Answered(Answer::Done)), "{reply:?}");
