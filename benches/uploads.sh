@@ -8,6 +8,7 @@
 #   STUDIO_CORES=0-7, CLUSTER_CORES=8-31
 #   SECRET=1        publishes secret builds
 #   PEERS=1         also times hdiffz on the studio's cores, with the options in HDIFF
+#   AT_HAND=1       gives each publish the build before it, as --previous-folder
 #   PHASES=1        also prints when each phase began and ended
 #
 # Needs GNU time, jq and iproute2. The cluster and the studio have a network namespace each, so the counts are of
@@ -58,8 +59,10 @@ fi
 for number in $(seq $#); do
   if [ "$number" = 1 ]; then limit "${FIRST_MBIT:-${MBIT:-}}"; else limit "${MBIT:-}"; fi
   up=$(line rx) down=$(line tx) ticks=$(origins_ticks)
+  before=$((number - 1)) at_hand=()
+  if [ -n "${AT_HAND:-}" ] && [ "$number" -gt 1 ]; then at_hand=(--previous-folder "${!before}"); fi
   measure "$ridgeline" publish "${!number}" "/studio/$number" --channel /studio/stable --game game "${secret[@]}" \
-    ${PHASES:+--progress json} --json >"$scratch/report" 2>"$scratch/log" || { cat "$scratch/log"; exit 1; }
+    "${at_hand[@]}" ${PHASES:+--progress json} --json >"$scratch/report" 2>"$scratch/log" || { cat "$scratch/log"; exit 1; }
   download=$(jq '.downloads | .updates[0].bytes // .install_bytes' "$scratch/report")
   up=$(($(line rx) - up))
   echo "$(basename "${!number}"): $took; up $(mb $up) MB, $(awk "BEGIN { printf \"%.2f\", $up / $download }") times" \
@@ -69,7 +72,6 @@ for number in $(seq $#); do
   "$ridgeline" update /studio/stable "$scratch/game" "${secret[@]}" >/dev/null
   diff -r --exclude .ridgeline "${!number}" "$scratch/game"
   if [ -n "${PEERS:-}" ] && [ "$number" -gt 1 ]; then
-    before=$((number - 1))
     # shellcheck disable=SC2086 # HDIFF has several options.
     measure hdiffz -f ${HDIFF:--m-6 -block -c-zstd-19} -SD "-p-$(studio nproc)" -d "${!before}/" "${!number}/" "$scratch/patch" >/dev/null
     echo "  hdiffz: $took; $(mb "$(stat -c %s "$scratch/patch")") MB"
