@@ -29,7 +29,7 @@ The price is a row that is not what its table says, and `key list` of 0.5, which
 Each order is about one URL. A whole list would make an offline operator repeat every mirror, and a folder from a backup would bring back a removed one with its next change.
 
 An order's serial is the date, or one more than the last. The registry keeps the last serial of each URL that was ever named. A rewind forgets those, and the outbox still has
-every file. So an order also names its era, and only a removal counts in another. A recovery that is not whole takes every mirror off.
+every file. So an order also names its era, and puts no mirror in force in another. A recovery that is not whole takes every mirror off.
 
 ## Paid folders
 
@@ -40,4 +40,5 @@ The registry remembers each folder that a mirror has carried, and refuses to mak
 | A flag of `publisher set` | The purge must come after edges have stopped serving the folder, or the CDN fetches it again. So the removal has to be a step of its own |
 | A serial of its own for the word on a purge | Delivered ahead of the removal, it would void that, and the mirror would stay in force. It has the removal's serial |
 
-A rewind also forgets what was mirrored since its backup. The operator's folder keeps the same book, and `publisher set` reads both.
+A rewind also forgets what was mirrored since its backup. The operator's folder keeps the same book, and `publisher set` reads both. That was not enough: with an outbox, the
+lost addition was refused and the paywall behind it was not. Now an addition of an earlier era counts as unpurged, and `registry resume` gives the registry the rest of that book.

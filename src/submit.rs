@@ -17,7 +17,7 @@ use anyhow::Result;
 use ridgeline_config::Config;
 use ridgeline_config::file::{self, Access, Version};
 use ridgeline_proof::{
-    Grant, Label, Member, MirrorOrder, Publisher, Revocation, Signed, SignedSeating,
+    Grant, Label, Member, Mirror, MirrorOrder, Publisher, Revocation, Signed, SignedSeating,
 };
 use ridgeline_registry_client::{AddOnlyGrant, Error, FullGrant, Refusal, RegistryClient};
 use serde::{Deserialize, Serialize};
@@ -122,7 +122,7 @@ impl Parcel {
                 Change::Grant(grant) => client.grant(grant).await,
                 Change::GrantFull(grant) => client.grant_full(grant).await,
                 Change::GrantAddOnly(grant) => client.grant_add_only(grant).await,
-                Change::Mirror(order) => client.order_mirror(order).await,
+                Change::Mirror(order) => deliver_mirror_order(client, order).await,
                 Change::Revoke(signed) => {
                     revocation::deliver(client, &self.witnesses, &signed).await?;
                     Ok(())
@@ -180,6 +180,20 @@ impl Parcel {
         }
         Ok(path)
     }
+}
+
+async fn deliver_mirror_order(
+    client: &RegistryClient,
+    signed: Signed<MirrorOrder>,
+) -> Result<(), Error> {
+    client.order_mirror(signed.clone()).await?;
+    if let Some(Mirror { url, .. }) =
+        signed.peek_unverified().ok().and_then(MirrorOrder::into_mirror)
+        && client.mirrors().await?.in_force().all(|mirror| mirror.url != url)
+    {
+        tracing::warn!("{url} was added before a recovery, and is off. To have it, add it again");
+    }
+    Ok(())
 }
 
 /// The highest serial that the files of the outbox have for a publisher's account.

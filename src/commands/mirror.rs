@@ -73,6 +73,15 @@ pub fn run(args: Args, context: &Context) -> Result<Report> {
     }
 }
 
+/// After a rewind, gives the registry what only this folder remembers of mirrors.
+pub(super) fn remind_registry(context: &Context) -> Result<()> {
+    let config = context.config()?;
+    if config.outbox.is_some() || book::read(config)?.entries().is_empty() {
+        return Ok(());
+    }
+    Desk::open(context).map(drop)
+}
+
 /// What an order is signed from.
 struct Desk<'a> {
     context: &'a Context,
@@ -96,7 +105,29 @@ impl<'a> Desk<'a> {
         let (registry, seats) = context.block_on(asking)?;
         own.catch_up(&registry);
         let era = seats.in_force.map_or(0, |seating| seating.era_number());
-        Ok(Self { context, era, own, registry: Some(registry) })
+        let mut desk = Self { context, era, own, registry: Some(registry) };
+        desk.remind_registry(&client)?;
+        Ok(desk)
+    }
+
+    /// Tells it of the copies that it has forgotten in a rewind. Such a mirror is then off.
+    fn remind_registry(&mut self, client: &RegistryClient) -> Result<()> {
+        for url in Vec::from_iter(self.own.entries().iter().map(|entry| entry.url.clone())) {
+            let forgotten = self.forgotten(&url);
+            if !forgotten.is_empty() {
+                tracing::warn!("{url} is off, and may have copies of {}", forgotten.join(", "));
+                let removal = MirrorAction::Remove(url.clone(), forgotten);
+                self.own = self.send(self.next_serial(&url)?, removal)?.1;
+                let asking = async { client.mirrors().await.map_err(failed) };
+                self.registry = Some(self.context.block_on(asking)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn forgotten(&self, url: &MirrorUrl) -> Vec<String> {
+        let theirs = self.registry.as_ref().and_then(|book| book.find(url));
+        self.own.find(url).map(|own| own.folders_unknown_to(self.era, theirs)).unwrap_or_default()
     }
 
     /// The registry's entry, or else the operator's.
@@ -227,7 +258,8 @@ fn remove(url: &MirrorUrl, desk: &Desk) -> Result<Report> {
         }
         tracing::warn!("this folder has no record of {url}; check its spelling with `mirror list`");
     }
-    let (delivery, book) = desk.send(desk.next_serial(url)?, MirrorAction::Remove(url.clone()))?;
+    let (delivery, book) =
+        desk.send(desk.next_serial(url)?, MirrorAction::Remove(url.clone(), desk.forgotten(url)))?;
     let purges = Purges::left_at(&book, url);
     Ok(Report::new(
         format!(

@@ -28,6 +28,7 @@ pub struct RedoArgs {
 
 pub fn run(context: &Context) -> Result<Report> {
     let operator = registry::as_operator(context.config()?)?;
+    super::mirror::remind_registry(context)?;
     context.block_on(async {
         let era = waiting_era(&operator).await?;
         resume(&operator, era).await
@@ -36,6 +37,9 @@ pub fn run(context: &Context) -> Result<Report> {
 
 pub fn redo(args: &RedoArgs, context: &Context) -> Result<Report> {
     let operator = registry::as_operator(context.config()?)?;
+    if !args.dry_run {
+        super::mirror::remind_registry(context)?;
+    }
     context.block_on(async {
         match waiting_era(&operator).await? {
             None if args.discard => bail!(

@@ -16,6 +16,7 @@ mod failing_syncs;
 mod get;
 mod launcher;
 mod log_copies;
+mod mirror_orders;
 mod networks;
 mod operating;
 #[cfg(feature = "lab")]

@@ -186,28 +186,31 @@ fn a_rewind_brings_no_removed_mirror_back_and_lets_nothing_that_one_carried_be_s
     overlay.submit_all().succeeds();
     overlay.line("registry backup backup").succeeds();
     mirror(&overlay, &format!("add {OTHER} --folder /studio/b")).succeeds();
+    mirror(&overlay, &format!("add {OTHER} --folder /studio/c")).succeeds();
     mirror(&overlay, &format!("remove {OTHER}")).succeeds();
     mirror(&overlay, &format!("remove {CDN}")).succeeds();
     overlay.submit_all().succeeds();
-    assert_eq!(file::list(&overlay.path("cluster/outbox")).unwrap().len(), 4);
+    assert_eq!(file::list(&overlay.path("cluster/outbox")).unwrap().len(), 5);
     fs::write(overlay.config_path(), settings).unwrap();
 
     overlay.wipe("registry-0");
     let rewind = "registry restore backup cluster/nodes/registry-0/node.toml --rewind";
     assert_eq!(overlay.line(rewind).succeeds()["state"]["mirrors_taken_off"], json!([CDN]));
     overlay.revive("registry-0");
-    overlay.line("registry resume").succeeds();
     for addition in [1, 2] {
-        assert!(submit(&overlay, addition).fails_with(1).contains("last recovery"));
+        let outcome = submit(&overlay, addition);
+        assert!(outcome.code == 0 && outcome.stderr.contains("is off"), "{}", outcome.stderr);
     }
+    overlay.line("registry resume").succeeds();
     assert_eq!(mirror(&overlay, "list").succeeds()["mirrors"], json!([]));
-    for folder in ["/studio/a", "/studio/b"] {
+
+    // The registry knows by itself: of one from the backup, one from the outbox, and one from the folder's book.
+    fs::remove_file(overlay.path("cluster/mirrors.toml")).unwrap();
+    for folder in ["/studio/a", "/studio/b", "/studio/c"] {
         assert!(overlay.line(&format!("{SELL} {folder}")).fails_with(1).contains("mirror purged"));
     }
-    assert!(mirror(&overlay, &format!("purged {OTHER}")).fails_with(1).contains("mirror remove"));
-    mirror(&overlay, &format!("remove {OTHER}")).succeeds();
     mirror(&overlay, &format!("purged {OTHER}")).succeeds();
-    overlay.line(&format!("{SELL} /studio/b")).succeeds();
+    overlay.line(&format!("{SELL} /studio/c")).succeeds();
 
     mirror(&overlay, &format!("add {CDN} --folder /studio/a --share 1")).succeeds();
     Launcher::of(&overlay).awaits(&[(CDN, 1)]);

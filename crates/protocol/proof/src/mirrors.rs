@@ -36,8 +36,8 @@ pub struct MirrorOrder {
 pub enum MirrorAction {
     /// Puts a mirror in force, in place of any with its URL.
     Add(Mirror),
-    /// This one carries nothing more.
-    Remove(MirrorUrl),
+    /// This one carries nothing more. It may have copies of these folders, which a rewind may have forgotten.
+    Remove(MirrorUrl, Vec<String>),
     /// This one holds nothing of the folders that it no longer carries.
     Purged(MirrorUrl),
 }
@@ -51,7 +51,7 @@ impl MirrorOrder {
     pub fn url(&self) -> &MirrorUrl {
         match &self.action {
             MirrorAction::Add(Mirror { url, .. })
-            | MirrorAction::Remove(url)
+            | MirrorAction::Remove(url, _)
             | MirrorAction::Purged(url) => url,
         }
     }
@@ -197,8 +197,11 @@ mod tests {
     #[test]
     fn only_the_root_key_names_a_mirror_even_in_a_certified_table() {
         let cdn = mirror("http://a", "/studio", 100);
-        let removal =
-            MirrorOrder { serial: 1, era: 0, action: MirrorAction::Remove(cdn.url.clone()) };
+        let removal = MirrorOrder {
+            serial: 1,
+            era: 0,
+            action: MirrorAction::Remove(cdn.url.clone(), Vec::new()),
+        };
         let order = MirrorOrder { action: MirrorAction::Add(cdn), ..removal };
         let orders = vec![secret("registry-0").sign(&order), operator().sign(&removal)];
         assert!(Mirrors::of(&tables_with(Mirrors::row(orders)), &operator().public()).is_empty());

@@ -44,6 +44,18 @@ impl MirrorEntry {
         carried.chain(self.unpurged.iter().cloned())
     }
 
+    /// Those of them that the registry of this era may have forgotten, and that its `entry` lacks.
+    pub fn folders_unknown_to(&self, era: u64, entry: Option<&Self>) -> Vec<String> {
+        let known = Vec::from_iter(entry.into_iter().flat_map(Self::folders));
+        let is_unknown = |own: &String| !known.iter().any(|folder| is_within(own, folder));
+        self.folders().filter(|own| self.era() != Some(era) && is_unknown(own)).collect()
+    }
+
+    fn take_off(&mut self) {
+        self.unpurged = self.folders().collect();
+        self.is_in_force = false;
+    }
+
     fn keep_unpurged(&mut self, earlier: impl IntoIterator<Item = String>) {
         let known = Vec::from_iter(self.folders());
         let is_left = |old: &String| !known.iter().any(|folder| is_within(old, folder));
@@ -77,30 +89,37 @@ impl MirrorBook {
         Mirrors::row(in_force.map(|entry| entry.order.clone()).collect())
     }
 
-    /// Takes an order whose signature the caller checks, in the registry of this era.
+    /// Takes an order whose signature the caller checks, in the registry of this era. An addition of another era
+    /// only shows what its mirror may hold.
     pub fn obey(&mut self, signed: &Signed<MirrorOrder>, era: u64) -> Result<(), Refusal> {
         let order = signed.peek_unverified().or(Err(Refusal::Malformed))?;
         let url = order.url();
         let known = self.find(url);
-        let is_removal = matches!(order.action, MirrorAction::Remove(_));
-        if known.is_some_and(|it| it.order == *signed && (it.is_in_force || is_removal)) {
+        if known.is_some_and(|it| it.order == *signed) {
             return Ok(());
         }
         let is_next = match order.action {
             // It says nothing of a folder that a later order took away.
             MirrorAction::Purged(_) => known.is_some_and(|it| it.serial == order.serial),
-            _ => known.is_none_or(|it| it.order == *signed || it.serial < order.serial),
+            _ => known.is_none_or(|it| it.serial < order.serial),
         };
         if !is_next {
             return Err(Refusal::MirrorChanged(url.clone()));
         }
-        let is_done = matches!(order.action, MirrorAction::Purged(_))
-            && known.is_some_and(|it| it.unpurged.is_empty());
-        if order.era != era && !is_removal && !is_done {
+        let has_unpurged = known.is_some_and(|it| !it.unpurged.is_empty());
+        if matches!(order.action, MirrorAction::Purged(_)) && has_unpurged && order.era != era {
             return Err(Refusal::MirrorOfOtherEra(url.clone()));
         }
         self.note(signed);
-        if matches!(order.action, MirrorAction::Add(_)) { self.check(url) } else { Ok(()) }
+        match order.action {
+            MirrorAction::Add(_) if order.era == era => return self.check(url),
+            // It may have been in force, and been removed.
+            MirrorAction::Add(_) => {
+                self.0.iter_mut().filter(|it| it.url == *url).for_each(MirrorEntry::take_off);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Takes an order, whatever came before it.
@@ -118,6 +137,9 @@ impl MirrorBook {
             is_in_force: matches!(order.action, MirrorAction::Add(_)),
             unpurged: BTreeSet::new(),
         };
+        if let MirrorAction::Remove(_, held) = order.action {
+            entry.keep_unpurged(held);
+        }
         let Some(at) = place else { return self.0.push(entry) };
         entry.keep_unpurged(self.0[at].folders());
         self.0[at] = entry;
@@ -149,10 +171,7 @@ impl MirrorBook {
 
     /// For a recovery that may have lost a removal.
     pub fn take_all_off(&mut self) {
-        for entry in &mut self.0 {
-            entry.unpurged = entry.folders().collect();
-            entry.is_in_force = false;
-        }
+        self.0.iter_mut().for_each(MirrorEntry::take_off);
     }
 
     /// Takes those entries of `other` that are later than its own.
@@ -261,7 +280,11 @@ mod tests {
     }
 
     fn remove(serial: u64) -> Signed<MirrorOrder> {
-        order(serial, 0, MirrorAction::Remove("HTTPS://cdn.example:443/".parse().unwrap()))
+        order(
+            serial,
+            0,
+            MirrorAction::Remove("HTTPS://cdn.example:443/".parse().unwrap(), Vec::new()),
+        )
     }
 
     fn purged(serial: u64) -> Signed<MirrorOrder> {
@@ -305,11 +328,12 @@ mod tests {
     fn after_a_rewind_only_a_new_order_puts_a_mirror_in_force() {
         let mut rewound = book(&[add(1, "/s/a")]);
         rewound.take_all_off();
-        for lost in [add(1, "/s/a"), add(3, "/s/b"), purged(1)] {
-            let outcome = rewound.clone().obey(&lost, 7);
-            assert!(matches!(outcome, Err(Refusal::MirrorOfOtherEra(_))), "{outcome:?}");
+        assert!(matches!(rewound.obey(&purged(1), 7), Err(Refusal::MirrorOfOtherEra(_))));
+        for lost in [add(1, "/s/a"), add(3, "/s/c")] {
+            assert_eq!(rewound.obey(&lost, 7), Ok(()));
+            assert_eq!(rewound.in_force().count(), 0);
         }
-        assert!(!may_sell(&rewound, "/s/a"));
+        assert!(!may_sell(&rewound, "/s/a") && !may_sell(&rewound, "/s/c"));
         assert_eq!(rewound.obey(&remove(4), 7), Ok(()));
         assert_eq!(
             rewound.obey(&order(5, 7, MirrorAction::Add(mirror(URL, "/s/b", 0))), 7),

@@ -244,9 +244,11 @@ pub enum Refusal {
     Mirrored { folder: String, url: MirrorUrl },
     #[error("{0} needs a ticket, and a mirror would serve it to anyone")]
     MirrorOfPaid(String),
-    #[error("this order about {0} does not follow the last that the registry has; sign it again")]
+    #[error(
+        "this order about {0} does not follow the last that the registry has; sign it again, or delete its file"
+    )]
     MirrorChanged(MirrorUrl),
-    #[error("this order about {0} was signed before the registry's last recovery; sign it again")]
+    #[error("the purge of {0} was signed before the registry's last recovery; sign it again")]
     MirrorOfOtherEra(MirrorUrl),
     #[error("the shares of the mirrors of {folder} would add up to {percent}%; lower one first")]
     SharesOverAll { folder: String, percent: u32 },

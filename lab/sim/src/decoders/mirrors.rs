@@ -38,7 +38,7 @@ fn orders() -> [MirrorOrder; 3] {
     let order = |serial, action| MirrorOrder { serial, era: 0, action };
     [
         order(1, MirrorAction::Add(cdn())),
-        order(2, MirrorAction::Remove(cdn().url)),
+        order(2, MirrorAction::Remove(cdn().url, vec!["/a/c".into()])),
         order(2, MirrorAction::Purged(cdn().url)),
     ]
 }

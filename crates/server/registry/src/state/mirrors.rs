@@ -23,7 +23,8 @@ impl Ledger {
         if before == self.sections.mirrors {
             return Ok(());
         }
-        let added = signed.peek_unverified().ok().and_then(MirrorOrder::into_mirror);
+        let order = signed.peek_unverified().ok().filter(|order| order.era == era);
+        let added = order.and_then(MirrorOrder::into_mirror);
         for folder in added.into_iter().flat_map(|mirror| mirror.folders) {
             let publisher = folder.split('/').nth(1).and_then(|first| first.parse().ok());
             let account = self.account(&publisher.ok_or(Refusal::Malformed)?)?;
