@@ -57,7 +57,8 @@ At first, enough whole copies overruled what their origins had merely heard, and
 rolled back and the verdict was still `whole`. And where no origin must hold a change, delivery resumed without a revocation that a core had, as it had in 0.5.
 
 One rule ends both. Delivery resumes unasked only if nobody has heard of more than was recovered. Cores are asked too, unless the copies are enough with any one left out. If they are
-not enough at all, silence counts as having heard.
+not enough at all, silence counts as having heard. The new leader goes on calling the silent cores, and each ends the wait for itself if it knows of nothing lost.
+Without that, a small overlay that was stopped whole needed the operator after every restore.
 
 Hearsay includes changes that were never acknowledged, so the rule could hold back delivery after any crash under load. Three things keep that rare. The leader tells the witnesses of a state only
 once its signed entries have left for half of the copies, which costs no round trip. An origin reads a dead leader's link to its end. And a recovery that finds a node ahead asks again after 2 s.

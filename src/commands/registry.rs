@@ -365,6 +365,10 @@ fn report(summary: &Summary, done: bool) -> Report {
             "No origin or core that answered knows of a later change, but one from the registry's last moments \
              may have reached none of them. Check `key list` and `channel list`.\n"
         }
+        Some(Verdict::Rewound) if summary.awaits_only_cores => {
+            "They may know of later changes. Delivery waits until they are back and know of none, or \
+             until you run `registry resume`.\n"
+        }
         Some(Verdict::Rewound) => {
             "Whatever came after that entry is lost, apart from revocations that nodes remember. \
              Delivery waits until you run `registry resume`.\n"

@@ -100,8 +100,30 @@ fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
     );
     overlay.revive("registry-0");
     assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
-    // No change is known to be lost, so the older command will do too.
+
+    overlay.restart("core-0").unwrap();
+    let log = overlay.path("cluster/logs/core-0.log");
+    eventually("the core objects", || {
+        fs::read_to_string(&log).unwrap().contains("the recovered registry lacks")
+    });
+    assert_eq!(overlay.line("key list").succeeds()["keys"][0]["revoked"], true);
+    // No origin knows of a lost change, so the older command will do too.
     assert_eq!(overlay.line("registry redo").succeeds()["resumed"], true);
+}
+
+#[test]
+fn it_resumes_by_itself_once_a_silent_core_is_back_and_knows_of_nothing_lost() {
+    let mut overlay =
+        Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1));
+    overlay.publish("/studio/a", b"a");
+    overlay.kill("core-0").unwrap();
+    overlay.kill("registry-0").unwrap();
+    assert_eq!(outcome_of(&overlay, RECOVER)["awaits_only_cores"], true);
+    overlay.revive("registry-0");
+    assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
+    overlay.revive("core-0");
+    overlay.publish("/studio/b", b"b");
+    eventually("it is served", || overlay.get("/studio/b", &[]).is_ok());
 }
 
 #[test]

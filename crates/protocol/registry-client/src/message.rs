@@ -203,7 +203,7 @@ pub enum Change {
     ClaimWithin(UploadClaim, u64),
     /// Another change, with its author's signature.
     Ordered(SignedOrder),
-    /// The operator's word that delivery may resume in this era, which a rewind began.
+    /// The operator's word that delivery may resume in this era, or a core's that it need not wait for that one.
     SettleEra(u64),
     /// Like [`Change::DeleteChannels`], but only if a channel is still as it was seen.
     DeleteChannelsIf(Deletion),

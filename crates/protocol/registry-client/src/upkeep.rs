@@ -83,7 +83,7 @@ impl RegistryClient {
         }
     }
 
-    /// Ends that wait in this era. Operator only.
+    /// Ends that wait in this era. A core ends only the wait for itself.
     pub async fn settle_era(&self, era: u64) -> Result<(), Error> {
         self.change(Change::SettleEra(era)).await
     }

@@ -483,6 +483,13 @@ impl Follower {
         (keys, stored.into_values().collect())
     }
 
+    /// Answers a replica whose era waits for this core's word that it knows of nothing lost.
+    pub async fn vouch_for_era(&self, replica: &Member) {
+        if let Err(error) = crate::eras::vouch(&self.0, replica).await {
+            tracing::debug!(%error, "cannot answer for the registry's era");
+        }
+    }
+
     /// Admits the addresses of members that are not expelled, and before the first round only witnesses, or a core's parents.
     pub fn admission(&self) -> Admission {
         let shared = self.0.clone();

@@ -72,14 +72,15 @@ async fn save(shared: &Arc<Shared>, kept: Kept) -> io::Result<()> {
 
 /// Whether the registry now has every revocation of a key that it knows.
 async fn give_back(shared: &Shared, kept: &Kept, tables: &Tables) -> bool {
+    let replicas = tables.serving_as(Role::Registry).filter_map(|it| it.addresses.publish);
+    give_back_to(&RegistryClient::new(shared.identity.clone(), replicas.collect()), kept, tables)
+        .await
+}
+
+pub(crate) async fn give_back_to(client: &RegistryClient, kept: &Kept, tables: &Tables) -> bool {
     let is_lost = |key: &KeyId| tables.keys.get(key).is_some_and(|row| !row.is_revoked());
     let lost: Vec<_> = kept.iter().filter(|(key, _)| is_lost(key)).collect();
-    if lost.is_empty() {
-        return true;
-    }
-    let replicas = tables.serving_as(Role::Registry).filter_map(|it| it.addresses.publish);
-    let (client, mut has_all) =
-        (RegistryClient::new(shared.identity.clone(), replicas.collect()), true);
+    let mut has_all = true;
     for (key, revocation) in lost {
         match client.revoke(revocation.clone()).await {
             Ok(_) => {

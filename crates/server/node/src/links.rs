@@ -114,7 +114,7 @@ impl Switchboard {
 }
 
 /// A core's part in a recovery of the registry.
-async fn tell_hearsay(follower: Follower, link: Link) {
+async fn tell_hearsay(follower: Follower, mut link: Link) {
     let (revoked, revocations) = follower.revocations().await;
     let hearsay = Hearsay {
         heard: heard_by(&follower),
@@ -122,8 +122,9 @@ async fn tell_hearsay(follower: Follower, link: Link) {
         revoked,
         revocations,
     };
-    if let Err(error) = hearsay.tell(link).await {
-        tracing::debug!(%error, "cannot tell a replica what this core has heard");
+    match hearsay.tell(&mut link).await {
+        Ok(replica) => follower.vouch_for_era(&replica).await,
+        Err(error) => tracing::debug!(%error, "a replica's question to this core has ended"),
     }
 }
 

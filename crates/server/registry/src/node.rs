@@ -179,6 +179,7 @@ impl Node {
             never = announce::run(self, &joined) => match never {},
             never = announce::log_revocations(self) => match never {},
             never = crate::copies::feed::run(self, &joined) => match never {},
+            never = crate::recovery::cores::call_awaited(self) => match never {},
             never = confirm::run(self) => match never {},
             never = hung_disk::watch(self, &joined) => match never {},
             never = overdue::watch(self, &joined) => match never {},

@@ -4,7 +4,7 @@ use ridgeline_control::{Link, LinkError, within};
 use ridgeline_proof::catalogue::Head;
 use ridgeline_proof::limits::KEYS_MAX;
 use ridgeline_proof::{
-    KeyId, KeyRow, Name, Revocation, Role, Signed, SignedSeating, TablesChanges, codec,
+    KeyId, KeyRow, Member, Name, Revocation, Role, Signed, SignedSeating, TablesChanges, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -93,15 +93,18 @@ pub struct Hearsay {
 }
 
 impl Hearsay {
-    /// Sends it, if the caller is a replica.
-    pub async fn tell(&self, mut link: Link) -> Result<(), LinkError> {
-        link.peer()
-            .member()
-            .filter(|peer| peer.role == Role::Registry)
-            .ok_or(LinkError::Stranger)?;
-        within(TRANSFER_TIMEOUT, link.send(self)).await
+    /// Sends it, if the caller is a replica. Gives that one, if it then says that its era waits for this core.
+    pub async fn tell(&self, link: &mut Link) -> Result<Member, LinkError> {
+        let replica = link.peer().member().filter(|peer| peer.role == Role::Registry).cloned();
+        let replica = replica.ok_or(LinkError::Stranger)?;
+        within(TRANSFER_TIMEOUT, link.send(self)).await?;
+        within(TRANSFER_TIMEOUT, link.recv()).await.map(|IsAwaited(_)| replica)
     }
 }
+
+/// A running leader's reply to [`Hearsay`], with its era. The core closes the link once it has answered for that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsAwaited(pub(crate) u64);
 
 /// What an origin has followed since a state that the registry goes back to. Nobody has signed it.
 #[derive(Serialize, Deserialize)]

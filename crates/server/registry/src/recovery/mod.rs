@@ -6,7 +6,7 @@
 //! folders are empty, and delivery resumes with a quorum of seats.
 
 mod choice;
-mod cores;
+pub(crate) mod cores;
 mod losses;
 mod origins;
 mod replay;
@@ -85,6 +85,8 @@ pub struct Summary {
     pub silent_origins: Vec<Label>,
     /// The same for cores.
     pub silent_cores: Vec<Label>,
+    /// Whether delivery waits for nothing but those.
+    pub awaits_only_cores: bool,
     /// The origins and cores that have heard of more than it has.
     pub nodes_ahead: Vec<Label>,
     /// `None` until an era has begun from it.
@@ -111,6 +113,7 @@ impl Summary {
             replayed_from: None,
             silent_origins: Vec::new(),
             silent_cores: Vec::new(),
+            awaits_only_cores: false,
             nodes_ahead: Vec::new(),
             verdict: None,
             served_again: None,
@@ -353,11 +356,7 @@ fn begin_era(
     let mut ledger = enter_era(identity, data_dir, last.clone(), seating, permit)?;
     revocations.iter().for_each(|signed| ledger.take_revocation(signed, identity.anchor()));
     if let Some(again) = &served_again {
-        ledger.hold_back_delivery(if findings.lacks_only_cores() {
-            Role::Core
-        } else {
-            Role::Origin
-        });
+        ledger.hold_back_delivery(findings.lacks_only_cores().then_some(&findings.silent_cores));
         state.keep_freeings(&mut ledger, &again.freed)?;
     }
     let mut mirrors_taken_off = Vec::new();
@@ -372,6 +371,7 @@ fn begin_era(
     let summary = Summary {
         replayed_from: origin,
         silent_origins: silent.map(|it| it.id.clone()).collect(),
+        awaits_only_cores: verdict == Verdict::Rewound && findings.lacks_only_cores(),
         silent_cores: findings.silent_cores,
         nodes_ahead: findings.ahead,
         verdict: Some(verdict),

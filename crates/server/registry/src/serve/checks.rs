@@ -249,6 +249,12 @@ impl Checker<'_> {
             Change::SettleEra(era) if *self.peer == Peer::Operator => {
                 Ok(Step::SettleEra { era, origin: None })
             }
+            Change::SettleEra(era)
+                if self.ledger.level() >= 4
+                    && let Some(core) = self.peer.member().filter(|it| it.role == Role::Core) =>
+            {
+                Ok(Step::SettleEra { era, origin: Some(core.id.clone()) })
+            }
             Change::SettleEra(era) => {
                 Ok(Step::SettleEra { era, origin: Some(self.origin()?.id.clone()) })
             }

@@ -34,10 +34,11 @@ impl Ledger {
         if self.holds_back_delivery() { Audience::OriginsOnly } else { Audience::All }
     }
 
-    /// For the state that an era begins from. The wait is stored as one for every node of this role.
-    pub(crate) fn hold_back_delivery(&mut self, role: Role) {
-        let nodes = self.tables.serving_as(role).map(|node| node.id.clone());
-        self.sections.awaited_origins = Arc::new(nodes.collect());
+    /// For the state that an era begins from. The wait is stored as one for these cores, or else for every origin.
+    pub(crate) fn hold_back_delivery(&mut self, cores: Option<&[Label]>) {
+        let origins = self.tables.serving_as(Role::Origin).map(|origin| &origin.id);
+        let nodes = cores.map_or_else(|| origins.cloned().collect(), <[_]>::to_vec);
+        self.sections.awaited_origins = Arc::new(nodes.into_iter().collect());
     }
 
     /// For the same state. It counts only if it proves its key's end.
