@@ -57,7 +57,7 @@ struct Known {
     lookup: Lookup,
     /// The accounts of keys' publishers, which say what is paid for. They are kept as long as the list, since
     /// no folder can be made paid while it has a mirror.
-    accounts: HashMap<KeyId, Result<PublicAccount, Lookup>>,
+    accounts: HashMap<KeyId, (Option<PublicAccount>, Lookup)>,
 }
 
 impl Default for Mirroring {
@@ -103,21 +103,15 @@ impl Known {
     /// Whether the file is known to need no ticket.
     fn is_free(&mut self, file: &File, bulletin: &Arc<Confirmed>) -> Option<bool> {
         let (key, name) = (file.bound.key, &file.bound.name);
-        let account = self.accounts.entry(key).or_insert_with(|| Err(Lookup::default()));
-        if let Err(lookup) = account
-            && let Some((Ok(bytes), bulletin)) = lookup.answer()
-            && let Ok(proved) = check_account(&bytes, &name.publisher(), &bulletin)
-        {
-            *account = Ok(proved);
+        let (account, lookup) = self.accounts.entry(key).or_default();
+        if let Some((Ok(bytes), bulletin)) = lookup.answer() {
+            *account = check_account(&bytes, &name.publisher(), &bulletin).ok();
         }
-        match account {
-            Ok(account) => Some(!account.covers(name)),
-            Err(lookup) => {
-                let table = bulletin.bulletin().tables.publishers.root;
-                lookup.repeat(&file.shared, Ask::PublicAccount { key, table }, bulletin);
-                None
-            }
+        if account.is_none() {
+            let table = bulletin.bulletin().tables.publishers.root;
+            lookup.repeat(&file.shared, Ask::PublicAccount { key, table }, bulletin);
         }
+        account.as_ref().map(|account| !account.covers(name))
     }
 }
 
@@ -148,7 +142,7 @@ impl Mirroring {
             let Some(bulletin) = shared.bulletins.latest(Time::ZERO) else { return true };
             let known = &mut *self.known.lock();
             known.is_free(file, &bulletin).is_some()
-                || known.accounts[&file.bound.key].as_ref().is_err_and(Lookup::has_failed)
+                || known.accounts[&file.bound.key].1.has_failed()
         };
         if self.has_first(shared, &file.bound.name) {
             let ready = async {
