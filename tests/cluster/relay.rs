@@ -327,6 +327,11 @@ fn datagrams_and_streams_share_what_is_read_from_the_disk_and_none_of_its_damage
             as usize
     };
     assert_eq!(drops(&overlay), 0);
+    let is_in_memory = ridgeline_durable::CachedFile::from(
+        File::open(&cache_files(&overlay, "edge-0")[0]).unwrap(),
+    )
+    .is_in_memory();
+    assert_eq!(count(&overlay, "edge-0", "relay_disk_batched_reads") == 0, is_in_memory);
 
     // The edge has a MAC of each segment by now.
     for path in cache_files(&overlay, "edge-0") {

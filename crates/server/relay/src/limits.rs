@@ -287,6 +287,15 @@ pub const fn disk_queue_patience(bytes: usize) -> Duration {
 /// Threads that wait for the disk on one worker's behalf. They exist only while it has such reads.
 pub const READERS_PER_WORKER: usize = 16;
 
+/// The direct reads that one worker may have with the kernel. Further ones wait, as they would for a thread.
+pub const BATCH_READS_MAX: usize = 64;
+
+/// While several are under way, they are started and collected this often.
+pub const BATCH_EVERY: Duration = Duration::from_millis(4);
+
+/// With this much under way, each is collected as it ends: a wake-up is then little beside its bytes.
+pub const BATCH_BYTES: usize = 4 << 20;
+
 /// How long a disk cache that hung is still passed over once it has answered.
 pub const DISK_PASSED_OVER: Duration = Duration::from_secs(2);
 

@@ -43,6 +43,8 @@ metrics! {
         disk_segments: HotCounter,
         /// Those of them that were checked by a MAC from an earlier read, and not hashed.
         mac_segments: HotCounter,
+        /// Reads of the disk cache that were made in batches, with no thread to wait for each.
+        disk_batched_reads: HotCounter,
         /// Fetches that gave no verified segment, by reason.
         drops: Labelled,
         /// Root signatures checked.

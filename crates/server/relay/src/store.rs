@@ -43,6 +43,16 @@ enum Stop {
     Damaged,
 }
 
+impl Stop {
+    fn report(self, store: &dyn Store, claim: &Claim, metrics: &Metrics) {
+        metrics.count_drop(match self {
+            Self::Io(_) => "disk_failed",
+            Self::Damaged => "disk_damaged",
+        });
+        store.damaged(claim.run().file(), claim.run().number());
+    }
+}
+
 /// Fills as much of `claim` as `store` can. False if that would have to wait for the disk.
 pub fn read_stored(
     (store, macs): (&dyn Store, &Macs),
@@ -55,13 +65,43 @@ pub fn read_stored(
     let read = read((store, macs), claim, roots, (now, wait), metrics);
     metrics.disk_segments.inc_by((before - claim.rest().len()) as u64);
     match read {
-        Ok(()) => return true,
+        Ok(()) => {}
         Err(Stop::Io(error)) if error.kind() == io::ErrorKind::WouldBlock && !wait => return false,
-        Err(Stop::Io(_)) => metrics.count_drop("disk_failed"),
-        Err(Stop::Damaged) => metrics.count_drop("disk_damaged"),
+        Err(stop) => stop.report(store, claim, metrics),
     }
-    store.damaged(claim.run().file(), claim.run().number());
     true
+}
+
+/// Checks the `bytes` that have been read from `store` to the front of the claim's room, and says whether
+/// they were sound.
+pub(crate) fn check_read(
+    (store, macs): (&dyn Store, &Macs),
+    claim: &mut Claim,
+    (now, bytes): (Time, usize),
+    metrics: &Metrics,
+) -> bool {
+    let before = claim.rest().len();
+    let checked = commit(claim, macs, (now, bytes), metrics);
+    metrics.disk_segments.inc_by((before - claim.rest().len()) as u64);
+    checked.map_err(|stop| stop.report(store, claim, metrics)).is_ok()
+}
+
+/// A few segments at a time, so that they are framed while the processor's cache still has them.
+fn commit(
+    claim: &mut Claim,
+    macs: &Macs,
+    (now, mut bytes): (Time, usize),
+    metrics: &Metrics,
+) -> Result<(), Stop> {
+    loop {
+        let step = bytes.min(READ_SEGMENTS as usize * SEGMENT_BYTES);
+        let by_mac = claim.commit_stored(now, step, macs).or(Err(Stop::Damaged))?;
+        metrics.mac_segments.inc_by(by_mac);
+        bytes -= step;
+        if bytes == 0 {
+            return Ok(());
+        }
+    }
 }
 
 fn read(
@@ -91,10 +131,7 @@ fn read(
             break;
         }
         match proven {
-            true => {
-                let by_mac = claim.commit_stored(now, bytes, macs).or(Err(Stop::Damaged))?;
-                metrics.mac_segments.inc_by(by_mac);
-            }
+            true => commit(claim, macs, (now, bytes), metrics)?,
             // They were stored under another name. A parent has only the proof to send.
             false => claim.set_in_place(true),
         }

@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
+use crate::disk_reads::Batches;
 use crate::fetch::{Event, Fetcher, ParentId};
 use crate::limits::{
     EAGER_PARENTS_MAX, FULL_PAUSE, IDLE_TICK, MEMORY_WAIT_MAX, SHED_AFTER, TICK, WAKES_WHEN_FULL,
@@ -36,6 +37,7 @@ pub struct Worker {
     short_of_memory_since: Cell<Option<Time>>,
     /// Reads of the disk cache that were given up, and have not ended.
     pub(crate) hung_reads: Cell<usize>,
+    pub(crate) batches: Batches,
     /// Tells [`Worker::tend`] that it has something to watch.
     stirred: Notify,
     /// Whether it stays connected to its parents however many they are, so that the node's health
@@ -60,6 +62,7 @@ impl Worker {
             signature_line: Mutex::default(),
             short_of_memory_since: Cell::default(),
             hung_reads: Cell::default(),
+            batches: Batches::default(),
             stirred: Notify::new(),
             counted: Cell::default(),
         });

@@ -36,8 +36,8 @@ use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
 use quick_cache::sync::Cache;
 use ridgeline_durable::{if_present, space};
-use ridgeline_proof::BoundFile;
 use ridgeline_proof::limits::{RUN_SEGMENTS, SEGMENT_BYTES};
+use ridgeline_proof::{BoundFile, payload_bytes};
 use ridgeline_wire::Span;
 use rustix::process::setpriority_process;
 use rustix::thread::gettid;
@@ -45,6 +45,7 @@ use rustix::thread::gettid;
 use self::budget::WriteBudget;
 use self::index::{Index, Usage};
 use self::log_file::LogFile;
+pub use self::log_file::Pages;
 pub use self::purge::Names;
 use self::purge::Retired;
 use self::queue::{Queue, Unwritten};
@@ -181,6 +182,14 @@ impl Disk {
     /// Whether the first payload of `span` is here.
     pub fn has(&self, file: &BoundFile, span: Span) -> bool {
         self.index.payloads(content_tag(file, span.run()), &span.indexes()).is_some()
+    }
+
+    /// Where the first of `indexes` lie, if that is on whole pages of a file that is open.
+    pub fn pages(&self, file: &BoundFile, indexes: &Range<u32>) -> Option<Pages> {
+        let content = content_tag(file, indexes.start / RUN_SEGMENTS);
+        let (place, count) = self.index.payloads(content, indexes)?;
+        let bytes = payload_bytes(file.length, indexes.start, count);
+        self.open.get(&place.log)?.pages(place.offset.into(), bytes)
     }
 
     /// Has `span` written when it is next fetched, even past the budget of writes.
