@@ -433,7 +433,8 @@ impl Blocks {
             let evicted = (is_long
                 && self.evict_if(search, Queue::Probation, new.min(OWED_TRIES), is_spent))
                 || (self.newcomers_may_grow() && self.evict_least_read(search))
-                || self.evict_least_owed(search);
+                || self.evict_least_owed(search)
+                || (self.newcomers_may_grow() && self.evict(search, Queue::Main));
             if !evicted {
                 self.full_until = search.now + FULL_PAUSE;
             }
@@ -462,11 +463,12 @@ impl Blocks {
     }
 
     /// Raises the bar until a block of the main queue falls under it. If none does even then, the
-    /// oldest goes.
+    /// oldest goes. Pieces that come back enter this queue at once, so here too what is owed stays.
     fn evict_least_read(&mut self, search: Search) -> bool {
-        while !self.evict(search, Queue::Main) {
+        while !self.evict_if(search, Queue::Main, self.len(Queue::Main), |_, is_spent| is_spent) {
             let is_idle = |queued: &Queued| {
                 !queued.is_in_use(search.now)
+                    && queued.is_spent(search.now)
                     && !queued.runs.iter().any(|run| run.is_awaited(search.now))
             };
             let mut main = self.queues[Queue::Main as usize].iter().map(|at| &self.queued[at]);

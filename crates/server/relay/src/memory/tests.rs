@@ -100,6 +100,26 @@ fn what_is_read_ahead_stays_until_it_is_taken() {
     }
 }
 
+/// Pieces that the cache remembers go straight to the main queue, and their readers are just as slow.
+#[test]
+fn what_is_read_ahead_again_stays_until_it_is_taken() {
+    let ((cache, _), files, lead) = (cache_of_favourites(), samples(100..200, MIB), 24);
+    for pass in 0..6 {
+        for (at, sample) in files.iter().enumerate() {
+            if cache.get(&sample.file, 0).is_none() {
+                sample.fill(&cache, 0..64).note_owed();
+            }
+            let due = at.checked_sub(lead).and_then(|due| cache.get(&files[due].file, 0));
+            due.inspect(|it| _ = (it.note_read(&(0..64)), it.note_taken(&(0..64))));
+        }
+        for due in files[files.len() - lead..].iter().flat_map(|it| cache.get(&it.file, 0)) {
+            due.note_read(&(0..64));
+            due.note_taken(&(0..64));
+        }
+        assert_eq!(cache.take_unsent_bytes(), 0, "in pass {pass}");
+    }
+}
+
 /// Every block has a piece whose reader is late, and the whole cache turns over twice meanwhile.
 #[test]
 fn a_few_late_readers_lose_nothing_and_keep_no_blocks() {
