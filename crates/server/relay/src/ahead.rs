@@ -97,18 +97,20 @@ impl ReadAhead {
     }
 
     /// Passes over what is ready at the front, for a transport that looks that up when it sends it.
-    /// Gives about its length.
-    pub fn skip_ready(&mut self, reader: &Reader) -> usize {
-        let mut skipped = 0;
-        while let Some(Wanted { listed, indexes, .. }) = self.0.front_mut() {
+    /// `skipped` is told each ask's part of that.
+    pub fn skip_ready(
+        &mut self,
+        reader: &Reader,
+        mut skipped: impl FnMut(u32, &Arc<BoundFile>, Range<u32>),
+    ) {
+        while let Some(Wanted { id, listed, indexes, .. }) = self.0.front_mut() {
             let end = reader.ready_until(&listed.file, indexes);
-            skipped += (end - indexes.start) as usize * SEGMENT_BYTES;
+            skipped(*id, &listed.file, indexes.start..end);
             indexes.start = end;
             if self.0.pop_front_if(|wanted| wanted.indexes.is_empty()).is_none() {
                 break;
             }
         }
-        skipped
     }
 
     /// Opens the next piece, unless nothing is wanted or the `open` bytes before it are all that the

@@ -453,14 +453,14 @@ impl OpenAsks {
         };
         let frames = burst.frames.clone();
         let cost = to.outbox.add_at(leaves_at, to.route, burst);
-        let content = job.file_bytes(frames.clone());
-        let content = (content.end - content.start) as usize;
+        let sent = job.file_bytes(frames.clone());
+        let content = (sent.end - sent.start) as usize;
         let proof_frames = (frames.start..frames.end.min(PROOF_FRAMES)).len();
         let framing = frames.len() * FRAME_HEADER_BYTES + proof_frames * FRAME_PAYLOAD_BYTES;
         to.challenges.note_sent(content + framing);
         session.note_content(content);
         session.reader.note_taken(now, content);
-        self.misses.note_sent(content);
+        self.misses.note_sent(&job, &sent);
         self.next_burst_at = leaves_at + job.pacing.pause_after(frames.len());
         self.usage.note_sent(session, &job, frames);
         if !job.frames.is_empty() {

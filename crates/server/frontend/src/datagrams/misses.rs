@@ -4,6 +4,7 @@
 //! being filled, since a fetch ends once nobody waits for it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
@@ -13,6 +14,7 @@ use ridgeline_relay::{Allowance, Form, Listed, Need, Outlet, ReadAhead, Reader, 
 use ridgeline_wire::{Refusal, Span};
 
 use super::job::Job;
+use super::lead::Lead;
 use crate::limits::MISS_SEGMENTS_MIN;
 use crate::session::Session;
 
@@ -65,9 +67,9 @@ pub(super) struct Misses {
     waiting: VecDeque<Waiting>,
     intents: ReadAhead,
     fetches: Vec<Reading>,
-    /// How far the intents have been read past what the session has been sent, hits included.
-    lead: usize,
-    /// The same for what was fetched.
+    /// Hits count too.
+    lead: Lead,
+    /// The bytes that were fetched, less those that were sent since.
     fetched_lead: usize,
 }
 
@@ -103,12 +105,13 @@ impl Misses {
                 false => drop(self.release(gone)),
             }
         }
+        self.lead.retain(&stays);
         self.intents.retain(stays);
     }
 
-    pub fn note_sent(&mut self, bytes: usize) {
-        self.lead = self.lead.saturating_sub(bytes);
-        self.fetched_lead = self.fetched_lead.saturating_sub(bytes);
+    pub fn note_sent(&mut self, job: &Job, bytes: &Range<u64>) {
+        self.lead.note_sent(&job.listed.file, bytes);
+        self.fetched_lead = self.fetched_lead.saturating_sub((bytes.end - bytes.start) as usize);
     }
 
     /// Moves the fetches on, and starts further ones. `done` gets each ask that can go on, or never will.
@@ -180,7 +183,8 @@ impl Misses {
                 *under_way += *own;
                 if has_fallen_behind {
                     // The player has passed over what was counted, or cancelled it.
-                    self.lead = *under_way;
+                    self.lead.clear();
+                    self.lead.add(job.number, &job.listed.file, opened.rest());
                 }
                 self.fetched_lead += opened.bytes_left();
                 reading.insert(opened)
@@ -195,13 +199,16 @@ impl Misses {
     /// Opens as much of the intents as the session may have.
     fn open_intended(&mut self, now: Time, session: &Session, mut under_way: usize) {
         while !self.intents.wanted().is_empty() && !session.asker.is_debtor() {
-            self.lead += self.intents.skip_ready(&session.reader);
-            match self.intents.poll_open(now, &mut Paced(session), self.lead.max(under_way)) {
+            self.intents.skip_ready(&session.reader, |number, file, ready| {
+                self.lead.add(number, file, ready)
+            });
+            match self.intents.poll_open(now, &mut Paced(session), self.lead.bytes().max(under_way))
+            {
                 Poll::Pending => return,
                 Poll::Ready(Err(_)) => {}
                 Poll::Ready(Ok(opened)) => {
                     under_way += weight(&opened.reading);
-                    self.lead += opened.reading.bytes_left();
+                    self.lead.add(opened.id, &opened.listed.file, opened.reading.rest());
                     self.fetched_lead += opened.reading.bytes_left();
                     self.fetches.push(opened.reading);
                 }

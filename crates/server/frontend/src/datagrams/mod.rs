@@ -16,6 +16,7 @@ mod burst;
 mod challenges;
 mod in_flight;
 mod job;
+mod lead;
 mod misses;
 mod numbers;
 mod outbox;

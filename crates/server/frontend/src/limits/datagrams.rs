@@ -136,3 +136,6 @@ pub const REPORTS_EVERY: Duration = Duration::from_millis(4);
 
 /// A piece whose send is not reported in this time is let go, and its memory gets new pages.
 pub const REPORT_PATIENCE: Duration = Duration::from_millis(250);
+
+/// The intents of one session that count as read ahead. That is more whole runs than anyone is read ahead of by.
+pub const LEAD_STRETCHES_MAX: usize = 64;
