@@ -316,6 +316,9 @@ impl Kernel for Batch<'_, '_> {
     }
 }
 
+#[cfg(all(test, feature = "root-tests"))]
+mod on_a_link;
+
 #[cfg(test)]
 mod tests {
     use super::*;
