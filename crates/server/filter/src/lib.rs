@@ -202,7 +202,9 @@ impl Filter {
     /// are guarded without this.
     pub fn guard(&self, local: SocketAddr) -> Guard {
         let mut tenants = self.0.tenants.read().clone();
-        tenants.retain(|tenant| tenant.claim_outgoing(local.ip(), local.port()));
+        let me = rustix::thread::gettid();
+        let worker = self.0.workers.lock().iter().position(|worker| *worker == me).unwrap_or(0);
+        tenants.retain(|tenant| tenant.claim_outgoing(local.ip(), local.port(), worker));
         Guard { port: local.port(), tenants: tenants.iter().map(Arc::downgrade).collect() }
     }
 

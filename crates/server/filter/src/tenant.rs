@@ -68,10 +68,14 @@ impl Tenant {
         Ok(())
     }
 
-    /// Claims the port of an outgoing connection, if the address is this one and there is room.
-    pub fn claim_outgoing(&self, address: IpAddr, port: u16) -> bool {
-        self.slot().has(words(address))
-            && replace(&self.tables.ports[usize::from(port)], 0, self.outgoing())
+    /// Claims the port of a connection that this worker has made, if the address is this one and there is room.
+    pub fn claim_outgoing(&self, address: IpAddr, port: u16, worker: usize) -> bool {
+        let is_claimed = self.slot().has(words(address))
+            && replace(&self.tables.ports[usize::from(port)], 0, self.outgoing());
+        if is_claimed {
+            self.tables.readers[usize::from(port)].set(worker as u64);
+        }
+        is_claimed
     }
 
     pub fn release_outgoing(&self, port: u16) {
@@ -107,16 +111,20 @@ impl Tenant {
         self.tables.judged_by(processor, self.membership.slot)
     }
 
-    pub fn set_helpers(&self, balance: &Balance, has_parents_queue: bool) {
+    pub fn set_helpers(&self, balance: &Balance, workers: usize, has_parents_queue: bool) {
         if self.place.may_be_tagged {
             return;
         }
         for (group, words) in self.slot().helpers.iter().enumerate() {
-            let cores = balance.helpers(group);
-            for (duty, word) in words.iter().enumerate() {
-                let is_wanted = !(has_parents_queue && duty == Duty::Parents as usize);
-                let core = cores.filter(|_| is_wanted).map(|cores| cores[duty]);
-                word.set_if_changed(core.map_or(0, |core| core as u64 + 1));
+            let shifts = balance.helpers(group);
+            let for_parents =
+                balance.helper_of_worker(group, workers).filter(|_| !has_parents_queue);
+            for (duty, core) in [
+                (Duty::EarlyShift, shifts.map(|[early, _]| early)),
+                (Duty::LateShift, shifts.map(|[_, late]| late)),
+                (Duty::Parents, for_parents),
+            ] {
+                words[duty as usize].set_if_changed(core.map_or(0, |core| core as u64 + 1));
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use crate::limits::{BUSY_PACKETS_MIN, REFUGE_PACKETS_MIN};
 use crate::rules::limits::HELPED_GROUPS;
-use crate::rules::tables::Duty;
 
 /// Sending is frugal once the receiving cores have less than this share of their time to spare.
 const SHORT: f64 = 0.4;
@@ -60,15 +59,24 @@ impl Balance {
         if self.is_short() { (100.0 * self.loss).round() as u8 } else { 0 }
     }
 
-    /// The cores that help with a group of connections, if any do, in the order of [`Duty`].
-    pub fn helpers(&self, group: usize) -> Option<[usize; Duty::COUNT]> {
+    /// The cores that help with a group of connections, if any do, in the early shift and the late one.
+    pub fn helpers(&self, group: usize) -> Option<[usize; 2]> {
         let all = &self.helpers[..];
         if group >= self.helped || all.is_empty() {
             return None;
         }
         // Each has two places in the two shifts. Of an odd number, the middle one has a place in each.
         let place = group % all.len();
-        Some([place / 2, (all.len() + place) / 2, place].map(|number| all[number]))
+        Some([place / 2, (all.len() + place) / 2].map(|number| all[number]))
+    }
+
+    /// The core that helps with what parents send to one of so many workers, if one does. It is one of that
+    /// worker's own in the [refuge](Self::refuge). By a hash, one worker would often bear all of that work,
+    /// and its players would hold up the rest.
+    pub fn helper_of_worker(&self, number: usize, workers: usize) -> Option<usize> {
+        let workers = workers.max(1);
+        let is_helped = (2 * number + 1) * HELPED_GROUPS < 2 * workers * self.helped;
+        self.helpers.get(number * self.helpers.len() / workers).copied().filter(|_| is_helped)
     }
 
     /// The cores that this many workers should keep to, unless they may use all of the node's.
@@ -126,6 +134,7 @@ fn mean_spare(cores: &[&Core]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::receiving::threads::share_of;
 
     /// Cores 0 and 1 have the workers, 2 and 3 receive, and 4 is another program's.
     fn settle(
@@ -157,8 +166,9 @@ mod tests {
             let mut balance = Balance::default();
             settle(&mut balance, packets, receivers_spare, workers_spare);
             let helpers = [0, 1, HELPED_GROUPS - 1].map(|group| balance.helpers(group));
-            let expected =
-                if is_helped { [0, 1, 1].map(|parents| Some([0, 1, parents])) } else { [None; 3] };
+            let expected = [is_helped.then_some([0, 1]); 3];
+            let for_parents = [0, 1].map(|worker| balance.helper_of_worker(worker, 2));
+            assert_eq!(for_parents, [0, 1].map(|core| is_helped.then_some(core)));
             assert_eq!((balance.is_short(), helpers), (is_short, expected), "{receivers_spare}");
         }
     }
@@ -172,12 +182,24 @@ mod tests {
                 ..Balance::default()
             };
             let mut shares = vec![0; count];
-            for [early, late, _] in (0..HELPED_GROUPS).flat_map(|group| balance.helpers(group)) {
+            for [early, late] in (0..HELPED_GROUPS).flat_map(|group| balance.helpers(group)) {
                 shares[early] += 1;
                 shares[late] += 1;
             }
             let even = 2 * HELPED_GROUPS / count;
             assert!(shares.iter().all(|share: &usize| share.abs_diff(even) <= 2), "{shares:?}");
+        }
+    }
+
+    #[test]
+    fn what_parents_send_to_a_worker_is_handed_to_a_core_of_its_own() {
+        for (workers, cores) in [(1, 1), (2, 2), (2, 5), (3, 4), (24, 24), (32, 40)] {
+            let helpers = Vec::from_iter((0..cores).map(|core| 2 * core));
+            let balance = Balance { helped: HELPED_GROUPS, helpers, ..Balance::default() };
+            for worker in 0..workers {
+                let own = share_of(balance.refuge(workers).unwrap(), worker, workers);
+                assert!(own.is_set(balance.helper_of_worker(worker, workers).unwrap()));
+            }
         }
     }
 

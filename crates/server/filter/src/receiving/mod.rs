@@ -59,14 +59,19 @@ impl LoadFollower {
             self.balance.update(&reading.since(earlier, &threads::given()));
         }
         self.last = Some(reading);
+        let workers = shared.workers.lock().clone();
         let lost_percent = self.balance.lost_percent();
         shared.lost_percent.store(lost_percent, Relaxed);
         for tenant in &tenants {
             tenant.slot().datagrams.lost_percent.set_if_changed(lost_percent.into());
-            tenant.set_helpers(&self.balance, shared.has_parents_queue.load(Relaxed));
+            tenant.set_helpers(
+                &self.balance,
+                workers.len(),
+                shared.has_parents_queue.load(Relaxed),
+            );
         }
         shared.is_receiving_short.store(self.balance.is_short(), Relaxed);
-        self.move_threads(&shared.workers.lock().clone())
+        self.move_threads(&workers)
     }
 
     fn move_threads(&mut self, workers: &[Pid]) -> io::Result<()> {

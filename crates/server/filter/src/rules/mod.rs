@@ -254,13 +254,17 @@ impl Case<'_> {
             return verdict;
         }
         let is_bare = self.packet.flags == ACK && !self.packet.has_data;
+        let mut group = self.trace.hash >> 32;
         let duty = match self.claim.role() {
-            Role::Outgoing => Duty::Parents,
+            Role::Outgoing => {
+                group = self.tables.readers[blurred(self.packet.local_port.into(), 0xffff)].get();
+                Duty::Parents
+            }
             _ if !is_bare || self.trace.awaited() == 0 => return verdict,
             _ if (self.now / HELPER_SHIFT).is_multiple_of(2) => Duty::EarlyShift,
             _ => Duty::LateShift,
         };
-        match self.slot.helper(self.trace.hash, duty) {
+        match self.slot.helper(group, duty) {
             Some(helper) if host.hand_over(helper) => Verdict::HandedOver,
             _ => verdict,
         }

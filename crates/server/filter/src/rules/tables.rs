@@ -30,6 +30,8 @@ pub struct Tables {
     pub slots: [Slot; SLOTS],
     /// For each port number, a [`PortClaim`] in each byte that is not zero.
     pub ports: [Word; 1 << 16],
+    /// For the port of each outgoing connection, the number of the worker that reads it.
+    pub readers: [Word; 1 << 16],
     /// What is known of connections.
     pub memory: Memory,
     /// Who is in debt.
@@ -90,7 +92,7 @@ pub enum Duty {
     EarlyShift,
     /// The same in the others.
     LateShift,
-    /// What parents send. It must stay in order, so it keeps to one helper.
+    /// What parents send. Each worker's connections are one group, which its own core helps with.
     Parents,
 }
 
@@ -241,11 +243,10 @@ impl Slot {
         differs(0) | differs(1) == 0
     }
 
-    /// The processor that does the kernel's work for the connection with this hash, if one helps.
+    /// The processor that does the kernel's work for a group of connections, if one helps.
     #[inline(always)]
-    pub(super) fn helper(&self, connection: u64, duty: Duty) -> Option<u32> {
-        let group = (connection >> 32) as usize % HELPED_GROUPS;
-        (self.helpers[group][duty as usize].get() as u32).checked_sub(1)
+    pub(super) fn helper(&self, group: u64, duty: Duty) -> Option<u32> {
+        (self.helpers[group as usize % HELPED_GROUPS][duty as usize].get() as u32).checked_sub(1)
     }
 
     /// A hash under its key.
