@@ -1,5 +1,5 @@
 // usage: line DEVICE DELAY_MS LOSS_PERCENT
-// Gives each packet that is routed to a TUN device back to the kernel later, or loses it if it has content.
+// Gives each packet that is routed to a TUN device back to the kernel later, or loses it unless it opens a connection.
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <linux/if.h>
@@ -12,7 +12,7 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { PLACES = 1 << 16 };
+enum { PLACES = 1 << 16, SYN = 2 };
 static struct { double due; int length; char bytes[1520]; } queue[PLACES];
 
 static double now(void) {
@@ -35,7 +35,7 @@ int main(int count, char **words) {
             int length = read(device, queue[end % PLACES].bytes, sizeof queue->bytes);
             if (length < 0) break;
             queue[end % PLACES].length = length, queue[end % PLACES].due = now() + delay;
-            end += length < 200 || drand48() >= loss;
+            end += queue[end % PLACES].bytes[33] & SYN || drand48() >= loss;
         }
         for (; moved < 128 && first != end && queue[first % PLACES].due <= now(); first++, moved++)
             if (write(device, queue[first % PLACES].bytes, queue[first % PLACES].length) < 0) continue;

@@ -33,7 +33,9 @@ SHOWN = {"serve_content_bytes": "sent", "relay_fetched_bytes": "fetched", "relay
          "relay_memory_waits": "memwaits", "relay_evicted_unsent_bytes": "unsent", "relay_disk_written_bytes": "written",
          "relay_disk_writes_skipped": "skipped", "relay_failovers": "failovers", "relay_fetches_failed": "fetchfail",
          "udp_sends": "sends", "udp_zero_copy_sends": "nocopy", "udp_sent_bytes": "udp", "udp_received": "requests",
-         "relay_refusals": "refusals", "serve_turned_away": "away", "relay_drops": "drops"}
+         "relay_refusals": "refusals", "serve_turned_away": "away", "relay_disk_batched_reads": "batched"}
+
+TCP = "InSegs OutSegs RetransSegs TCPTimeouts TCPLossProbes TCPDSACKRecv TCPBacklogDrop TCPOFODrop TCPRcvQDrop TCPRcvCollapsed PruneCalled TCPOFOQueue".split()
 
 
 def output(*command):
@@ -58,8 +60,10 @@ class Node:
 
     def metrics(self):
         found = collections.Counter()
-        for name, value in re.findall(r"^ridgeline_(\w+?)(?:_total)?(?:{.*})? (\S+)$", self.inside("curl", "-s", "-m", "2", f"http://{self.admin}/metrics"), re.M):
+        page = self.inside("curl", "-s", "-m", "2", f"http://{self.admin}/metrics")
+        for name, value in re.findall(r"^ridgeline_(\w+?)(?:_total)?(?:{.*})? (\S+)$", page, re.M):
             found[name] += float(value)
+        found.update({"drop " + reason: float(value) for reason, value in re.findall(r'^ridgeline_relay_drops_total{reason="(\w+)"} (\S+)$', page, re.M)})
         return found
 
     def threads(self):
@@ -75,8 +79,11 @@ class Node:
         return found
 
     def tcp(self):
-        names, values = [line.split()[1:] for line in open(f"/proc/{self.pid}/net/snmp") if line.startswith("Tcp:")]
-        return collections.Counter(dict(zip(names, map(int, values))))
+        found = collections.Counter()
+        for table, prefix in (("snmp", "Tcp:"), ("netstat", "TcpExt:")):
+            names, values = [line.split()[1:] for line in open(f"/proc/{self.pid}/net/{table}") if line.startswith(prefix)]
+            found.update(dict(zip(names, map(int, values))))
+        return found
 
 
 def disk():
@@ -85,7 +92,7 @@ def disk():
 
 
 def look(edge, core):
-    return time.time(), edge.metrics(), edge.threads(), core.threads(), core.tcp(), disk()
+    return time.time(), edge.metrics(), edge.threads(), core.threads(), core.tcp(), disk(), edge.tcp()
 
 
 def watch(lab, wait, seconds, path):
@@ -104,15 +111,17 @@ def watch(lab, wait, seconds, path):
     after = look(edge, core)
     took = after[0] - before[0]
     metrics, own, parents, tcp = (after[at] - before[at] for at in (1, 2, 3, 4))
-    lines = [" ".join(f"{label} {short(metrics[name] / took)}" for name, label in SHOWN.items() if metrics[name]) + f" framed={short(after[1]['relay_framed_bytes'])}"]
+    lines = [" ".join(f"{label} {short(metrics[name] / took)}" for name, label in [*SHOWN.items(), *((name, name[5:]) for name in metrics if name.startswith("drop "))] if metrics[name]) + f" framed={short(after[1]['relay_framed_bytes'])}"]
     for label, threads in (("edge", own), ("core", parents)):
         lines.append(label + " ran/waited " + " ".join(f"{name} {time / took:.2f}/{threads[name, 'waited'] / took:.2f}" for (name, kind), time in threads.items() if kind == "ran" and time > took / 50))
     io = [late - early for late, early in zip(after[5], before[5])]
     if io[0] > 100:
         lines.append(f"disk reads {short(io[0] / took)} {short(io[2] * 512 / took)}B {io[3] / io[0]:.1f}ms writes {short(io[6] * 512 / took)}B {io[7] / max(io[4], 1):.1f}ms")
     busiest = sorted((link for link in links.split("\n") if "bytes_sent" in link), key=lambda link: -int(re.search(r"bytes_sent:(\d+)", link)[1]))
-    fields = re.findall(r"\b(?:rtt|cwnd|unacked|notsent|rwnd_limited|sndbuf_limited|busy):\S+", busiest[0]) if busiest else []
-    lines.append(f"tcp out {short(tcp['OutSegs'] / took)} again {short(tcp['RetransSegs'] / took)} " + " ".join(fields))
+    for label, counts in (("world", tcp), ("edge", after[6] - before[6])):
+        lines.append(label + " tcp " + " ".join(f"{name.removeprefix('TCP')} {short(counts[name] / took)}" for name in TCP if counts[name]))
+    for link in busiest[:2]:
+        lines.append(" ".join(re.findall(r"\b(?:rtt|cwnd|unacked|notsent|rwnd_limited|sndbuf_limited|busy|snd_wnd):\S+", link)))
     if sampled:
         perf.wait()
     return lines, sampled
