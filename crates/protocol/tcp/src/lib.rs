@@ -7,7 +7,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::time::Duration;
 
-use libc::{IPPROTO_TCP, c_int, socklen_t};
+use libc::{IPPROTO_TCP, SOL_SOCKET, c_int, socklen_t};
 
 /// From `linux/tcp.h`, since Linux 6.15.
 const TCP_RTO_MAX_MS: c_int = 44;
@@ -86,7 +86,46 @@ pub fn unacknowledged(socket: &impl AsFd) -> u64 {
 
 /// The packets that were sent again, less those that the peer says it had already.
 pub fn losses(socket: &impl AsFd) -> u32 {
-    info(socket).map_or(0, |info| info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups))
+    info(socket).map_or(0, |info| losses_in(&info))
+}
+
+fn losses_in(info: &libc::tcp_info) -> u32 {
+    info.tcpi_total_retrans.saturating_sub(info.tcpi_dsack_dups)
+}
+
+/// How a sender stands with its peer's window.
+#[derive(Clone, Copy, Debug)]
+pub struct Sending {
+    /// As [`unacknowledged`] gives it.
+    pub outstanding: usize,
+    /// How many of those the peer has room for.
+    pub window: usize,
+    /// As [`losses`] gives them.
+    pub losses: u32,
+    /// The shortest lately.
+    pub round_trip: Duration,
+}
+
+/// `None` once either end has begun to close the connection, or before Linux 5.4, which tells no window.
+pub fn sending(socket: &impl AsFd) -> Option<Sending> {
+    // In this order, an acknowledgement between the two calls cannot make the room seem larger.
+    let outstanding = unacknowledged(socket).try_into().ok()?;
+    let (info, length) = info_and_length(socket)?;
+    let has_window = length > std::mem::offset_of!(libc::tcp_info, tcpi_snd_wnd);
+    (has_window && info.tcpi_state == TCP_ESTABLISHED).then(|| Sending {
+        outstanding,
+        window: info.tcpi_snd_wnd as usize,
+        losses: losses_in(&info),
+        round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
+    })
+}
+
+/// Lets the receive window grow to `bytes` at once, or to half of the most in `net.ipv4.tcp_rmem`. It takes
+/// no memory until bytes wait. Setting the buffer would end autotuning, but the kernel also makes room for a
+/// low-water mark (`tcp_set_rcvlowat`).
+pub fn make_room_to_receive(socket: &impl AsFd, bytes: usize) -> io::Result<()> {
+    set_at(socket, SOL_SOCKET, libc::SO_RCVLOWAT, bytes.try_into().unwrap_or(c_int::MAX))?;
+    set_at(socket, SOL_SOCKET, libc::SO_RCVLOWAT, 1)
 }
 
 /// Bytes that the peer has acknowledged since the connection began.
@@ -117,26 +156,36 @@ pub fn flow(socket: &impl AsFd) -> Option<Flow> {
 }
 
 fn set(socket: &impl AsFd, option: c_int, value: c_int) -> io::Result<()> {
+    set_at(socket, IPPROTO_TCP, option, value)
+}
+
+fn set_at(socket: &impl AsFd, level: c_int, option: c_int, value: c_int) -> io::Result<()> {
     let (socket, length) = (socket.as_fd().as_raw_fd(), size_of_val(&value) as socklen_t);
     // SAFETY: the kernel reads `length` bytes, which is the size of `value`.
     let status =
-        unsafe { libc::setsockopt(socket, IPPROTO_TCP, option, (&raw const value).cast(), length) };
+        unsafe { libc::setsockopt(socket, level, option, (&raw const value).cast(), length) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 fn info(socket: &impl AsFd) -> Option<libc::tcp_info> {
+    Some(info_and_length(socket)?.0)
+}
+
+/// An older kernel fills in only the front.
+fn info_and_length(socket: &impl AsFd) -> Option<(libc::tcp_info, usize)> {
     // SAFETY: the struct holds only integers.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let (socket, mut length) = (socket.as_fd().as_raw_fd(), size_of_val(&info) as socklen_t);
-    let (into, length) = ((&raw mut info).cast(), &raw mut length);
+    let into = (&raw mut info).cast();
     // SAFETY: the kernel writes at most `length` bytes, which is the size of `info`.
-    let status = unsafe { libc::getsockopt(socket, IPPROTO_TCP, libc::TCP_INFO, into, length) };
-    (status == 0).then_some(info)
+    let status =
+        unsafe { libc::getsockopt(socket, IPPROTO_TCP, libc::TCP_INFO, into, &raw mut length) };
+    (status == 0).then_some((info, length as usize))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::io::Write;
+    use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -151,6 +200,29 @@ mod tests {
             assert!(round_trip(&player).is_some());
             assert_eq!(round_trip(&listener.accept().unwrap().0).is_none(), is_ack_dropped);
         }
+    }
+
+    #[test]
+    fn a_receiver_that_has_made_room_takes_far_more_unread_and_is_still_woken_by_one_byte() {
+        let taken = |has_room| {
+            let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+            let mut child = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let mut parent = listener.accept().unwrap().0;
+            if has_room {
+                make_room_to_receive(&child, 2 << 20).unwrap();
+            }
+            parent.write_all(&[7]).unwrap();
+            assert_eq!(child.read(&mut [0; 100]).unwrap(), 1);
+            parent.set_nonblocking(true).unwrap();
+            loop {
+                let _ = parent.write(&[7; 1 << 16]);
+                let Sending { outstanding, window, .. } = sending(&parent).unwrap();
+                if window == 0 && outstanding > 0 {
+                    return acknowledged(&parent);
+                }
+            }
+        };
+        assert!(taken(true) > (2 * taken(false)).max(1 << 20));
     }
 
     #[test]

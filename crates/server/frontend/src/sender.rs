@@ -12,7 +12,7 @@ use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_proof::{BoundFile, Role, Time};
 use ridgeline_relay::Payload;
 use ridgeline_relay::limits::SLOW_PAYLOAD_BYTES;
-use ridgeline_tcp::{RetransmitFloor, set_retransmit_floor, unacknowledged};
+use ridgeline_tcp::{RetransmitFloor, Sending, set_retransmit_floor, unacknowledged};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
@@ -175,6 +175,17 @@ impl Sender {
         }
     }
 
+    /// How it stands with the peer's window.
+    pub fn sending(&self) -> Option<Sending> {
+        ridgeline_tcp::sending(&*self.stream.borrow())
+    }
+
+    /// Has the kernel send what its congestion window allows, without waiting for an acknowledgement.
+    pub fn push(&self) {
+        // Setting it flushes pending output (tcp(7)). A socket that has failed says so at the next write.
+        let _ = self.stream.borrow().set_nodelay(true);
+    }
+
     /// How much to write at once.
     pub fn write_bytes(&self) -> usize {
         self.pace.borrow().write_bytes()
@@ -268,8 +279,7 @@ impl Sender {
             && PUSHED_WHILE_STILL.contains(&(now - self.last_write()))
             && self.written() > 0
         {
-            // Setting it flushes pending output (tcp(7)). A socket that has failed says so at the next write.
-            let _ = self.stream.borrow().set_nodelay(true);
+            self.push();
         }
     }
 

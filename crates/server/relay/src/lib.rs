@@ -53,6 +53,7 @@ pub use disk::Header as DiskRecord;
 pub use macs::Macs;
 pub use memory::{Cache, Claim, Form, FramedRun, Payload, Run, Speed, Wait};
 pub use metrics::{HotCounter, Metrics};
+pub use nudges::Nudges;
 pub use reader::{Allowance, Reader};
 pub use reading::{Need, Reading};
 pub use relay::{Parts, Relay};

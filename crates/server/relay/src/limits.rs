@@ -240,10 +240,14 @@ pub const CONNECT_TIME_MAX: Duration = Duration::from_millis(3500);
 /// How long a parent that owes answers may send nothing at all. Past it, the connection is closed.
 pub const SILENCE_MAX: Duration = Duration::from_secs(5);
 
-/// A connection to a parent is lossy each time that it has lost this many more of the child's packets.
+/// The window that a connection to a parent may have from its start. All that follows a lost packet waits in
+/// it, and under heavy loss the last repair takes about nine round trips.
+pub const RECEIVE_WINDOW_BYTES: usize = 16 << 20;
+
+/// A connection between relays is lossy, for one end, each time that it has lost this many more of that end's packets.
 pub const LOSSY_AFTER: u32 = 3;
 
-/// For this long it is then nudged whenever the parent falls silent.
+/// For this long that end then nudges the other whenever an answer is late.
 pub const LOSSY_FOR: Duration = Duration::from_secs(5);
 
 /// The least silence before a nudge, and between two. On a longer path it is a round trip.

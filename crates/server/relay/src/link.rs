@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ridgeline_control::{connect_with, explain_reset};
 use ridgeline_proof::{Member, Time};
-use ridgeline_tcp::{losses, round_trip};
+use ridgeline_tcp::{losses, make_room_to_receive, round_trip};
 use ridgeline_wire::frame::{CONNECTION, LEVEL, Request, encode_hello};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
@@ -18,7 +18,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::fetch::ParentId;
-use crate::limits::{DIAL_PAUSE, RECEIVE_BYTES_PER_TURN, REDIAL_EVERY};
+use crate::limits::{DIAL_PAUSE, RECEIVE_BYTES_PER_TURN, RECEIVE_WINDOW_BYTES, REDIAL_EVERY};
 use crate::nudges::Nudges;
 use crate::{Worker, credential};
 
@@ -82,6 +82,7 @@ impl ParentLink {
         let round_trip = round_trip(&stream).unwrap_or_default();
         worker.fetcher.borrow_mut().handle_opened(id, round_trip);
         stream.set_nodelay(true)?;
+        make_room_to_receive(&stream, RECEIVE_WINDOW_BYTES)?;
         if let Some(name) = worker.relay.congestion_control {
             // The frontend reports a host that refuses it.
             let _ = SockRef::from(&stream).set_tcp_congestion(name.as_bytes());

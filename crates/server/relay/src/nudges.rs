@@ -11,8 +11,8 @@ use ridgeline_proof::Time;
 
 use crate::limits::{LOSSY_AFTER, LOSSY_FOR, NUDGE_GAP_MIN, NUDGE_SILENCE_PARTS};
 
-/// When one connection is nudged.
-pub(crate) struct Nudges {
+/// When one connection is nudged. A parent times its chasers by the same rule.
+pub struct Nudges {
     gap: Duration,
     /// The connection's count of losses when it was last found to be lossy.
     losses: u32,
@@ -22,8 +22,9 @@ pub(crate) struct Nudges {
 }
 
 impl Nudges {
-    pub fn new(round_trip: Duration) -> Self {
-        let gap = round_trip.max(NUDGE_GAP_MIN);
+    /// They are at least `gap` apart.
+    pub fn new(gap: Duration) -> Self {
+        let gap = gap.max(NUDGE_GAP_MIN);
         Self { gap, losses: 0, lossy_until: Time::ZERO, due: Time::ZERO }
     }
 
@@ -38,12 +39,16 @@ impl Nudges {
             self.due = silent_since + self.gap;
             return false;
         }
-        let losses = losses();
+        self.note_losses(now, losses());
+        self.due = now + self.gap.max(silence / NUDGE_SILENCE_PARTS);
+        self.is_lossy(now)
+    }
+
+    /// Takes the connection's count of the packets that it has lost.
+    pub fn note_losses(&mut self, now: Time, losses: u32) {
         if losses.saturating_sub(self.losses) >= LOSSY_AFTER {
             (self.losses, self.lossy_until) = (losses, now + LOSSY_FOR);
         }
-        self.due = now + self.gap.max(silence / NUDGE_SILENCE_PARTS);
-        self.is_lossy(now)
     }
 
     /// Whether [`Nudges::due`] is worth waking for. The worker's own tick does otherwise.

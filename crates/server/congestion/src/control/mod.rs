@@ -97,7 +97,7 @@ pub struct Control {
     phase: Phase,
     /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
     epoch: u8,
-    is_frugal: bool,
+    peer: Peer,
     /// The packets that a frugal sender's last acknowledgement released, up to the longest burst.
     released: u8,
 }
@@ -117,20 +117,20 @@ impl Control {
             phase: Phase::Starting,
             epoch: 0,
             released: 0,
-            is_frugal: peer == Peer::PlayerInCrowd,
+            peer,
         }
     }
 
     /// The packets to hand to the card at once.
     #[inline(always)]
     pub fn send_packets(&self) -> u32 {
-        if self.is_frugal { self.burst().max(self.released.into()) } else { self.burst() }
+        if self.is_frugal() { self.burst().max(self.released.into()) } else { self.burst() }
     }
 
     /// The packets that usually leave together.
     #[inline(always)]
     fn burst(&self) -> u32 {
-        if self.is_frugal {
+        if self.is_frugal() {
             let wanted = self.path.rate().packets_in(FRUGAL_BURST_TIME).max(FRUGAL_BURST_MIN);
             return wanted.min(self.burst_max);
         }
@@ -139,16 +139,26 @@ impl Control {
     }
 
     /// Nothing was acknowledged for a whole time-out. Gives the new packets that may follow the one that
-    /// is sent again. A host that is short of time has probably lost only the acknowledgements.
+    /// is sent again. A host that is short of time has probably lost only the acknowledgements, and a flooded
+    /// child is as likely to lose that one packet as any other.
     #[inline(always)]
     pub fn time_out(&mut self) -> u32 {
         self.window = WINDOW_MIN.max(self.window / 2);
-        if self.is_frugal { WINDOW_MIN - 1 } else { 0 }
+        match self.peer {
+            Peer::Player => 0,
+            Peer::PlayerInCrowd => WINDOW_MIN - 1,
+            Peer::Child => CHILD_WINDOW_MIN,
+        }
+    }
+
+    #[inline(always)]
+    fn is_frugal(&self) -> bool {
+        self.peer == Peer::PlayerInCrowd
     }
 
     #[inline(always)]
     pub fn acknowledge(&mut self, ack: &Ack, peer: Peer) -> Order {
-        self.is_frugal = peer == Peer::PlayerInCrowd;
+        self.peer = peer;
         if self.path.expire(ack) && self.phase == Phase::Cruising {
             (self.phase, self.epoch) = (Phase::Dipping, 0);
         }
@@ -162,7 +172,7 @@ impl Control {
         if self.phase == Phase::Settling && ack.in_flight <= self.path.pipe() {
             self.cruise(ack);
         }
-        if self.is_frugal {
+        if self.is_frugal() {
             return self.frugal(ack);
         }
         self.window = (self.window + ack.acked).min(self.window_wanted()).max(WINDOW_MIN);
@@ -231,7 +241,7 @@ impl Control {
         let least = Rate::of(least.max(floor), self.path.round_trip);
         let pace = Rate(scale(self.path.rate().0, scale(gain, self.boost)).max(least.0));
         let window = self.window.min(self.rivals.window).max(floor);
-        Order { window, pace, needs_timer: !self.is_frugal, awaited: Order::AWAITS_ANY }
+        Order { window, pace, needs_timer: !self.is_frugal(), awaited: Order::AWAITS_ANY }
     }
 
     #[inline(always)]
@@ -264,7 +274,7 @@ impl Control {
     #[inline(always)]
     fn end_starting_epoch(&mut self, epoch: &Epoch, ack: &Ack) {
         let rate = self.path.rate().0;
-        if self.is_frugal && epoch.lost > (epoch.delivered / 8).max(1) {
+        if self.is_frugal() && epoch.lost > (epoch.delivered / 8).max(1) {
             // Repairing an overflow costs far more than sending.
             (self.phase, self.epoch) = (Phase::Settling, 0);
         } else if rate >= scale(self.plateau, PROBING_GAIN) {
@@ -293,7 +303,7 @@ impl Control {
     #[inline(always)]
     fn own_queue(&self) -> u32 {
         // The few acknowledgements that it hears may all be of a burst's last packets.
-        if self.is_frugal {
+        if self.is_frugal() {
             return self.path.rate().time_for(self.frugal_queue());
         }
         let spare = if self.is_very_slow() { 2 * QUEUE_VERY_SLOW } else { WINDOW_MIN };

@@ -168,3 +168,43 @@ fn only_a_frugal_sender_that_hears_nothing_can_be_pushed_on_after_a_time_out() {
         assert_eq!(player.read_exact(&mut [0]).is_ok(), is_frugal);
     }
 }
+
+#[cfg(feature = "root-tests")]
+#[test]
+fn a_parent_that_hears_nothing_can_still_send_after_a_time_out() {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::time::Duration;
+
+    use socket2::{SockFilter, SockRef};
+
+    const RETURN: u16 = 6;
+    let controls = crate::Controls::register().unwrap();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut parent = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let mut child = listener.accept().unwrap().0;
+    SockRef::from(&parent).set_tcp_congestion(controls.child.name().as_bytes()).unwrap();
+    parent.set_nodelay(true).unwrap();
+    // The control learns whose it is from an acknowledgement.
+    parent.write_all(b"1").unwrap();
+    child.read_exact(&mut [0]).unwrap();
+    child.write_all(b"1").unwrap();
+    parent.read_exact(&mut [0]).unwrap();
+
+    // The parent's socket now drops all that it is sent.
+    SockRef::from(&parent).attach_filter(&[SockFilter::new(RETURN, 0, 0, 0)]).unwrap();
+    parent.write_all(b"2").unwrap();
+    let [own, peer] = [&parent, &child].map(|end| end.local_addr().unwrap().port());
+    let ends = format!("0100007F:{own:04X} 0100007F:{peer:04X}");
+    let has_timed_out = || {
+        let table = std::fs::read_to_string("/proc/thread-self/net/tcp").unwrap();
+        let row = table.lines().find(|row| row.contains(&ends));
+        row.is_some_and(|row| row.split_whitespace().nth(6) != Some("00000000"))
+    };
+    while !has_timed_out() {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    parent.write_all(b"3").unwrap();
+    child.set_read_timeout(Some(Duration::from_secs(20))).unwrap();
+    child.read_exact(&mut [0; 2]).unwrap();
+}

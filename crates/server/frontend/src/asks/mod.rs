@@ -1,5 +1,6 @@
 //! Ridgeline's own protocol on one connection: a hello, then asks and their answers.
 
+mod chasers;
 pub(crate) mod dishonest;
 mod output;
 mod runs;
@@ -24,6 +25,7 @@ use ridgeline_wire::{Ask, BindingTag, Refusal, Span, Voucher};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep, timeout};
 
+use self::chasers::Chasers;
 use self::output::Output;
 use crate::connection::Connection;
 use crate::experience::Transport;
@@ -56,6 +58,7 @@ pub(crate) async fn serve(
     }
     output.signal(Header::ALIVE);
     connection.meter.set_sends_notices(true);
+    let sending = connection.asker.is_member().then(|| connection.sender.sending()).flatten();
     let mut exchange = Exchange {
         connection,
         input,
@@ -67,6 +70,7 @@ pub(crate) async fn serve(
         asked: AskedFiles::default(),
         quiet_max: ALIVE_EVERY,
         keep_open: connection.asker.is_member().then(|| every(HEARTBEAT_EVERY)),
+        chasers: sending.map(|sending| Box::new(Chasers::new(&sending))),
         level: 0,
         has_begun: false,
         is_stalling: false,
@@ -127,6 +131,8 @@ struct Exchange<'a> {
     quiet_max: Duration,
     /// When an idle child is next sent a sign of life.
     keep_open: Option<Interval>,
+    /// Only a child has them.
+    chasers: Option<Box<Chasers>>,
     /// The level of the protocol that the asker has stated.
     level: u8,
     /// It has been given content, and so is not turned away under overload.
@@ -143,8 +149,14 @@ impl<'a> Exchange<'a> {
     ) -> Poll<Result<(), Cut>> {
         let mut may_write = self.output.bytes() > 0;
         loop {
-            if may_write {
-                ready!(self.output.poll_flush(cx, stream)).or(Err(Cut::Broken))?;
+            if may_write
+                && self.output.poll_flush(cx, stream).map_err(|_| Cut::Broken)?.is_pending()
+            {
+                // What waits in the socket does as well as a chaser.
+                if self.is_chaser_due(cx, Time::now()) {
+                    self.connection.sender.push();
+                }
+                return Poll::Pending;
             }
             let now = Time::now();
             if self.connection.local.is_closing.get() {
@@ -166,6 +178,9 @@ impl<'a> Exchange<'a> {
             let awaits_peer = self.short.awaits_peer() || self.long.awaits_peer();
             let has_runs = self.short.len() + self.long.len() > 0 && !awaits_peer;
             self.connection.activity.kept_waiting.set(has_runs && self.output.bytes() == 0);
+            if self.output.bytes() == 0 && self.is_chaser_due(cx, now) {
+                self.output.signal(Header::ALIVE);
+            }
             if self.output.bytes() == 0 && !has_read {
                 if awaits_peer {
                     return Poll::Pending;
@@ -311,10 +326,14 @@ impl<'a> Exchange<'a> {
     }
 
     fn gather(&mut self, cx: &mut Context, now: Time) {
+        let sender = &self.connection.sender;
+        let mut chase = self.chasers.as_mut().map(|chasers| &mut chasers.chase);
         if self.short.len() + self.long.len() > 0
+            && let room @ 1.. =
+                chase.as_mut().map_or(usize::MAX, |it| it.room(now, || sender.sending()))
             && let Poll::Ready(credit) = self.connection.poll_credit(cx, now)
         {
-            let bytes_max = credit.min(self.connection.sender.write_bytes());
+            let bytes_max = credit.min(sender.write_bytes()).min(room);
             for runs in [&mut self.short, &mut self.long] {
                 runs::gather(
                     (runs, &mut self.asked),
@@ -325,6 +344,15 @@ impl<'a> Exchange<'a> {
                 );
             }
         }
+        if let Some(chase) = chase.filter(|_| self.output.bytes() > 0) {
+            chase.note_content(now, sender.written() + self.output.bytes() as u64);
+        }
+    }
+
+    fn is_chaser_due(&mut self, cx: &mut Context, now: Time) -> bool {
+        let sender = &self.connection.sender;
+        let at = (now, sender.written());
+        self.chasers.as_mut().is_some_and(|chasers| chasers.poll(cx, at, || sender.sending()))
     }
 
     /// Ready once it has added a sign of life, for an asker who would otherwise hear nothing.

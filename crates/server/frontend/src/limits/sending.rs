@@ -23,6 +23,16 @@ pub const VERY_LONG_PATH: Duration = Duration::from_millis(500);
 /// sweep. A reader at 1 Mbit/s takes more sooner, and one that is still for longer is probably idle.
 pub const PUSHED_WHILE_STILL: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(8);
 
+/// The chasers that follow a child's content in each round trip, while its connection is lossy.
+pub const CHASERS_PER_ROUND_TRIP: u32 = 4;
+
+/// What content then leaves of the child's window: a write may end a segment and a proof past its bound, and
+/// the rest takes hundreds of chasers.
+pub const CHASING_ROOM_BYTES: usize = 32 << 10;
+
+/// How often a child's window and losses are looked at: while content waits for the one, or to notice the other.
+pub const WINDOW_LOOK_EVERY: Duration = Duration::from_millis(1);
+
 /// The kernel holds about what a reader takes in this time, beyond what is in flight.
 pub const UNSENT_TIME: Duration = Duration::from_millis(100);
 
