@@ -31,6 +31,8 @@ pub const SESSION_AT: usize = 8;
 pub const TOKEN_AT: usize = 16;
 /// Where its requests begin.
 const REQUESTS_AT: usize = 24;
+/// The three bytes of an empty credential.
+const NO_CREDENTIAL: u64 = 3 << 16;
 /// The length of UDP's own header.
 pub const UDP_BYTES: usize = 8;
 /// Ethernet's preamble, checksum and gap, which add to a frame's time on the wire.
@@ -194,15 +196,21 @@ impl Case<'_> {
         // Each is tested before the next is read, or Linux 6's verifier takes one to be unset.
         let Some(udp) = frame.get(udp_at) else { return false };
         let Some(challenge) = frame.get::<4>(at + CHALLENGE_AT) else { return false };
-        let Some(request) = frame.get(at + REQUESTS_AT) else { return false };
+        let Some(first) = frame.get::<8>(at + REQUESTS_AT) else { return false };
         let challenge = u64::from(u32::from_le_bytes(challenge));
+        // Those that open a session all begin with the same credential. Only an empty one is skipped.
+        let request = match u64::from_be_bytes(first) >> 40 {
+            _ if challenge != 0 => Some(first),
+            NO_CREDENTIAL => frame.get(at + REQUESTS_AT + 3),
+            _ => None,
+        };
+        let Some(request) = request else { return false };
         let start = self.slot.salt.get() ^ challenge << 32 ^ (self.now / COPY_PERIOD);
         let print = [token, udp, request].into_iter().map(u64::from_le_bytes).fold(start, mix);
         let place = &self.tables.sources.passed[(print >> 40) as usize % PASSED_DATAGRAMS];
         let was_there = place.get() == print;
         place.set(print);
-        // Those that open a session all begin with the same credential.
-        was_there && challenge != 0
+        was_there
     }
 
     /// A fresh port gets a fresh welcome, so requests under those tokens count as new connections.

@@ -62,6 +62,24 @@ fn copies_are_dropped_but_not_a_new_request_nor_a_later_repeat() {
 }
 
 #[test]
+fn so_are_those_that_open_a_session_unless_a_credential_hides_their_numbers() {
+    for (credential, copy) in [(&b""[..], Copy), (b"ticket", Requests)] {
+        in_both_families(&Settings::default(), |model, player| {
+            let [first, next] = [1, 2].map(|number| {
+                let mut frame = requests(player, model.token(player));
+                let body_at = frame.len() - 80 + HEADER_BYTES;
+                let mut body = &mut frame[body_at..];
+                datagram::Request::Credential(credential).encode(&mut body);
+                datagram::Request::Cancel(number).encode(&mut body);
+                frame
+            });
+            let verdicts = [&first, &first, &next].map(|frame| model.judge(frame.clone()).0);
+            assert_eq!(verdicts, [Requests, copy, Requests].map(Some));
+        });
+    }
+}
+
+#[test]
 fn a_muted_token_is_dropped_for_its_time_and_its_neighbour_is_not() {
     in_both_families(&Settings::default(), |model, bot| {
         let verdict = |model: &Model, sender| model.judge(requests(sender, model.token(sender))).0;
