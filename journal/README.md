@@ -49,8 +49,9 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A hand of edges](a-hand-of-edges.md) | Stands in part |
 | [Shares and scouts](shares-and-scouts.md) | Stands |
 | [A disk of 10 TB](large-disks.md) | Stands |
-| [One way to read](one-read-ahead.md) | Stands |
-| [From the disk to datagrams with no copy](framed-pieces.md) | Stands |
+| [One way to read](one-read-ahead.md) | Stands in part |
+| [From the disk to datagrams with no copy](framed-pieces.md) | Stands in part |
+| [Reading the disk in batches, and each byte once](batched-reads.md) | Stands |
 
 ## Floods
 
@@ -65,7 +66,8 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [When the flood overflows the receive queue](lost-packets.md) | Stands in part |
 | [A receive core that a flood overruns](overrun.md) | Stands |
 | [A cold edge in a flood](flooded-links.md) | Stands |
-| [What a flood takes from a cold edge](lossy-links.md) | Stands |
+| [What a flood takes from a cold edge](lossy-links.md) | Stands in part |
+| [Making a parent's lost packets cheap](chasing-lost-packets.md) | Stands |
 | [Lanes: seats listed in the filter, instead of a keyed hash](lanes.md) | Overtaken |
 | [Shares for bots that act like players](shares.md) | Overtaken |
 | [Letting players in while bots flood the HTTP port](http-under-floods.md) | Overtaken |

@@ -1,5 +1,7 @@
 # From the disk to datagrams with no copy
 
+> Overtaken in part: [reads are now made in batches, and slow players' bytes read once](batched-reads.md).
+
 ## The problem
 
 `target/library` has 2,250 players, 20 GB on disk and 2 GiB of memory. It got all of its lines in peace, and kept 67-71% in the flood.

@@ -1,6 +1,8 @@
 # What a flood takes from a cold edge
 
-**Nothing here is built.** `flood/cold` still keeps about half. This entry says why, and what a cure must do.
+> Overtaken in part by [a later entry](chasing-lost-packets.md). The lowest figures at a distance were probably a fault of the tool.
+
+When this was written, `flood/cold` kept about half. This entry says why, and what a cure must do.
 
 ## Where the time goes
 

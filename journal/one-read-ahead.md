@@ -1,5 +1,7 @@
 # One way to read
 
+> Overtaken in part: what was still read twice was [a miscounted lead](batched-reads.md#each-byte-once).
+
 ## The problem
 
 Slow players by datagram had their bytes read from disk several times: the disk delivered 169-231% of what was sent, where HTTP needed 46%.
