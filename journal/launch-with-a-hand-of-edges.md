@@ -103,3 +103,8 @@ each page of the table of 600 members was paced as a whole segment, so a new ins
 **What stands in the way now.** The last player is 9.9 s past the limit. Players start over 5 s and need a second to begin, so uplinks are 83% used in the first 10 s: that is 1.7 s.
 A full uplink reads 98.4%, which is 1 s. Installing takes 0.3 s, and proofs and duplicates about as much. The rest is the tail, in which the players who are left cannot fill the uplinks.
 The stalls cost no time while others fill the uplink, but their cause is not known.
+
+## The fourth runs
+
+The questions: do the stalls end at full size once a reader's first segments may pass its later asks? Does a mirror's overflow work among 550 edges, where few
+players share an edge's word? And what do 0.5.0, and a crowd that is half of its launchers, take under this very command, on machines as good as ours had?
