@@ -194,6 +194,17 @@ impl Window {
                     Some(Pending::ask(&other, &self.subject.file, pending.want, missing).into());
             }
         }
+        self.hurry();
+    }
+
+    /// Segments that have changed edges stand last in their new edge's queue. Once the reader waits for them,
+    /// they pass its own later asks there.
+    fn hurry(&self) {
+        let mut open = self.pending.iter().skip_while(|pending| pending.missing().is_empty());
+        let Some(awaited) = open.next() else { return };
+        for ask in [awaited].into_iter().chain(awaited.rival.as_deref()) {
+            ask.asked.go_before(open.clone().map(|later| &later.asked));
+        }
     }
 
     /// Moves what an edge has not begun of an ask to a mirror, if the `queued` bytes up to its end would take too long.

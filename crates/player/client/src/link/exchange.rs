@@ -50,6 +50,8 @@ pub(super) struct Exchange {
     pub has_new_lengths: bool,
     /// The asks that [`Self::cut`] has shortened since it last looked, and the segment at which each ends.
     pub cuts: Vec<(u32, u32)>,
+    /// The asks that have been [hurried](Self::hurry) since it last looked.
+    pub hurried: Vec<u32>,
     /// Whether frames that anyone could have sent have turned out false.
     pub suspects_forgery: bool,
     /// Set while datagrams are to make way for a connection.
@@ -97,6 +99,8 @@ struct Answer {
     requested: u32,
     /// Whether the edge may not know that it ends sooner than was asked.
     is_cut: bool,
+    /// Whether it goes before older asks.
+    is_hurried: bool,
     end: Option<Result<(), Fault>>,
     /// How long it has been first in line with nothing arriving.
     waited: Duration,
@@ -152,6 +156,7 @@ impl Exchange {
             requests_open: 0,
             has_new_lengths: false,
             cuts: Vec::new(),
+            hurried: Vec::new(),
             suspects_forgery: false,
             trial: None,
             has_tried_connection: false,
@@ -197,6 +202,7 @@ impl Exchange {
                 segments: 0,
                 requested: 0,
                 is_cut: false,
+                is_hurried: false,
                 end,
                 waited,
                 asked_at: self.received,
@@ -402,7 +408,7 @@ impl Exchange {
     /// Lets one [`TICK`] pass. Says whether any ask is open, and so more ticks are needed.
     ///
     /// The edge answers records in order and runs in order, so only the oldest ask of each sort is
-    /// timed. The others are queued, however long that takes.
+    /// timed, or one that is hurried. The others are queued, however long that takes.
     pub fn handle_tick(&mut self, now: Time) -> bool {
         let flowing = std::mem::replace(&mut self.received_by_tick, self.received) < self.received;
         if flowing {
@@ -415,7 +421,8 @@ impl Exchange {
                     && !answer.awaits_length
                     && matches!(answer.ask, Ask::Run { .. }) == runs
             };
-            let Some((&id, answer)) = self.answers.iter_mut().find(first) else { continue };
+            let open = self.answers.iter_mut().filter(first);
+            let Some((&id, answer)) = open.min_by_key(|(_, it)| !it.is_hurried) else { continue };
             let queued = !runs
                 && flowing
                 && self.received - answer.asked_at < BYTES_BEFORE_RECORD_MAX as u64;

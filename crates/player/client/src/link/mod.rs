@@ -239,6 +239,16 @@ impl Asked {
         self.link.exchange.lock().cut(self.id, count);
     }
 
+    /// Has it go before any of these that its link would answer first.
+    pub fn go_before<'a>(&self, mut others: impl Iterator<Item = &'a Self>) {
+        let is_in_the_way = |other: &Self| {
+            Arc::ptr_eq(&other.link, &self.link) && other.id < self.id && other.outcome().is_none()
+        };
+        if others.any(is_in_the_way) {
+            self.link.exchange.lock().hurry(self.id);
+        }
+    }
+
     /// The next part if it has come, without taking it.
     pub fn peek(&self) -> Option<Bytes> {
         self.link.exchange.lock().peek_part(self.id)

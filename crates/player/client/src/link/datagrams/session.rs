@@ -63,7 +63,7 @@ pub(super) struct Session {
     pub outbox: Outbox,
     /// For how long after the last poll nobody waits for the frames that come.
     pub may_doze: Option<Duration>,
-    /// By the ids of their asks, and so the most urgent first.
+    /// By the ids of their asks, and so the most urgent first unless one is hurried.
     wanted: BTreeMap<u32, Wanted>,
     flight: Flight,
     share: Share,
@@ -360,6 +360,9 @@ impl Session {
         for (id, end) in at.exchange.cuts.drain(..) {
             self.wanted.get_mut(&id).into_iter().for_each(|wanted| wanted.cut(end));
         }
+        for id in at.exchange.hurried.drain(..) {
+            self.wanted.get_mut(&id).into_iter().for_each(|wanted| wanted.is_hurried = true);
+        }
         if !std::mem::take(&mut at.exchange.has_new_lengths) {
             return Ok(());
         }
@@ -580,7 +583,8 @@ impl Session {
             let mut requests = self.flight.requests.iter();
             requests.any(|sent| sent.ask == id && matches!(sent.state, State::Fetching(_)))
         };
-        let (&id, _) = self.wanted.iter().find(|&(&id, wanted)| {
+        let hurried = self.wanted.iter().filter(|(_, wanted)| wanted.is_hurried);
+        let (&id, _) = hurried.chain(&self.wanted).find(|&(&id, wanted)| {
             wanted.has_request()
                 && (!self.is_leaving || wanted.must_go_on())
                 && (wanted.next_repair().is_some() || !is_fetched(id))

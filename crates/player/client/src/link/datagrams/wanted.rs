@@ -24,6 +24,8 @@ pub(super) struct Wanted {
     pub label: Label,
     /// The number under which the edge was told of all its segments.
     pub intent: Option<u32>,
+    /// Whether it goes before older asks.
+    pub is_hurried: bool,
     /// The frames to request, the most urgent first.
     unrequested: VecDeque<Stretch>,
     extent: Extent,
@@ -120,6 +122,7 @@ impl Wanted {
             ask,
             label,
             intent: None,
+            is_hurried: false,
             unrequested: VecDeque::new(),
             extent,
             head: Some(Part::default()),

@@ -25,6 +25,7 @@ impl Exchange {
         self.output = opening_words(&self.ticket);
         self.frame = None;
         self.cuts.clear();
+        self.hurried.clear();
         self.traffic.advice = Advice::default();
         self.voucher_key = None;
         self.held_for = Duration::ZERO;
@@ -34,6 +35,7 @@ impl Exchange {
             answer.skips_proof = answer.expected == Kind::Data;
             answer.awaits_length = false;
             answer.requested = 0;
+            answer.is_hurried = false;
             let ask = match answer.ask {
                 Ask::Run { name, span } => {
                     let rest = span.indexes().start + answer.segments..span.indexes().end;
@@ -165,6 +167,16 @@ impl Exchange {
         answer.is_cut = true;
         self.traffic.queued -= spared as u64;
         self.cuts.push((id, kept.end));
+    }
+
+    /// Has an ask go before older ones. Only datagrams allow that, since the player requests each burst.
+    pub fn hurry(&mut self, id: u32) {
+        let answer = self.answers.get_mut(&id).filter(|it| it.end.is_none() && !it.is_hurried);
+        if let Some(answer) = answer.filter(|_| self.transport == Some(Transport::Datagrams)) {
+            answer.is_hurried = true;
+            self.hurried.push(id);
+            self.writer.take().into_iter().for_each(Waker::wake);
+        }
     }
 
     pub fn file_length(&self, id: u32) -> Option<u64> {

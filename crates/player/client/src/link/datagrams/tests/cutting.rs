@@ -16,6 +16,8 @@ use super::super::pace::Pace;
 use super::super::session::{Session, Surroundings};
 use super::edge::{Edge, content};
 use super::line::millis;
+use crate::limits::TICK;
+use crate::link::Transport;
 use crate::link::exchange::Exchange;
 
 #[test]
@@ -55,4 +57,35 @@ fn an_ask_that_is_cut_brings_what_had_begun_and_no_frame_more() {
         assert_eq!(frames, kept * usize::from(SEGMENT_FRAMES));
         assert_eq!((at.exchange.traffic.asks, at.exchange.traffic.queued), (0, 0));
     }
+}
+
+#[test]
+fn a_hurried_ask_passes_an_older_one_which_is_not_taken_to_have_stalled() {
+    let mut edge = Edge::new(RUN_BYTES as u64, Duration::ZERO, Duration::ZERO);
+    let exchange = &mut Exchange::new(&[], Duration::MAX, Arc::default());
+    exchange.begin(Transport::Datagrams);
+    let [older, hurried] = [32..64, 0..32].map(|segments| {
+        let id = exchange.ask(Ask::Run { name: NameId([7; 32]), span: Span::starting(segments) });
+        exchange.skip_proof(id);
+        exchange.set_file_length(id, RUN_BYTES as u64);
+        id
+    });
+    exchange.hurry(hurried);
+    let at = &mut Surroundings { now: Time::ZERO, exchange, pace: &mut Pace::default() };
+    let outbox = Outbox::new(at.now, Header::hello(1), Bytes::new(), Copies::new(1));
+    let mut session = Session::new(at, outbox, millis(10));
+    while at.exchange.segments(hurried) < 16 {
+        session.poll(at).unwrap();
+        let mut asks = Vec::new();
+        session.outbox.flush(at.now, |sent| asks.extend(edge.receive(at.now, sent).1));
+        at.now += millis(10);
+        for (_, ask) in &asks {
+            for frame in edge.serve(at.now, ask).into_iter().flat_map(|(_, burst)| burst) {
+                session.receive(at, &frame).unwrap();
+            }
+        }
+        at.exchange.handle_tick(at.now);
+        assert!(at.exchange.traffic.stalled <= 2 * TICK);
+    }
+    assert_eq!(at.exchange.segments(older), 0);
 }
