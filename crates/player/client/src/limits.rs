@@ -109,8 +109,11 @@ pub const HOT_DEMAND: u8 = 2;
 /// The hot names that a client keeps. Past it, the one that was used longest ago counts as cold again.
 pub const HOT_NAMES_MAX: usize = 32;
 
-/// The edges of one region among which a player chooses, unless some fail.
+/// The edges of one region among which a player chooses, unless several fail.
 pub const HAND_EDGES: usize = 6;
+
+/// Further ones are drawn only to keep so many: two for content, one to try and one as a witness.
+pub const HAND_EDGES_MIN: usize = 4;
 
 /// The edges that share one stripe, or many small files. So many idle links are kept, too.
 pub const EDGES_AT_ONCE_MAX: usize = 4;
@@ -564,7 +567,14 @@ pub const WANTING_EDGES: usize = 3;
 pub const WORD_HELD_FOR: Duration = Duration::from_secs(30);
 
 /// The part of a line that full edges must leave a player with, for a mirror to be asked for the rest.
-pub const OVERFLOW_BELOW: f64 = 0.85;
+pub const OVERFLOW_BELOW: f64 = 0.8;
+
+/// The part of it that is left to the mirror at least, so that what it has begun comes to an end. So much is also kept
+/// for an edge that states no share.
+pub const OVERFLOW_MIN: f64 = 0.15;
+
+/// How many times more than it has brought is kept for an edge, so that it can show if it has more.
+pub const EDGE_ROOM: f64 = 1.15;
 
 /// How many times more a line is then taken to carry, until it has not grown for [`OVERFLOW_PROBE_TIME`].
 pub const OVERFLOW_PROBE_GAIN: f64 = 2.0;
@@ -572,11 +582,7 @@ pub const OVERFLOW_PROBE_GAIN: f64 = 2.0;
 /// See [`OVERFLOW_PROBE_GAIN`]. It is two samples of the line's rate, and the time to connect.
 pub const OVERFLOW_PROBE_TIME: Duration = Duration::from_millis(1500);
 
-/// A mirror is asked for what it is to bring in this time. It sends that at once, and a longer burst would overflow the
-/// line's queue and push the edges' frames out.
-pub const OVERFLOW_ASK_TIME: Duration = Duration::from_millis(200);
-
-/// The shortest such ask, and that of a full edge beside it: one of its turns.
+/// The shortest ask of a mirror for overflow, and of a full edge beside it: one of its turns.
 pub const SHARED_ASK_MIN: usize = 64 << 10;
 
 /// How long a mirror counts as on offer, or in use, after it last was.

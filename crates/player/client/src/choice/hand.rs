@@ -1,14 +1,14 @@
 //! A player's *hand*: the few edges that it may ask for some content, the best first.
 //!
-//! The hand is the start of a region's [order](super::order). An edge that has failed gives up its
-//! seat to the next, and one that is only busy or slow keeps it. So a crowd that finds every edge
-//! full does not go on to greet them all. An edge that has lost a [trial](super::trial) goes to the back.
+//! The hand is the start of a region's [order](super::order). Edges that have failed are replaced
+//! only once too few are left, and one that is only busy or slow keeps its seat. So a crowd that finds every
+//! edge full does not go on to greet them all. An edge that has lost a [trial](super::trial) goes to the back.
 
 use ridgeline_proof::Time;
 
 use super::Choice;
 use super::order::{self, Stripe};
-use crate::limits::{HAND_EDGES, LOSS_KEPT_FOR};
+use crate::limits::{HAND_EDGES, HAND_EDGES_MIN, LOSS_KEPT_FOR};
 
 impl Choice {
     /// The edges to ask for content. The first [`Sharing::width`](super::trial::Sharing) share it.
@@ -35,7 +35,7 @@ impl Choice {
             }
             // While a whole hand is only busy, each further region gets one ask.
             if self.seated(now, region, stripe).filter(|it| !skipped.contains(it)).count()
-                >= HAND_EDGES
+                >= HAND_EDGES_MIN
             {
                 seats = 1;
             }
@@ -70,13 +70,14 @@ impl Choice {
         stripe: Stripe,
     ) -> impl Iterator<Item = usize> {
         let has_seat =
-            move |edge: &usize| now >= self.edges[*edge].unseated_until && !self.falters(*edge);
+            move |edge: usize| now >= self.edges[edge].unseated_until && !self.falters(edge);
         let mut filled = 0;
-        self.walk(region, stripe).filter(has_seat).take_while(move |&edge| {
-            let is_left = filled < HAND_EDGES;
-            filled += usize::from(!self.is_late(edge));
+        let drawn = self.walk(region, stripe).enumerate().take_while(move |&(place, edge)| {
+            let is_left = place < HAND_EDGES || filled < HAND_EDGES_MIN;
+            filled += usize::from(has_seat(edge) && !self.is_late(edge));
             is_left
-        })
+        });
+        drawn.map(|(_, edge)| edge).filter(move |&edge| has_seat(edge))
     }
 
     /// All of a region's edges: the two that every player asks first for this stripe, and then the

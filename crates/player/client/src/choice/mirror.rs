@@ -9,8 +9,6 @@
 //! A first mirror stands in the place of the player's first edge. Edges join it by the usual
 //! [trial](super::trial) if it leaves the line short.
 
-use std::time::Duration;
-
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::RUN_BYTES;
 
@@ -18,7 +16,7 @@ use super::line::Capacity;
 use super::links::Watched;
 use super::{Choice, Condition, Traffic, Want};
 use crate::limits::{
-    CRAWL, LINE_GUESS, MIRROR_KEPT_FOR, MIRROR_RACE_EVERY, OVERFLOW_ASK_TIME, OVERFLOW_BELOW,
+    CRAWL, EDGE_ROOM, LINE_GUESS, MIRROR_KEPT_FOR, MIRROR_RACE_EVERY, OVERFLOW_BELOW, OVERFLOW_MIN,
     OVERFLOW_PROBE_GAIN, OVERFLOW_PROBE_TIME, SAMPLE_EVERY, SAMPLE_OVERDUE, SHARED_ASK_MIN,
     SILENCE_ROUND_TRIPS, STALL, TERM, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WANTING_EDGES,
     WIDEN_GAIN, WORD_HELD_FOR,
@@ -40,6 +38,15 @@ pub enum Source {
     Edge(usize),
     /// The mirror, likewise. Tell [`Choice::engage_mirror`].
     Mirror(usize),
+}
+
+/// The bytes a second that are kept for edges, and those that a mirror may bring beside them.
+#[derive(Clone, Copy, Debug)]
+pub struct Split {
+    /// See [`Split`].
+    pub edges: f64,
+    /// See [`Split`].
+    pub mirror: f64,
 }
 
 /// What an edge last showed of its load.
@@ -64,8 +71,6 @@ pub(super) struct Mirroring {
     failed: Vec<usize>,
     failed_at: Time,
     next_sample: Time,
-    /// When the overflow will have brought all that it was asked for, at the rate that it is allowed.
-    paid_until: Time,
     /// Until then the line is taken to carry more than it has shown, which was so much when that began.
     probe: (Time, f64),
     /// When an edge first raced a mirror that crawled, and when the next may.
@@ -145,19 +150,38 @@ impl Choice {
             let has_room = self.has_short_queue(mirror.place, rate.max(self.line.ceiling()));
             return (has_room || !may_wait).then_some(Source::Mirror(usize::MAX));
         }
-        let Some(overflow) = self.overflow(now) else { return Some(Source::Edge(usize::MAX)) };
+        let overflow = self.overflow(now);
+        if overflow.is_none() && !self.mirroring.is_in_use(now) {
+            return Some(Source::Edge(usize::MAX));
+        }
+        // An edge that has room for a moment gets no long queue either.
         let edge = self.choose(now, want, &[]).and_then(|edge| self.link(edge));
         let Some(edge) = edge else { return Some(Source::Edge(SHARED_ASK_MIN)) };
-        let backlog = self.expected(now, edge) * self.line.read_ahead_time().as_secs_f64();
-        if edge.queued() as f64 <= backlog {
-            Some(Source::Edge(((backlog / 2.0) as usize).max(SHARED_ASK_MIN)))
-        } else if self.has_overflow_room(now, mirror.place, overflow) {
-            Some(Source::Mirror(
-                ((overflow * OVERFLOW_ASK_TIME.as_secs_f64()) as usize).max(SHARED_ASK_MIN),
-            ))
-        } else {
-            (!may_wait).then_some(Source::Edge(SHARED_ASK_MIN))
+        let period = self.line.read_ahead_time().as_secs_f64();
+        let ask = |rate: f64| ((rate * period) as usize).max(SHARED_ASK_MIN);
+        let rate = self.expected(now, edge);
+        match overflow {
+            _ if edge.queued() as f64 <= rate * period => Some(Source::Edge(ask(rate / 2.0))),
+            Some(rate) if self.has_short_queue(mirror.place, rate) => {
+                Some(Source::Mirror(ask(rate)))
+            }
+            _ => (!may_wait).then_some(Source::Edge(SHARED_ASK_MIN)),
         }
+    }
+
+    /// How the line is shared while a mirror brings overflow. Left to itself, TCP would fill the line's queue and
+    /// push the edges' frames out.
+    pub fn split(&self, now: Time) -> Option<Split> {
+        if !self.mirroring.is_in_use(now) || self.mirroring.is_first || self.are_edges_out(now) {
+            return None;
+        }
+        let line = self.line_wanted(now);
+        let room = |link: &Watched| {
+            let offer = if link.is_full() { link.offer() } else { OVERFLOW_MIN * line };
+            offer.max(EDGE_ROOM * link.rate().unwrap_or(0.0))
+        };
+        let edges = self.serving().filter(|link| link.queued() > 0).map(room).sum::<f64>();
+        Some(Split { edges: edges.min(line), mirror: (line - edges).max(OVERFLOW_MIN * line) })
     }
 
     /// Whether segments that an edge has not begun should go to the mirror instead. It has `queued` bytes to
@@ -171,17 +195,16 @@ impl Choice {
         let is_far_off = |link| {
             queued as f64 > patience * self.expected(now, link) + 2.0 * SHARED_ASK_MIN as f64
         };
-        self.link(edge).is_some_and(is_far_off)
-            && self.has_overflow_room(now, mirror.place, overflow)
+        self.link(edge).is_some_and(is_far_off) && self.has_short_queue(mirror.place, overflow)
+    }
+
+    /// Takes note that an edge is asked for so many bytes, which it will show only when it is next observed.
+    pub fn note_ask(&mut self, edge: usize, bytes: u64) {
+        self.link_mut(edge).into_iter().for_each(|link| link.promised += bytes);
     }
 
     /// Takes note that the mirror is asked for so many bytes.
     pub fn engage_mirror(&mut self, now: Time, place: usize, bytes: u64) {
-        if let Some(overflow) = self.overflow(now) {
-            let time = Duration::from_secs_f64(bytes as f64 / overflow);
-            let earliest = now.checked_sub(OVERFLOW_ASK_TIME).unwrap_or(now);
-            self.mirroring.paid_until = self.mirroring.paid_until.max(earliest) + time;
-        }
         let mirroring = &mut self.mirroring;
         mirroring.used_until = now + MIRROR_KEPT_FOR;
         if mirroring.link(place).is_none() {
@@ -202,6 +225,7 @@ impl Choice {
         let Some(rate) = measured.and_then(Watched::rate) else { return Condition::Fine };
         let from_edges =
             self.line.ceiling().min(if self.is_crowded(now) { self.offers() } else { f64::MAX });
+        let from_edges = from_edges.min(self.split(now).map_or(f64::MAX, |split| split.mirror));
         // Until an edge has been tried, all that is known of the line may be what this mirror has brought.
         let is_suspect = self.mirroring.leads(now)
             && self.mirroring.first_race.is_none_or(|began| now < began + STALL)
@@ -254,8 +278,12 @@ impl Choice {
 
     /// Whether scouts are needed in a crowd though the line seems full: the mirror fills it, or may.
     pub(super) fn needs_words(&self, now: Time) -> bool {
-        self.mirroring.is_in_use(now)
-            || (self.mirroring.is_offered(now) && !self.are_edges_full(now))
+        self.mirroring.is_in_use(now) || self.lacks_words(now)
+    }
+
+    /// Whether a mirror might help, if more edges were heard.
+    pub(super) fn lacks_words(&self, now: Time) -> bool {
+        self.mirroring.is_offered(now) && self.is_crowded(now) && !self.are_edges_full(now)
     }
 
     /// Whether an edge that shares the download would bring the next ask sooner.
@@ -279,28 +307,30 @@ impl Choice {
         if !are_wanting || !self.is_crowded(now) || !self.are_edges_full(now) {
             return None;
         }
-        let (line, offers) = (self.probed_line(now), self.offers());
-        (offers < OVERFLOW_BELOW * line).then_some(line - offers)
+        self.probe_line(now);
+        let is_short = self.offers() < OVERFLOW_BELOW * self.line_wanted(now);
+        is_short
+            .then(|| self.split(now).map_or(self.line_wanted(now) - self.offers(), |it| it.mirror))
     }
 
     /// What a line has carried in a crowd may be only its share. So it is now and then taken to carry more, for
     /// as long as that turns out true.
-    fn probed_line(&mut self, now: Time) -> f64 {
-        let Capacity::Seen(capacity) = self.line.capacity else { return self.line.ceiling() };
+    fn probe_line(&mut self, now: Time) {
+        let Capacity::Seen(capacity) = self.line.capacity else { return };
         let (until, shown) = self.mirroring.probe;
         let is_due = until == Time::ZERO || now >= until + TRIAL_PAUSE_MAX;
         if is_due || capacity >= WIDEN_GAIN * shown {
             self.mirroring.probe = (now + OVERFLOW_PROBE_TIME, capacity);
         }
-        if now < self.mirroring.probe.0 {
-            (OVERFLOW_PROBE_GAIN * capacity).max(LINE_GUESS)
-        } else {
-            capacity
-        }
     }
 
-    fn has_overflow_room(&self, now: Time, place: usize, overflow: f64) -> bool {
-        self.mirroring.paid_until <= now && self.has_short_queue(place, overflow)
+    fn line_wanted(&self, now: Time) -> f64 {
+        let line = self.line.ceiling();
+        if now < self.mirroring.probe.0 {
+            (OVERFLOW_PROBE_GAIN * line).max(LINE_GUESS)
+        } else {
+            line
+        }
     }
 
     fn has_short_queue(&self, place: usize, rate: f64) -> bool {

@@ -43,7 +43,7 @@ use self::line::Line;
 use self::links::Watched;
 pub use self::links::{Condition, Traffic};
 use self::mirror::Mirroring;
-pub use self::mirror::{Mirror, Source};
+pub use self::mirror::{Mirror, Source, Split};
 pub use self::order::{Candidate, Stripe};
 pub use self::races::{Piece, Winner};
 use self::regions::Regions;
@@ -54,7 +54,7 @@ use self::scouts::Scouting;
 use self::trial::Sharing;
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
-    ALARMS_FADE_EVERY, ALARMS_FREE, EDGES_AT_ONCE_MAX, HAND_EDGES, LINKS_MAX,
+    ALARMS_FADE_EVERY, ALARMS_FREE, EDGES_AT_ONCE_MAX, HAND_EDGES_MIN, LINKS_MAX,
     PATIENCE_DOUBLINGS_MAX, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY, SURVEYED_EDGES,
 };
 
@@ -347,7 +347,7 @@ impl Choice {
         let seated = Vec::from_iter(self.seated(now, home?, want.stripe()));
         let edges = (0..self.edges.len()).filter(|edge| !skipped.contains(edge));
         edges.min_by_key(|&edge| {
-            let is_stranger = seated.len() >= HAND_EDGES && !seated.contains(&edge);
+            let is_stranger = seated.len() >= HAND_EDGES_MIN && !seated.contains(&edge);
             (self.falters(edge), is_stranger, self.edges[edge].rests_until)
         })
     }

@@ -99,7 +99,8 @@ impl Choice {
             }
             Beat::Abroad => !has_guest && self.line.is_starved(),
         };
-        if !is_needed || self.sharing.is_on_trial() {
+        let is_urgent = beat == Beat::Home && self.lacks_words(now);
+        if !is_needed || (self.sharing.is_on_trial() && !is_urgent) {
             return false;
         }
         if beat == Beat::Abroad
@@ -135,15 +136,19 @@ impl Choice {
     /// An edge that offers more than the player has gets a trial. Any other goes to the back of its hand.
     fn hear_scout(&mut self, now: Time, beat: Beat, edge: usize) {
         let link = self.link(edge).filter(|_| self.is_prompt(edge));
-        let is_in_vain = self.sharing.is_on_trial() || link.is_some_and(|it| self.is_serving(it));
-        if !is_in_vain && link.is_some_and(|link| !link.is_greeted() || link.is_in_use()) {
+        let is_serving = link.is_some_and(|link| self.is_serving(link));
+        let is_in_vain = self.sharing.is_on_trial() || is_serving;
+        let is_out = link.is_some_and(|link| !link.is_greeted() || link.is_in_use());
+        if is_out && !is_serving && (!is_in_vain || self.lacks_words(now)) {
             return;
         }
         let is_better = link.is_some_and(|link| match self.least_worth(now) {
+            // Among full edges, a move would only change whom the mirror stands in for.
+            Some(_) if self.mirroring.is_in_use(now) && link.is_full() => false,
             Some(own) if self.is_crowded(now) => self.worth(now, link) > self.bar(now, beat, own),
             _ => !link.is_full() && self.line.is_starved(),
         });
-        let word = link.filter(|_| !is_in_vain).map(|link| self.is_wanting(now, link));
+        let word = link.filter(|_| !is_out).map(|link| self.is_wanting(now, link));
         if let Some(link) = link.filter(|link| beat == Beat::Home && !self.is_serving(link)) {
             self.scouting.home_offer = self.worth(now, link);
         }

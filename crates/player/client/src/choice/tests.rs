@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ridgeline_wire::Advice;
 
 use super::*;
-use crate::limits::REVIEW_EVERY;
+use crate::limits::{HAND_EDGES, REVIEW_EVERY};
 
 const HOT: Want = Want::Content(Stripe::Hot, RUN_BYTES as u64);
 const EDGES: usize = 20;
@@ -229,5 +229,17 @@ fn a_search_among_edges_that_do_not_greet_never_returns_to_one() {
         assert!(edge < EDGES && links.iter().all(|&(tried, _)| tried != edge));
         links.push((edge, late));
         choice.observe(Time::ZERO, &links);
+    }
+}
+
+#[test]
+fn edges_that_fail_are_replaced_only_once_few_are_left() {
+    let (mut choice, now) = (player(1, Capacity::Unknown), Time::ZERO);
+    let hand = choice.candidates(now, Stripe::Hot, &[]);
+    for (failed, &edge) in (1..).zip(&hand) {
+        choice.blame(now, edge, Setback::Unhelpful);
+        let left = choice.candidates(now, Stripe::Hot, &[]);
+        assert_eq!(left.len(), (HAND_EDGES - failed).max(HAND_EDGES_MIN));
+        assert!(left.starts_with(&hand[failed..]) && left.iter().all(|&edge| edge < EDGES));
     }
 }

@@ -104,6 +104,7 @@ impl Choice {
         tracing::trace!(
             rate = self.line.rate as u32,
             line = self.line.ceiling() as u32,
+            mirror = self.split(now).map(|it| it.mirror as u32),
             "edges offer, bring and owe {:?}",
             serving()
         );

@@ -53,7 +53,11 @@ impl Edges {
         let (Source::Edge(bytes) | Source::Mirror(bytes)) = source;
         let most = (bytes / SEGMENT_BYTES).min(most as usize).min(segments.len()) as u32;
         if let Source::Edge(_) = source {
-            return Some((state.pick(now, want, &[]), most));
+            let link = state.pick(now, want, &[]);
+            if mirror.is_some() {
+                state.choice.note_ask(link.edge, u64::from(most) * SEGMENT_BYTES as u64);
+            }
+            return Some((link, most));
         }
         if let Some(edge) = state.choice.sample(now, want) {
             let sample = segments.start..segments.start + 1;
@@ -143,6 +147,7 @@ impl State {
     fn engage_mirror(&mut self, now: Time, place: usize, segments: u32) -> Arc<EdgeLink> {
         let link = self.mirror_link(place);
         self.choice.engage_mirror(now, place, u64::from(segments) * SEGMENT_BYTES as u64);
+        self.split_line(now);
         link
     }
 
@@ -161,6 +166,17 @@ impl State {
                 None => {}
             }
         }
+    }
+
+    /// Has mirrors and edges each keep to their part of the line.
+    pub(super) fn split_line(&self, now: Time) {
+        if self.mirrors.is_empty() {
+            return;
+        }
+        let split = self.choice.split(now);
+        let sites = self.mirrors.iter().filter_map(|known| known.link.as_ref()?.mirror.as_ref());
+        sites.for_each(|site| site.set_pace(split.map(|it| it.mirror)));
+        self.datagrams.keep_room(split.map_or(0.0, |it| it.edges));
     }
 
     /// Rests the mirror, and fails all that is open with it.

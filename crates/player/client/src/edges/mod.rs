@@ -327,6 +327,7 @@ impl State {
         }
         self.observe_mirrors(now);
         let surplus = self.choice.observe(now, &traffic);
+        self.split_line(now);
         refusals.into_iter().for_each(|(link, fault)| self.blame(now, &link, fault));
         self.links.retain(|held| !surplus.contains(&held.link.edge));
         self.send_scouts(now);

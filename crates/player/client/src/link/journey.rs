@@ -49,6 +49,11 @@ impl Datagrams {
         Self { pace: Mutex::new(Pace::new(config.line_rate)), ..Self::default() }
     }
 
+    /// Takes note that so many bytes a second of the line are kept free for them.
+    pub fn keep_room(&self, rate: f64) {
+        self.pace.lock().keep_room(rate);
+    }
+
     fn are_outgrown(&self) -> bool {
         Time::now() < *self.outgrown_until.lock()
     }

@@ -6,6 +6,7 @@ mod body;
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::io;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -23,7 +24,7 @@ use ridgeline_proof::{BoundFile, MirrorUrl, Time, payload_bytes, proof_bytes};
 use ridgeline_wire::frame::{HEADER_BYTES, Header, Kind};
 use ridgeline_wire::mirror::{CHECK_PATH, RunAddress};
 use tokio::sync::Semaphore;
-use tokio::time::{MissedTickBehavior, interval, sleep_until};
+use tokio::time::{MissedTickBehavior, interval};
 
 use self::body::Body;
 use super::exchange::Exchange;
@@ -38,7 +39,7 @@ pub(crate) struct Site {
     server: Server,
     /// What comes before each address.
     folder: String,
-    throttle: Option<Arc<Throttle>>,
+    pace: Arc<Throttle>,
     /// The asks that the link's task has yet to see.
     orders: Mutex<Vec<Order>>,
     requests: Semaphore,
@@ -69,10 +70,12 @@ impl Site {
         // To a proxy's password, all mirrors are one more edge.
         let proxy = proxies.find(usize::MAX, &target, url.is_tls());
         let dialler = Dialler { source: config.source, round_trip: None, is_narrow: false };
+        let server = Server::new(dialler, target, proxy).named(url.authority(), url.is_tls());
+        let pace = Arc::<Throttle>::default();
         Self {
-            server: Server::new(dialler, target, proxy).named(url.authority(), url.is_tls()),
+            server: server.held_to(throttle.into_iter().chain([pace.clone()]).collect()),
             folder: url.path().to_owned(),
-            throttle,
+            pace,
             orders: Mutex::default(),
             requests: Semaphore::new(MIRROR_REQUESTS_MAX),
             detours: Mutex::default(),
@@ -86,6 +89,11 @@ impl Site {
         let (_connection, response) = self.server.get(&path, &HeaderMap::new()).await?;
         let body = Limited::new(response.into_body(), RESPONSE_BYTES_MAX).collect().await;
         Ok(body.map_err(io::Error::other)?.to_bytes())
+    }
+
+    /// Has it read at so many bytes a second, or as fast as it sends.
+    pub fn set_pace(&self, rate: Option<f64>) {
+        self.pace.set_rate(rate.and_then(|rate| NonZeroU64::new(rate as u64)));
     }
 
     /// Whether it has sent a whole run for an ask for a part.
@@ -224,12 +232,8 @@ impl Site {
             if let Some(taken) = body.take(bytes.clone(), unit) {
                 return Ok(taken);
             }
-            let most = self.throttle.as_ref().map_or(usize::MAX, |it| it.read_bytes());
-            let arrived = body.fill(most).await?;
+            let arrived = body.fill().await?;
             exchange.lock().count_wire_bytes(arrived);
-            if let Some(throttle) = &self.throttle {
-                sleep_until(throttle.pay(arrived)).await;
-            }
         }
     }
 }

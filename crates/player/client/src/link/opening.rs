@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::dial::{self, Dialled, Dialler, Stream};
 use super::exchange::Exchange;
 use super::proxy::Proxy;
+use super::throttle::Socket;
 use super::{plain, tls};
 use crate::error::Fault;
 use crate::limits::{CONNECT_WITHIN, PLAIN_CONNECT_WITHIN, PLAIN_HELD_MAX, RECONNECT_AFTER};
@@ -183,8 +184,8 @@ impl Opening<'_> {
                 boxed(dial::upgrade(stream, target).await?)
             }
             Transport::Https => {
-                let stream =
-                    Box::new(Box::pin(tls::secure(connect().await?.stream, target)).await?);
+                let socket = Socket::new(connect().await?.stream, Vec::new());
+                let stream = Box::new(Box::pin(tls::secure(socket, target)).await?);
                 boxed(dial::upgrade(stream, target).await?)
             }
             Transport::Plain => {

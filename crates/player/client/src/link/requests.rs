@@ -1,6 +1,7 @@
 //! Ordinary HTTP requests to one server, on connections that are kept for the next.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use http_body_util::Empty;
@@ -13,6 +14,7 @@ use parking_lot::Mutex;
 
 use super::dial::{self, Dialler, Stream};
 use super::proxy::Proxy;
+use super::throttle::{Socket, Throttle};
 use super::tls;
 
 pub(super) type Connection = SendRequest<Empty<Bytes>>;
@@ -25,6 +27,7 @@ pub(super) struct Server {
     authority: String,
     is_tls: bool,
     proxy: Option<Proxy>,
+    throttles: Vec<Arc<Throttle>>,
     idle: Mutex<Vec<Connection>>,
 }
 
@@ -32,12 +35,25 @@ impl Server {
     /// One at `target`, which is `host:port`.
     pub fn new(dialler: Dialler, target: String, proxy: Option<Proxy>) -> Self {
         let authority = target.clone();
-        Self { dialler, target, authority, is_tls: false, proxy, idle: Mutex::default() }
+        Self {
+            dialler,
+            target,
+            authority,
+            is_tls: false,
+            proxy,
+            throttles: Vec::new(),
+            idle: Mutex::default(),
+        }
     }
 
     /// The same one as a URL names it.
     pub fn named(self, authority: &str, is_tls: bool) -> Self {
         Self { authority: authority.to_owned(), is_tls, ..self }
+    }
+
+    /// The same one, read no faster than these allow.
+    pub fn held_to(self, throttles: Vec<Arc<Throttle>>) -> Self {
+        Self { throttles, ..self }
     }
 
     /// Keeps a connection whose response has been read to its end.
@@ -69,6 +85,7 @@ impl Server {
             Some(proxy) => proxy.reach(self.dialler).await.map_err(|why| proxy.blame(why))?,
             None => self.dialler.connect(&self.target, self.proxy.as_ref()).await?.stream,
         };
+        let stream = Socket::new(stream, self.throttles.clone());
         if self.is_tls {
             return speak_http(Box::pin(tls::secure(stream, &self.target)).await?).await;
         }

@@ -5,18 +5,16 @@
 //! have no encryption. So this hides a download from a listener, but not from an interceptor.
 
 use std::io;
-use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
-use std::task::{Context, Poll};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::{self, WebPkiSupportedAlgorithms};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
+
+use super::throttle::Socket;
 
 static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
     let provider = crypto::aws_lc_rs::default_provider();
@@ -31,42 +29,10 @@ static CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
     Arc::new(config).into()
 });
 
-pub(super) async fn secure(socket: TcpStream, target: &str) -> io::Result<TlsStream<Unvectored>> {
+pub(super) async fn secure(socket: Socket, target: &str) -> io::Result<TlsStream<Socket>> {
     let host = target.rsplit_once(':').map_or(target, |(host, _)| host).trim_matches(['[', ']']);
     let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-    CONNECTOR.connect(name, Unvectored(socket)).await
-}
-
-/// A socket that writes only with `send`. rustls would use `writev`, which raises SIGPIPE once the
-/// edge has closed, and that kills a launcher that is not written in Rust.
-pub(super) struct Unvectored(TcpStream);
-
-impl AsyncRead for Unvectored {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        into: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_read(context, into)
-    }
-}
-
-impl AsyncWrite for Unvectored {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
-    }
+    CONNECTOR.connect(name, socket).await
 }
 
 #[derive(Debug)]

@@ -263,31 +263,42 @@ async fn one_edge_cannot_send_a_launcher_to_the_mirror() {
     }
 }
 
+/// The mirror stands in for so many edges that give this `reply`, until they recover.
+async fn stands_in(count: usize, reply: Option<Refusal>) {
+    let mut scene = Scene::new(count, 60, 0).await.on_a_line();
+    scene.config.timeout = Duration::from_secs(10);
+    scene.edges.iter().for_each(|edge| refuse_content(edge, reply));
+    let client = scene.client();
+    let mut reader = scene.reader(&client).await;
+    reader.next().await.unwrap();
+    let before = reader.remaining();
+    read_for(&mut reader, LEASE).await.unwrap();
+    assert!(before - reader.remaining() > 12_000_000, "{:?}", client.usage());
+    scene.edges.iter().for_each(|edge| edge.behave(honestly));
+    read_for(&mut reader, Duration::from_secs(10)).await.unwrap();
+    scene.mirror.take_requests();
+    read_for(&mut reader, Duration::from_secs(2)).await.unwrap();
+    assert_eq!(scene.mirror.take_requests(), 0);
+}
+
 #[tokio::test]
-async fn edges_that_bring_nothing_are_replaced_by_the_mirror_until_one_recovers() {
-    for (count, reply) in
-        [(1, None), (2, Some(Refusal::Busy)), (8, Some(Refusal::Unavailable)), (8, None)]
-    {
-        let mut scene = Scene::new(count, 60, 0).await.on_a_line();
-        scene.config.timeout = Duration::from_secs(10);
-        scene.edges.iter().for_each(|edge| refuse_content(edge, reply));
-        let client = scene.client();
-        let mut reader = scene.reader(&client).await;
-        reader.next().await.unwrap();
-        let before = reader.remaining();
-        // That outlasts a lease.
-        read_for(&mut reader, LEASE).await.unwrap();
-        assert!(
-            before - reader.remaining() > 12_000_000,
-            "{count} {reply:?}: {:?}",
-            client.usage()
-        );
-        scene.edges.iter().for_each(|edge| edge.behave(honestly));
-        read_for(&mut reader, Duration::from_secs(14)).await.unwrap();
-        scene.mirror.take_requests();
-        read_for(&mut reader, Duration::from_secs(2)).await.unwrap();
-        assert_eq!(scene.mirror.take_requests(), 0, "{count} {reply:?}");
-    }
+async fn the_mirror_stands_in_for_the_only_edge_while_that_withholds_content() {
+    stands_in(1, None).await;
+}
+
+#[tokio::test]
+async fn the_mirror_stands_in_for_edges_while_they_are_busy() {
+    stands_in(2, Some(Refusal::Busy)).await;
+}
+
+#[tokio::test]
+async fn the_mirror_stands_in_for_edges_while_they_have_no_parent() {
+    stands_in(8, Some(Refusal::Unavailable)).await;
+}
+
+#[tokio::test]
+async fn the_mirror_stands_in_for_many_edges_while_they_withhold_content() {
+    stands_in(8, None).await;
 }
 
 #[tokio::test]

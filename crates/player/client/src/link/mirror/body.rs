@@ -22,8 +22,6 @@ pub(super) struct Body {
     /// The bytes from there on: a unit's start that came with an earlier piece, and then the latest piece.
     gathered: BytesMut,
     piece: Bytes,
-    /// What has been read beyond that.
-    held: Bytes,
     ignores_range: bool,
 }
 
@@ -69,7 +67,6 @@ impl Body {
             end: sent.end,
             gathered: BytesMut::new(),
             piece: Bytes::new(),
-            held: Bytes::new(),
             ignores_range: is_part && is_whole,
         })
     }
@@ -101,14 +98,10 @@ impl Body {
         Some(taken)
     }
 
-    /// Waits for the next piece of up to `most` bytes, once [`Self::take`] has used up the last. Gives its length.
-    pub async fn fill(&mut self, most: usize) -> io::Result<usize> {
-        if self.held.is_empty() {
-            let frame =
-                self.incoming.frame().await.ok_or_else(|| unfit("its body ends too soon"))?;
-            self.held = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
-        }
-        self.piece = self.held.split_to(self.held.len().min(most));
+    /// Waits for the next piece, once [`Self::take`] has used up the last, and gives its length.
+    pub async fn fill(&mut self) -> io::Result<usize> {
+        let frame = self.incoming.frame().await.ok_or_else(|| unfit("its body ends too soon"))?;
+        self.piece = frame.map_err(io::Error::other)?.into_data().unwrap_or_default();
         Ok(self.piece.len())
     }
 

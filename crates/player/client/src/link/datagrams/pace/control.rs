@@ -50,6 +50,9 @@ pub(super) struct Control {
     /// Whether an edge has a line, and whether it is that which sets the rate.
     pub has_line: bool,
     pub is_crowded: bool,
+    /// The frames a second that the player's own download from a mirror leaves free. That is no rival to give
+    /// way to, so the pace is never lower. The window still follows what comes.
+    pub room_kept: f64,
     epoch: Epoch,
     /// Epochs into the phase or the cycle. While starting, those since the rate last grew.
     epochs: u32,
@@ -84,6 +87,7 @@ impl Control {
             is_steady: false,
             has_line: false,
             is_crowded: false,
+            room_kept: 0.0,
             epoch: Epoch::default(),
             epochs: 0,
             window: BURST_SLOW.into(),
@@ -155,7 +159,7 @@ impl Control {
         };
         let probing = self.path.rate() * (1.0 + raise);
         let boosted = (probing * (1.0 + self.boost)).min(self.path.sure_capacity());
-        boosted.max(probing).min(self.rivals.pace_max(&self.path))
+        boosted.max(probing).min(self.rivals.pace_max(&self.path)).max(self.room_kept)
     }
 
     /// Whether the pace simply follows the spacing of frames. On a slow line a cycle takes seconds, and the

@@ -142,6 +142,11 @@ impl Pace {
         }
     }
 
+    /// See [`Control::room_kept`]. This is in bytes a second.
+    pub(in crate::link) fn keep_room(&mut self, rate: f64) {
+        self.control.room_kept = rate / FRAME_PAYLOAD_BYTES as f64;
+    }
+
     pub(super) fn join(&mut self, least: Duration) -> Share {
         self.sessions = self.sessions.wrapping_add(1);
         Share { session: self.sessions, in_flight: 0, least }
