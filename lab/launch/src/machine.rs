@@ -142,7 +142,7 @@ fn through_ridgeline(
 
     if site.cast.shape.is_mirror_warm {
         sleep(MOVE_TAKES_HOLD);
-        steps.take("warming the mirror", || by_studio(&|studio| studio.try_release()))?;
+        steps.take("warming the mirror", || by_studio(&|studio| studio.warm_mirror()))?;
     }
 
     let start = steps.set_start(site)?;

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use ridgeline_proof::Time;
 
 use crate::cast::{Host, Kind};
@@ -82,14 +82,27 @@ impl<'a> Studio<'a> {
         self.run(&format!("mirror add {url} --folder /{PUBLISHER} --share {share} --from {shield}"))
     }
 
-    /// Installs the channel's release, as a tester would.
-    pub fn try_release(&self) -> Result<Duration> {
-        let took = self.run(&format!("update {CHANNEL} tested"))?;
-        fs::remove_dir_all(self.home.join("tested"))?;
-        Ok(took)
+    /// Installs the channel's release until all of it has come by the mirror. Edges help one that is cold.
+    pub fn warm_mirror(&self) -> Result<Duration> {
+        let began = Time::now();
+        loop {
+            let (outcome, _) = self.run_for_outcome(&format!("update {CHANNEL} tested"))?;
+            fs::remove_dir_all(self.home.join("tested"))?;
+            let sources = outcome["report"]["edges"].as_array().into_iter().flatten();
+            let by_mirror = sources.filter(|it| it["transport"] == "mirror");
+            let bytes: u64 = by_mirror.filter_map(|it| it["bytes"].as_u64()).sum();
+            if bytes >= self.site.cast.game.need(None) / 100 * 97 {
+                return Ok(Time::now() - began);
+            }
+            ensure!(Time::now() - began < STEP_TIME_MAX / 2, "the mirror does not become warm");
+        }
     }
 
     fn run(&self, line: &str) -> Result<Duration> {
+        Ok(self.run_for_outcome(line)?.1)
+    }
+
+    fn run_for_outcome(&self, line: &str) -> Result<(serde_json::Value, Duration)> {
         let mut command = child::command(&self.site.programs.nodes[0]);
         command.args(["--json", "--config", "net/ridgeline.toml"]).args(line.split(' '));
         command.current_dir(&self.home).env("XDG_CACHE_HOME", self.home.join("cache"));
@@ -97,7 +110,8 @@ impl<'a> Studio<'a> {
         let began = Time::now();
         let process = self.site.net.at(self.host, || Process::start(&mut command, &log))??;
         let exit = process.finish(began + STEP_TIME_MAX)?;
-        exit.outcome(&log).map_err(|why| anyhow!("`ridgeline {line}` failed: {why}"))?;
-        Ok(exit.at - began)
+        let outcome =
+            exit.outcome(&log).map_err(|why| anyhow!("`ridgeline {line}` failed: {why}"))?;
+        Ok((outcome, exit.at - began))
     }
 }

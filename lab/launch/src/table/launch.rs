@@ -262,8 +262,24 @@ impl<'a> Launch<'a> {
                 "copies_fetched",
                 shield.traffic.fetched.total() / on_wire(self.findings.cast.game.need(None)),
             ),
+            ("uplinks_used_while_short_percent", self.uplinks_used_while_short()),
             ("median_line_used_percent", Spread::of(self.succeeded().map(line_used)).half),
         ])
+    }
+
+    /// How full the edges' uplinks were in the seconds in which the lines of the players who were downloading
+    /// throughout came to more.
+    fn uplinks_used_while_short(&self) -> f64 {
+        let uplinks: f64 = self.all(Kind::Edge).map(|edge| edge.host.mbit).sum();
+        let spans = self.succeeded().map(|(it, played)| (it.host.mbit, self.download(it, played)));
+        let spans = Vec::from_iter(spans);
+        let is_short = |from: &f64| {
+            let under_way =
+                spans.iter().filter(|(_, (begun, ended))| begun <= from && from + 1.0 <= *ended);
+            under_way.map(|(mbit, _)| mbit).sum::<f64>() > uplinks
+        };
+        let seconds = (0..self.end as u32).map(f64::from).filter(is_short);
+        mean(seconds.map(|from| uplinks_used(self.all(Kind::Edge), from, from + 1.0)))
     }
 
     /// A player's time counts from its start. While it downloads, it is receiving for as long as its
