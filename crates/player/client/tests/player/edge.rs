@@ -1,7 +1,7 @@
 //! An edge whose conduct a test chooses.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Shutdown, SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -92,7 +92,7 @@ impl TestEdge {
         let handle = runtime.as_ref().map_or_else(Handle::current, |own| own.handle().clone());
         let mut listeners = Vec::new();
         let mut listen = |upgraded: bool, tls: Option<TlsAcceptor>| {
-            let listener = TcpListener::bind((host, 0)).unwrap();
+            let listener = listen_on(host);
             let address = listener.local_addr().unwrap();
             listeners.push(listener.try_clone().unwrap());
             let accept = relay.clone().accept(listener, upgraded, tls);
@@ -141,9 +141,22 @@ impl Drop for TestEdge {
     }
 }
 
+/// A TCP port whose UDP twin refuses for good. Another program might hold that, and leave hellos unanswered.
+fn listen_on(host: IpAddr) -> TcpListener {
+    loop {
+        let listener = TcpListener::bind((host, 0)).unwrap();
+        let address = listener.local_addr().unwrap();
+        if let Ok(twin) = UdpSocket::bind(address) {
+            twin.connect(address).unwrap();
+            std::mem::forget(twin);
+            return listener;
+        }
+    }
+}
+
 /// Replaces `address` by that of a socket that answers nothing.
 pub fn block(address: &mut SocketAddr) -> TcpListener {
-    let wall = TcpListener::bind((address.ip(), 0)).unwrap();
+    let wall = listen_on(address.ip());
     *address = wall.local_addr().unwrap();
     wall
 }
