@@ -56,3 +56,12 @@ fn a_launcher_that_claims_success_and_installs_nothing_voids_the_launch() {
     let table = launch("--launcher /bin/true").succeeds();
     assert_eq!((&table["valid"], &table["failures"]), (&json!(false), &json!({"wrong bytes": 8})));
 }
+
+#[test]
+fn launchers_reach_a_mirror_at_one_address_and_it_fetches_from_edges() {
+    let table = launch("--mirror 100").succeeds();
+    assert_eq!((&table["players"], &table["failed"]), (&json!(8), &json!(0)), "{table}");
+    for figure in ["carried_percent", "copies_fetched"] {
+        assert!(table["mirror"][figure].as_f64() > Some(0.0), "{table}");
+    }
+}

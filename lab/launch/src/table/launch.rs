@@ -254,7 +254,7 @@ impl<'a> Launch<'a> {
                 time * player.host.bytes_per_second(),
             )
         };
-        rows([
+        let mut figures = rows([
             ("carried_percent", percent(carried, self.players.iter().map(received).sum())),
             ("players_who_used_it_percent", players_over(BEGUN)),
             ("players_who_used_it_alone_percent", players_over(0.9)),
@@ -264,7 +264,9 @@ impl<'a> Launch<'a> {
             ),
             ("uplinks_used_while_short_percent", self.uplinks_used_while_short()),
             ("median_line_used_percent", Spread::of(self.succeeded().map(line_used)).half),
-        ])
+        ]);
+        figures.retain(|(_, figure)| !figure.is_nan());
+        figures
     }
 
     /// How full the edges' uplinks were in the seconds in which the lines of the players who were downloading
