@@ -179,6 +179,29 @@ Two wrong guesses. The story of purges first required that a retired file is ref
 is acknowledged, as the manual said. Edges hear of it at their next round, so the bound is the lease. And
 nine runs at once on 16 cores that were already busy failed on progress alone: no command ended within 6 s.
 
+## Mirrors
+
+Mirrors meet every other feature, so they are a flag, `--mirrors`, and not an aim: a run has one aim, and mirrors must
+stand beside a recovery or a purge. Without the flag a seed's faults are what they were.
+
+| Option | Why not, or why |
+|---|---|
+| nginx as the mirror | It cannot lie, and its log is on another clock. `tests/programs` has it. |
+| Small caches in the checker's process | Chosen. Each records what launchers ask and what edges give, and the judge holds both to the operator's orders. |
+
+Three carry every story's publisher at a share of 33% each, and are changed and removed throughout. One is purged, one
+never is, and one plays twelve tricks. A fourth is removed and its folder sold, while a launcher keeps a file open. All four
+keep asking edges for that folder and for the paid file, with a buyer's ticket too.
+
+Under faults any download may time out, so random tricks cannot show that a liar costs only time. Each trick is therefore
+played once before the faults, to a new launcher that must succeed at its first try. A run also fails unless each mirror
+is in a launcher's report, both games have passed through one, and one had what it was asked for after the first fault.
+
+A request counts as having come at the mirror's last pulse but one, so a checker that is held up cannot make it late.
+
+`pulls-keep-nothing` was at first caught by one search of the disks, after one release. That shows nothing if a publisher
+has waited a second and sent the release to each origin itself, or if a scrub comes first. Near runs now ship six in a row.
+
 ## Results before the aimed stories
 
 A release build of `d7963c2`, on 16 shared cores of a busy AMD EPYC virtual machine, with `TMPDIR` in

@@ -60,6 +60,9 @@ pub struct Args {
     /// Also flood an edge of each cluster, with this many packets a second
     #[arg(long, value_name = "PER_SECOND")]
     flood: Option<u32>,
+    /// Also have an honest, a stale and a lying mirror, which the operator keeps changing
+    #[arg(long, conflicts_with = "launcher")]
+    mirrors: bool,
     /// Plant these bugs, to see them caught
     #[arg(long, value_delimiter = ',')]
     plant: Vec<Bug>,
@@ -183,6 +186,7 @@ fn local_runs(args: &Args) -> Result<Vec<Run>> {
         regions: args.regions,
         loss: if args.apart.is_some() { 0.0 } else { args.loss },
         flood: args.flood,
+        mirrors: args.mirrors,
         plant: args.plant.clone(),
     };
     let check = |seed, dir: &Path| {

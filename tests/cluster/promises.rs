@@ -164,6 +164,31 @@ fn the_checker_catches_a_change_that_no_copy_of_the_log_has() {
 }
 
 #[test]
+fn the_promises_hold_with_mirrors_through_a_recovery() {
+    let _turn = turn();
+    let report = Outcome::of(&mut lab("check --seed 0 --mirrors --aim lost-registry")).succeeds();
+    for kind in ["mirror_asked hit", "mirror_given ok", "mirror_order ok", "demand Secrets"] {
+        assert!(count(&report, "operations", kind) > 0, "no {kind} in {report}");
+    }
+    assert_eq!(count(&report, "faults", "mirror-stall"), 1, "{report}");
+}
+
+#[cfg(feature = "planted-bugs")]
+#[test]
+fn the_checker_catches_a_removed_mirror_that_is_still_asked_and_still_served() {
+    let _turn = turn();
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = lab("check --seed 0 --mirrors --plant mirrors-get-all --faults pause");
+    // The launchers that outlast a removal are in the checker's own process.
+    command.env("RIDGELINE_LAB", "mirrors-never-leave");
+    let outcome = Outcome::of(command.arg("--dir").arg(folder.path()));
+    for promise in ["Mirrors", "MirrorsGet"] {
+        let broken = &outcome.json["failed"][0]["broken"];
+        assert!(broken[promise].is_u64(), "{promise} seemed to hold: {}", outcome.stderr);
+    }
+}
+
+#[test]
 fn the_promises_hold_with_the_registry_down_or_the_witnesses_split() {
     let _turn = turn();
     let aims = "--aim dead-registry,two-replicas-down,split-witnesses";

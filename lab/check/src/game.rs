@@ -15,6 +15,9 @@ pub const SAVE: &str = "data/save";
 /// Holds the release's name, so that whoever reads it through a channel knows where that pointed.
 pub const VERSION: &str = "version";
 
+/// The names of its folders, which a secret build must not show.
+pub const FOLDERS: [&str; 2] = ["data", "scripts"];
+
 /// More than all else that changes from one build to the next.
 pub const PROGRAM_BYTES: u64 = 256 << 10;
 

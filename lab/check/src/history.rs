@@ -66,6 +66,14 @@ pub enum What {
     Probe { node: Label, name: Name, index: u32, answer: Result<Served, Failure> },
     /// A search of a relay's files, after it answered an ask that was sent at `start`.
     Scan { node: Label, seeds: Vec<u64>, forgeries: u64 },
+    /// An order that a mirror carry these folders. With none it is removed.
+    MirrorOrder { mirror: Label, folders: Vec<String>, acked: bool },
+    /// A launcher's request to a mirror, and whether that had the run. It came after `start`.
+    MirrorAsked { mirror: Label, name: Name, had: bool },
+    /// An edge has given a mirror bytes of a name.
+    MirrorGiven { mirror: Label, name: Name },
+    /// A folder was made paid, and that was acknowledged.
+    Sale { folder: String },
     /// The beginning of a fault.
     Fault { kind: String, node: Label },
     /// Its end.

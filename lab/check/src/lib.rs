@@ -17,6 +17,7 @@ mod history;
 mod judge;
 mod limits;
 mod local;
+mod mirroring;
 mod nic;
 mod replacing;
 mod replays;
@@ -81,6 +82,8 @@ pub enum Bug {
     HeirCopiesNothing,
     /// An origin signs for a tree that a peer passed on, and keeps zeros
     PullsKeepNothing,
+    /// Edges give a mirror any folder, also after its removal
+    MirrorsGetAll,
 }
 
 /// What runs on local clusters have in common.
@@ -107,6 +110,8 @@ pub struct Options {
     pub loss: f64,
     /// Attack packets a second at one edge.
     pub flood: Option<u32>,
+    /// Whether mirrors carry the content too.
+    pub mirrors: bool,
     /// Bugs for every process to have.
     pub plant: Vec<Bug>,
 }

@@ -23,6 +23,7 @@ use crate::faults::{Episode, Fault, Scenario, Step, TARGET, Track, during};
 use crate::history::{Player, What};
 use crate::judge::Promise;
 use crate::limits::{AFTER_BLACKOUT, READ_BACK_WIDTH, READ_PATIENCE, RECOVERY_PATIENCE};
+use crate::mirroring::Mirroring;
 use crate::rig::{DISHONEST_EDGE, HASTY, Rig, Shape};
 use crate::scene::{Title, persist};
 use crate::selling::Shop;
@@ -32,6 +33,10 @@ use crate::{Options, caching, forging, replacing, retiring, rolling, sharing};
 
 /// How long the load goes on after the owner has signed again.
 const AFTERMATH: Duration = Duration::from_secs(2);
+
+/// One may show nothing: a publisher that has waited a second sends it to each origin itself, and a scrub may mend
+/// a copy before the search. Far runs have one, since each takes long there.
+const UNREAD_RELEASES: u64 = 6;
 
 /// Leaves the run's history in `dir`, also when it has to give up. The `round` draws its shape.
 pub async fn run(
@@ -59,22 +64,34 @@ async fn play(
     aim: Option<Aim>,
     random: &mut Rng,
 ) -> Result<()> {
-    let load = Load::prepare(&rig.scene, readers(rig)?, &rig.witnesses, random).await?;
+    let mirroring = options.mirrors.then(|| Mirroring::start(&rig.scene, random.clone()));
+    let mirroring = OptionFuture::from(mirroring).await.transpose()?;
+    let mut readers = readers(rig)?;
+    readers.extend(mirroring.as_ref().map_or(Ok(Vec::new()), Mirroring::readers)?);
+    let load = Load::prepare(&rig.scene, readers, &rig.witnesses, random).await?;
     let mut theft = Theft::prepare(&load, random.fork()).await?;
     let mut episodes = options.faults.clone();
     episodes.retain(|&episode| aim.is_none_or(|aim| aim.allows(episode)));
     let tracks = Track::all(&episodes, (scenario, shape), aim.map_or(&[], Aim::nodes), random);
     let mut script = scenario.script(rig.nodes.iter().map(|node| node.id.clone()), random);
-    require_copies(rig, Shipping::ship_unread(&load).await?);
+    for number in 0..if options.apart.is_some() { 1 } else { UNREAD_RELEASES } {
+        require_copies(rig, Shipping::ship_unread(&load, number).await?);
+    }
     let (shipping, secret, sharer, rotator, replacer, heir, shop) = tokio::try_join!(
-        Shipping::prepare(&load, false, random.fork()),
-        Shipping::prepare(&load, true, random.fork()),
+        Shipping::prepare(&load, (false, options.mirrors), random.fork()),
+        Shipping::prepare(&load, (true, options.mirrors), random.fork()),
         Publisher::add(&rig.scene, "sharer"),
         Publisher::add(&rig.scene, "rotator"),
         Publisher::add(&rig.scene, "replacer"),
         Publisher::add(&rig.scene, "heir"),
         Shop::open(&rig.scene, random.clone())
     )?;
+    let (mut mirrored, mut tenant) = (None, None);
+    if let Some(mirroring) = &mirroring {
+        let leaving = mirroring.prepare(&load, [&shipping, &secret], random.clone()).await?;
+        tenant = Some(leaving.tenant.clone());
+        mirrored = Some(mirroring.play(&load, &shop, leaving, random.clone().fork()));
+    }
     if let Some(aim) = aim {
         script = aim.script(rig).await?.unwrap_or(script);
     }
@@ -119,6 +136,7 @@ async fn play(
         sold,
         rolled,
         forged,
+        mirrored,
         (),
         (),
     ) = tokio::join!(
@@ -131,6 +149,7 @@ async fn play(
         shop.play(&load),
         rolling::play(&load, random.clone().fork()),
         forging::play(rig, &load, &episodes, random.clone().fork()),
+        OptionFuture::from(mirrored),
         retiring::play(load.clone(), sharer.clone(), random.fork()),
         sharing::outlive(&load, &heir, random.fork())
     );
@@ -139,7 +158,7 @@ async fn play(
         ensure!(attacker.try_wait()?.is_none(), "the flood ended before the faults did");
     }
     let Remains { publisher, purged } = outcome?;
-    cached.and(sold).and(rolled).and(forged)?;
+    cached.and(sold).and(rolled).and(forged).and(mirrored.unwrap_or(Ok(())))?;
     let (rotator, replacer) = (shipped.and(shipped_secretly).and(rotator)?, replacer?);
 
     scan_relays(rig, &load).await;
@@ -154,11 +173,13 @@ async fn play(
         secret.read_back()
     );
     theft.read_back().await;
+    OptionFuture::from(mirroring.as_ref().map(|it| it.read_back(&secret))).await;
     if aim.is_none_or(|aim| aim.origins() == HASTY) {
         require_deletion(rig, origins(rig), &shipping.retired_seeds()).await;
     }
     let publishers = [&load.studio, &theft.owner, &sharer, &rotator, &heir, &shop.seller];
-    require_purge(rig, publishers.into_iter().chain(&replacer).chain(&publisher)).await;
+    let others = replacer.iter().chain(&publisher).chain(&tenant);
+    require_purge(rig, publishers.into_iter().chain(others)).await;
     caching::require_purge(&rig.scene).await
 }
 

@@ -8,7 +8,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use ridgeline_config::Config;
 use ridgeline_control::Identity;
-use ridgeline_proof::{Binding, KeyId, Name, NameId, PublicKey};
+use ridgeline_proof::{Binding, KeyId, Label, Name, NameId, PublicKey};
 use ridgeline_registry_client::{NameState, RegistryClient};
 
 use crate::content::Content;
@@ -25,6 +25,7 @@ pub struct Title {
 
 #[derive(Default)]
 struct Ledger {
+    publishers: Vec<Label>,
     names: HashMap<NameId, Name>,
     /// What players ask for while faults go on.
     listed: Vec<Title>,
@@ -74,6 +75,19 @@ impl Scene {
             planted,
             ledger,
         })
+    }
+
+    pub fn enrol(&self, publisher: &Label) {
+        self.ledger.lock().publishers.push(publisher.clone());
+    }
+
+    /// The top folder of each publisher so far.
+    pub fn publishers(&self) -> Vec<String> {
+        self.ledger.lock().publishers.iter().map(|name| format!("/{name}")).collect()
+    }
+
+    pub fn listed(&self) -> Vec<Title> {
+        self.ledger.lock().listed.clone()
     }
 
     /// Lets players ask for `title`, whether or not it exists yet.

@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::clients::command::{self, Exit};
 use crate::clients::load::Load;
 use crate::clients::publisher::Publisher;
+use crate::history::What;
 use crate::judge::Promise;
 use crate::limits::{ASK_PATIENCE, PUBLISHER_PAUSE, RECOVERY_PATIENCE, WRITE_PATIENCE};
 use crate::rig::DISHONEST_EDGE;
@@ -26,7 +27,7 @@ use crate::wire::line::Line;
 pub struct Shop {
     scene: Arc<Scene>,
     pub seller: Publisher,
-    name: Name,
+    pub name: Name,
     bytes: Vec<u8>,
 }
 
@@ -35,7 +36,8 @@ impl Shop {
         let seller = Publisher::add(scene, "seller").await?;
         let bytes = Vec::from_iter((0..40_000).map(|_| random.u8(..)));
         let shop = Self { scene: scene.clone(), name: seller.name_for("paid"), seller, bytes };
-        let [source, key, public] = ["paid", "login.pem", "login.pub"].map(|file| shop.path(file));
+        let [source, key] = ["paid", "login.pem"].map(|file| shop.path(file));
+        let (public, start) = (Self::public_key(scene), scene.recorder.now());
         std::fs::write(&source, &shop.bytes)?;
         let name = shop.name.as_str();
         for step in [
@@ -55,7 +57,20 @@ impl Shop {
             let works = || async { shop.run(step).await.is_some() };
             ensure!(scene.demand(goal, WRITE_PATIENCE, works).await, "{name} could not be sold");
         }
+        scene.recorder.record(start, What::Sale { folder: name.to_owned() });
         Ok(shop)
+    }
+
+    /// The file with the key that checks its tickets.
+    pub fn public_key(scene: &Scene) -> String {
+        scene.dir.join("login.pub").to_string_lossy().into_owned()
+    }
+
+    /// A ticket for the file.
+    pub async fn ticket(&self) -> Option<String> {
+        let (key, name) = (self.path("login.pem"), self.name.as_str());
+        let minted = self.run(&["ticket", "mint", "buyer", "--key", &key, "--names", name]).await?;
+        minted["ticket"].as_str().map(str::to_owned)
     }
 
     /// Asks every honest edge without a ticket, until the load stops.
@@ -87,13 +102,10 @@ impl Shop {
 
     /// Once all is healed, a player with a ticket must get the file.
     pub async fn read_back(&self) {
-        let [key, copy] = ["login.pem", "bought"].map(|file| self.path(file));
-        let name = self.name.as_str();
+        let copy = self.path("bought");
         let buy = || async {
-            let minted =
-                self.run(&["ticket", "mint", "buyer", "--key", &key, "--names", name]).await?;
             let mut config = ridgeline_client::Config::of(&self.scene.config).ok()?;
-            config.ticket = minted["ticket"].as_str()?.into();
+            config.ticket = self.ticket().await?.as_str().into();
             let reader = ridgeline_client::Client::new(config).ok()?.get(&self.name).await.ok()?;
             reader.save(copy.as_ref(), |_, _| ()).await.ok()?;
             std::fs::read(&copy).ok()

@@ -56,8 +56,15 @@ pub struct Shipping {
 impl Shipping {
     /// Ships a first release, so that the channel always has one. Half of the launchers install it, and
     /// a second has a delta, so that the faults meet both first installs and patches on a slow machine.
-    pub async fn prepare(load: &Load, is_secret: bool, random: Rng) -> Result<Arc<Self>> {
-        let (game, count) = if is_secret { ("secret", 2) } else { ("game", LAUNCHERS.len()) };
+    ///
+    /// A launcher that keeps to one edge asks no mirror, so with `mirrors` the secret game has the others too.
+    pub async fn prepare(
+        load: &Load,
+        (is_secret, mirrors): (bool, bool),
+        random: Rng,
+    ) -> Result<Arc<Self>> {
+        let game = if is_secret { "secret" } else { "game" };
+        let count = if is_secret && !mirrors { 2 } else { LAUNCHERS.len() };
         let secret = if is_secret { Some(load.studio.new_secret(game).await?) } else { None };
         let launcher = |way: &_| Launcher::new(&load.scene, *way, game, secret.clone());
         let shipping = Self {
@@ -81,10 +88,13 @@ impl Shipping {
     }
 
     /// Ships a release of another game, which nobody reads. Gives the seed of content that only it has.
-    pub async fn ship_unread(load: &Load) -> Result<u64> {
-        let (name, source) =
-            (load.studio.name_for("unread"), tempfile::tempdir_in(&load.scene.dir)?);
-        let own = block_in_place(|| Game::new(Rng::with_seed(0)).build(&name, 0, source.path()))?;
+    pub async fn ship_unread(load: &Load, number: u64) -> Result<u64> {
+        let (name, source) = (
+            load.studio.name_for(&format!("unread-{number}")),
+            tempfile::tempdir_in(&load.scene.dir)?,
+        );
+        let own =
+            block_in_place(|| Game::new(Rng::with_seed(number)).build(&name, 0, source.path()))?;
         let goal = (Promise::Progress, "a release can be shipped".to_owned());
         let ship =
             || load.studio.ship(&name, source.path(), &["--public"], sleep(load.scene.patience));
@@ -210,6 +220,20 @@ impl Shipping {
             }
         };
         self.load.scene.demand(goal, RECOVERY_PATIENCE, settled).await;
+    }
+
+    /// Downloads the newest release with a launcher that is free to choose its sources.
+    pub async fn get_from_anywhere(&self) {
+        if let Some((release, launcher)) =
+            self.in_state(State::Live).pop().zip(self.launchers.last())
+        {
+            launcher.get(&release.name, self.load.scene.patience).await;
+        }
+    }
+
+    /// Whether `name` lies under one of its releases.
+    pub fn has_name(&self, name: &Name) -> bool {
+        name.as_str().starts_with(&format!("{}-", self.channel))
     }
 
     /// For each release, the seed of content that only it has.

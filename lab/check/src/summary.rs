@@ -75,6 +75,7 @@ impl Run {
             | What::Resign { acked, .. }
             | What::Ship { acked, .. }
             | What::Retire { acked, .. }
+            | What::MirrorOrder { acked, .. }
             | What::Move { acked, .. } => {
                 if *acked {
                     "ok"
@@ -87,7 +88,9 @@ impl Run {
             What::Read(read) => ending(&read.ending),
             What::Resolve { found, .. } => ending(found),
             What::Probe { answer, .. } => ending(answer),
-            What::Scan { .. } => "ok",
+            What::MirrorAsked { had: true, .. } => "hit",
+            What::MirrorAsked { had: false, .. } => "miss",
+            What::Scan { .. } | What::MirrorGiven { .. } | What::Sale { .. } => "ok",
             What::Fault { kind, .. } => return self.faults.add(kind, 1),
             What::Lied { answers, .. } => return self.lies += answers,
             What::Demand { promise, .. } => {

@@ -5,7 +5,7 @@
 //! | `skip-verification` | `--faults lies`; in the checker's own environment, `forged-datagrams` or `forged-http` | P1; P3 |
 //! | `ack-one-replica` | `--faults lone-origin`, on a seed that leaves `origin-0` alone, such as 1 | P2 |
 //! | `origin-healthy-early` | `--faults replace-disks` | P2 |
-//! | `pulls-keep-nothing` | `--faults replace-disks` | P2 |
+//! | `pulls-keep-nothing` | any run | P2 |
 //! | `free-shared-bytes` | any run; `sim --origins` | P2 |
 //! | `erase-a-neighbour`, `erase-without-abort` | `sim --origins` | P2 |
 //! | `found-again` | `--aim stale-seeds` | P2 |
@@ -17,6 +17,8 @@
 //! | `one-seat-is-a-quorum` | `sim` | Seats |
 //! | `stale-not-found` | any run | P6 |
 //! | `free-for-all` | any run | Tickets |
+//! | `mirrors-get-all` | `--mirrors` | What mirrors get |
+//! | `mirrors-never-leave` | `--mirrors`, in the checker's own environment | Mirrors |
 //! | `trust-preload-by-name` | `--aim one-key` | Releases |
 //!
 //! | Other switch | Effect |

@@ -3,11 +3,15 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Instant;
 
+use anyhow::{Result, bail};
 use serde_json::Value;
 use tokio::io::AsyncReadExt;
 use tokio::process::Command;
+use tokio::time::sleep;
 
+use crate::limits::{RETRY, WRITE_PATIENCE};
 use crate::scene::Scene;
 
 /// How a command ended.
@@ -18,6 +22,29 @@ pub enum Exit {
     Failed(Option<i32>, String),
     /// The checker killed it.
     Killed,
+}
+
+impl Exit {
+    /// For a command, with these `arguments`, that must have succeeded.
+    pub fn into_json(self, arguments: &[&str]) -> Result<Value> {
+        match self {
+            Self::Done(json) => Ok(json),
+            Self::Failed(code, why) => bail!("{arguments:?} exits {code:?}: {why}"),
+            Self::Killed => bail!("{arguments:?} never ends"),
+        }
+    }
+}
+
+/// Repeats a command for as long as it times out.
+pub async fn settle<F: Future<Output = Exit>>(mut attempt: impl FnMut() -> F) -> Exit {
+    let deadline = Instant::now() + WRITE_PATIENCE;
+    loop {
+        match attempt().await {
+            Exit::Killed | Exit::Failed(Some(5), _) if Instant::now() < deadline => {}
+            exit => return exit,
+        }
+        sleep(RETRY).await;
+    }
 }
 
 /// Where every command's stderr goes.

@@ -69,8 +69,7 @@ impl Reader {
         let mut config = ridgeline_client::Config::new(scene.config.anchor, vec![edge.clone()]);
         config.timeout = READ_PATIENCE;
         config.caches = vec![cache.to_string().parse().map_err(anyhow::Error::msg)?];
-        let via = Via::Library(Client::new(config)?);
-        Ok(Self { scene: scene.clone(), player: Player::Library(edge.id.clone()), via })
+        Ok(Self::of(scene, Player::Library(edge.id.clone()), Client::new(config)?))
     }
 
     /// A library player that knows only `edges`, and may be kept to one transport.
@@ -83,8 +82,12 @@ impl Reader {
         let mut config = ridgeline_client::Config::new(scene.config.anchor, edges.to_vec());
         config.timeout = READ_PATIENCE;
         config.via = via;
-        let via = Via::Library(Client::new(config)?);
-        Ok(Self { scene: scene.clone(), player, via })
+        Ok(Self::of(scene, player, Client::new(config)?))
+    }
+
+    /// A library player whose client the caller has set up.
+    pub fn of(scene: &Arc<Scene>, player: Player, client: Client) -> Self {
+        Self { scene: scene.clone(), player, via: Via::Library(client) }
     }
 
     /// Whether the download ended well. `range` is an offset and a length.
@@ -236,6 +239,7 @@ async fn read_library(
 }
 
 fn failure(error: ridgeline_client::Error) -> Failure {
+    tracing::debug!("a player's call has failed: {error}");
     match error {
         ridgeline_client::Error::NotFound(_) => Failure::NotFound,
         ridgeline_client::Error::Revoked(_) => Failure::Revoked,

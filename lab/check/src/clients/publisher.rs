@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use ridgeline_config::KeyFolder;
 use ridgeline_proof::{KeyId, Label, Name};
 use serde_json::Value;
@@ -44,7 +44,7 @@ impl Publisher {
             is_thief: false,
             patience: scene.patience,
         };
-        blank.with_new_key("publisher", new_name).await
+        blank.with_new_key("publisher", new_name).await.inspect(|it| scene.enrol(&it.name))
     }
 
     /// The same publisher with a further key.
@@ -255,23 +255,12 @@ impl Publisher {
 
     /// Repeats it for as long as it times out.
     pub async fn settle(&self, arguments: &[&str]) -> Exit {
-        let deadline = Instant::now() + WRITE_PATIENCE;
-        loop {
-            match self.attempt(arguments).await {
-                Exit::Killed | Exit::Failed(Some(5), _) if Instant::now() < deadline => {}
-                exit => return exit,
-            }
-            sleep(RETRY).await;
-        }
+        command::settle(|| self.attempt(arguments)).await
     }
 
     /// The same for a command that must succeed in the end.
     pub async fn insist(&self, arguments: &[&str]) -> Result<Value> {
-        match self.settle(arguments).await {
-            Exit::Done(json) => Ok(json),
-            Exit::Failed(code, why) => bail!("{arguments:?} exits {code:?}: {why}"),
-            Exit::Killed => bail!("{arguments:?} never ends"),
-        }
+        self.settle(arguments).await.into_json(arguments)
     }
 
     /// The command's JSON, if it exits with 0 in time.

@@ -59,6 +59,10 @@ pub struct Facts {
     /// The start of the last download or install of each name that honest edges completed.
     served: BTreeMap<Name, Micros>,
     absences: Vec<(Label, Range<Micros>)>,
+    /// Each mirror's orders, with their folders.
+    mirrors: BTreeMap<Label, Vec<(Vec<String>, Write)>>,
+    /// Each paid folder, and since when.
+    sales: Vec<(String, Micros)>,
 }
 
 impl Facts {
@@ -104,6 +108,10 @@ impl Facts {
             What::Install(Install { is_exposed: false, ending: Ending::Ok(release), .. }) => {
                 self.serve(release, event.start);
             }
+            What::MirrorOrder { mirror, folders, acked } => {
+                self.mirrors.entry(mirror).or_default().push((folders, write(acked)));
+            }
+            What::Sale { folder } => self.sales.push((folder, event.end)),
             What::Absent { node } => self.absences.push((node, event.start..event.end)),
             What::Healed => self.healed = Some(event.end),
             _ => {}
@@ -202,6 +210,25 @@ impl Facts {
         moves
             .iter()
             .any(|(to, write)| to == release && write.tried < span.end && !replaced(write.acked))
+    }
+
+    /// Whether an order that has `mirror` carry `name` can have been in force within a window before `span`.
+    pub fn may_carry(&self, mirror: &Label, name: &Name, span: Range<Micros>) -> bool {
+        let orders = self.mirrors.get(mirror).map_or(&[][..], Vec::as_slice);
+        let settled =
+            |write: &Write| write.acked.saturating_add(micros(REVOCATION_WINDOW)) <= span.start;
+        let replaced =
+            |acked| orders.iter().any(|(_, later)| later.tried >= acked && settled(later));
+        orders.iter().any(|(folders, write)| {
+            folders.iter().any(|folder| name.is_within(folder))
+                && write.tried < span.end
+                && !replaced(write.acked)
+        })
+    }
+
+    /// There is no window for mirrors: a folder is sold before they come, or a window after they have left.
+    pub fn is_paid(&self, name: &Name, time: Micros) -> bool {
+        self.sales.iter().any(|(folder, since)| name.is_within(folder) && *since <= time)
     }
 
     /// Whether `node` was stopped or dead at some time in `span`.

@@ -4,6 +4,7 @@
 //! miss a violation but cannot invent one.
 
 mod facts;
+mod mirrors;
 mod releases;
 #[cfg(test)]
 mod tests;
@@ -53,6 +54,10 @@ pub enum Promise {
     Parts,
     /// Each step of a rollout holds for every update that begins 2 s after it.
     Rollouts,
+    /// No launcher asks a mirror 10 s after its removal, and one that lies costs only time.
+    Mirrors,
+    /// Edges give a mirror only the folders that the operator has named for it.
+    MirrorsGet,
     /// A healed cluster works.
     Progress,
 }
@@ -79,6 +84,7 @@ pub fn judge(events: &[Event]) -> Vec<Violation> {
         violations: Vec::new(),
     };
     events.iter().for_each(|event| court.hear(event));
+    court.require_mirrored(events);
     court.require_recovery();
     court.violations
 }
@@ -113,6 +119,8 @@ impl<'a> Court<'a> {
                 self.probe(node, name, *index, served);
             }
             What::Scan { node, seeds, forgeries } => self.scan(node, seeds, *forgeries),
+            What::MirrorAsked { mirror, name, .. } => self.mirror_asked(mirror, name),
+            What::MirrorGiven { mirror, name } => self.mirror_given(mirror, name),
             What::Demand { promise, goal, met: false } => {
                 self.broke(*promise, format!("it did not hold that {goal}"));
             }

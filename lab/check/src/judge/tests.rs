@@ -305,3 +305,53 @@ fn a_name_whose_key_is_replaced_before_its_revocation_is_never_revoked() {
     assert_eq!(after_publish(twice(gone)), [Promise::P6]);
     assert_eq!(after_publish(twice(at(40, got(OURS)))), []);
 }
+
+fn order(second: u64, folders: &[&str], acked: bool) -> Event {
+    let folders = folders.iter().map(|it| it.to_string()).collect();
+    at(second, What::MirrorOrder { mirror: label("cdn"), folders, acked })
+}
+
+fn asked(second: u64) -> Event {
+    at(second, What::MirrorAsked { mirror: label("cdn"), name: name(FILE), had: true })
+}
+
+fn given(second: u64) -> Event {
+    at(second, What::MirrorGiven { mirror: label("cdn"), name: name(FILE) })
+}
+
+#[test]
+fn a_mirror_is_asked_and_served_only_until_a_window_after_it_has_lost_the_folder() {
+    let both = [Promise::Mirrors, Promise::MirrorsGet];
+    let added = || order(2, &["/studio"], true);
+    assert_eq!(broken([added(), asked(1), given(1)]), both);
+    for rest in [&[][..], &["/studio/other"], &["/studio/pat"]] {
+        let after = |acked, second| [added(), order(5, rest, acked), asked(second), given(second)];
+        assert_eq!(broken(after(true, 15)), []);
+        assert_eq!(broken(after(true, 16)), both);
+        assert_eq!(broken(after(false, 16)), []);
+    }
+    let again = order(20, &["/studio"], false);
+    assert_eq!(broken([added(), order(5, &[], true), again, asked(21), given(21)]), []);
+}
+
+#[test]
+fn a_mirror_has_no_dealings_in_what_is_paid_and_gets_nothing_revoked_or_retired() {
+    let after = |event| {
+        let published = at(1, publish(OURS, false, false));
+        broken([published, order(2, &["/studio"], true), event, asked(30), given(30)])
+    };
+    let sale = |folder: &str| at(10, What::Sale { folder: folder.into() });
+    assert_eq!(after(sale("/studio/other")), []);
+    assert_eq!(after(sale(FILE)), [Promise::Tickets; 2]);
+    assert_eq!(after(revoke(true)), [Promise::P4]);
+    assert_eq!(after(at(10, What::Retire { release: name(FILE), acked: true })), [Promise::Retire]);
+}
+
+#[test]
+fn mirrors_that_carry_nothing_while_nodes_fail_are_no_pass() {
+    let mended = at(5, What::Mended { kind: "kill".into(), node: label("edge-1") });
+    let with = |event| broken([order(2, &["/studio"], true), mended.clone(), event]);
+    assert_eq!(with(asked(3)), [Promise::Progress]);
+    assert_eq!(with(given(6)), [Promise::Progress]);
+    assert_eq!(with(asked(6)), []);
+}

@@ -60,10 +60,15 @@ pub fn scan(folder: &Path) -> (Vec<u64>, u64) {
     let (mut seeds, mut forgeries) = (BTreeSet::new(), 0);
     for (_, bytes) in files(folder) {
         forgeries += find_iter(&bytes, FORGED).count() as u64;
-        let seed = |at: usize| bytes[at + STAMP.len()..].first_chunk().copied();
-        seeds.extend(find_iter(&bytes, STAMP).filter_map(seed).map(u64::from_le_bytes));
+        seeds.extend(seeds_in(&bytes));
     }
     (seeds.into_iter().collect(), forgeries)
+}
+
+/// The seeds of the content that lies open in `bytes`.
+pub fn seeds_in(bytes: &[u8]) -> impl Iterator<Item = u64> {
+    let seed = |at: usize| bytes[at + STAMP.len()..].first_chunk().copied();
+    find_iter(bytes, STAMP).filter_map(seed).map(u64::from_le_bytes)
 }
 
 /// A running node may delete a file between the listing and the read.

@@ -9,6 +9,7 @@ mod forgetting;
 mod gate;
 pub mod impostor;
 mod layout;
+pub mod mirror;
 mod network;
 mod small_disk;
 mod stories;

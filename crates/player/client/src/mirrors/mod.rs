@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ridgeline_proof::{Confirmed, Hash, KeyId, MirrorUrl, Mirrors, Name, PublicAccount, Time};
+use ridgeline_proof::{Confirmed, Hash, KeyId, MirrorUrl, Mirrors, Name, PublicAccount, Time, lab};
 use ridgeline_wire::{Ask, Refusal};
 use tokio::time::{sleep, timeout};
 
@@ -93,7 +93,8 @@ impl Known {
     /// Whether the list is that of this bulletin.
     fn follow(&mut self, shared: &Shared, bulletin: &Confirmed) -> bool {
         self.hear(shared);
-        let is_current = self.table == Some(bulletin.bulletin().tables.keys.root);
+        let is_current = self.table == Some(bulletin.bulletin().tables.keys.root)
+            || (lab::planted("mirrors-never-leave") && !self.list.is_empty());
         if is_current {
             self.until = self.until.max(bulletin.lease_end());
         }

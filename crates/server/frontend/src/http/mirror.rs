@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
-use ridgeline_proof::{Hash, Mirror, Mirrors, Name, Time};
+use ridgeline_proof::{Hash, Mirror, Mirrors, Name, Time, lab};
 use ridgeline_wire::Refusal;
 use ridgeline_wire::mirror::{ASK_ID, CHECK_PATH, RunAddress, SECRET_HEADER, purge_prefix};
 use tokio::time::timeout;
@@ -78,7 +78,7 @@ pub(super) async fn respond<B>(
     let outcome = match RunAddress::from_path(path) {
         _ if ![Method::GET, Method::HEAD].contains(request.method()) => Err(Refusal::NotFound),
         _ if path == CHECK_PATH => return check(connection, url),
-        Some(address) if caller.may_keep(&address.name) => {
+        Some(address) if caller.may_keep(&address.name) || lab::planted("mirrors-get-all") => {
             if caller.is_mirror() {
                 note_fetch(connection, &address, url);
             }
