@@ -3,7 +3,7 @@
 use etherparse::TcpOptionElement::{Noop, SelectiveAcknowledgement};
 
 use super::frames::Segment;
-use super::model::{DATA_PORT, Model, in_both_families, node};
+use super::model::{DATA_PORT, Model, OUTGOING_PORT, in_both_families, node};
 use crate::Settings;
 use crate::rules::Verdict::{Fits, HandedOver, OutOfWindow, Thinned};
 use crate::rules::limits::HELPER_SHIFT;
@@ -159,5 +159,20 @@ fn a_helper_gets_only_the_bare_acknowledgements_of_distant_players() {
         let segments =
             [first, Segment { payload: 9, ..first }, Segment { flags: ACK | FIN, ..first }];
         assert_eq!(segments.map(|segment| model.verdict(segment)), [HandedOver, Fits, Fits]);
+    });
+}
+
+#[test]
+fn what_a_parent_sends_goes_to_the_helper_of_the_worker_that_reads_it() {
+    in_both_families(&Settings::default(), |model, from| {
+        let socket = Socket { expected: 5, ..Socket::new(State::Open, 0) };
+        model.connections.push((from, OUTGOING_PORT, socket));
+        let to = node(from, OUTGOING_PORT);
+        let content = Segment { from, to, flags: ACK, seq: 5, ack: 0, payload: 1000 };
+        model.tables.slots.iter().for_each(|slot| slot.helpers[3][Duty::Parents as usize].set(1));
+        for (worker, verdict) in [(2, Fits), (3, HandedOver), (4, Fits)] {
+            model.tables.readers[usize::from(OUTGOING_PORT)].set(worker);
+            assert_eq!(model.verdict(content), verdict);
+        }
     });
 }

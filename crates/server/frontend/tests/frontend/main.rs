@@ -6,6 +6,7 @@ mod datagrams;
 mod files;
 mod full_table;
 mod harness;
+mod lossy_child;
 mod memory;
 mod mirrors;
 mod names;
