@@ -71,6 +71,11 @@ pub async fn lose_the_registry(rig: &Rig, load: &Load, random: Rng) -> Result<Pu
         };
     rig.scene.require(Promise::Replay, "the recovery calls itself whole", verdict == "whole");
     rig.perform(&to_all(Fault::EmptyDisk).after).await?;
+    if verdict == "rewound" {
+        // So that the rest of the run can show what is lost.
+        let resume = ["registry", "resume"];
+        command::run(&rig.scene, rig.scene.config.path(), &resume, sleep(WRITE_PATIENCE)).await;
+    }
 
     let registry = rig.scene.registry.clone().with_patience(WRITE_PATIENCE);
     let target = registry.see_channel(&game.channel).await?.release;

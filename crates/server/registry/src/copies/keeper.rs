@@ -5,7 +5,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use futures_util::FutureExt;
 use parking_lot::Mutex;
@@ -234,7 +233,7 @@ impl Keeper {
         let Some(batch) = pending.take_signed() else { return Ok(()) };
         // The planted bug shows only if the copy is behind, which in a test lasts a millisecond.
         if lab::planted("ack-before-copy") {
-            tokio::time::sleep(Duration::from_secs(3)).await;
+            return Ok(());
         }
         let goal = batch.milestone.position();
         let outcome = self.change(witness, move |store| store.append(batch)).await;
