@@ -375,12 +375,6 @@ pub const AHEAD_BYTES_HELD: usize = 3 * REQUEST_FRAME_BYTES_MAX;
 /// The bytes of short changes that the furthest voter may lack.
 pub const LAG_BYTES: usize = SHORT_BACKLOG_BYTES;
 
-/// Both grow to what every voter has logged in this time.
-pub const LAG_TIME: Duration = Duration::from_secs(1);
-
-/// But no further than this, which is about 700 versions of live playlists a second at 75 ms.
-pub const LAG_BYTES_MAX: usize = 4 * LAG_BYTES;
-
 /// And of brief ones that publish nothing, such as rollbacks, beside those.
 pub const BRIEF_LAG_BYTES: usize = LAG_BYTES / 2;
 

@@ -98,8 +98,7 @@ pub(crate) async fn make_way<'a>(
     holders: Holders,
 ) -> Option<SemaphorePermit<'a>> {
     if !is_long(change) {
-        let room = node.pace.room_for(change, node.now());
-        return node.peers.ahead.short_backlog.acquire_many(room).await.ok();
+        return node.peers.ahead.short_backlog.acquire_many(change.len() as u32).await.ok();
     }
     let (joined, hash) = (node.joined()?, change.hash());
     let report = joined.report();

@@ -6,23 +6,21 @@
 //!
 //! Both come before a change takes any place in line, so that nothing waits behind it meanwhile.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use ridgeline_control::limits::ROUND_TRIP_MAX;
-use ridgeline_proof::{KeyId, Label, Time};
+use ridgeline_proof::{KeyId, Label};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::timeout;
 
 use super::ahead::{Holders, is_long, make_way};
 use super::{Report, voters};
 use crate::limits::{
-    AHEAD_SILENCE, BRIEF_CHANGE_BYTES_MAX, BRIEF_LAG_BYTES, CALL_TIMEOUT, LAG_BYTES, LAG_BYTES_MAX,
-    LAG_PATIENCE, LAG_ROUND_TRIPS, LAG_TIME,
+    AHEAD_SILENCE, BRIEF_CHANGE_BYTES_MAX, BRIEF_LAG_BYTES, CALL_TIMEOUT, LAG_BYTES, LAG_PATIENCE,
+    LAG_ROUND_TRIPS,
 };
 use crate::node::{Joined, Node};
 use crate::serve::Lines;
@@ -47,43 +45,13 @@ pub(crate) struct Pace {
     window: Arc<Semaphore>,
     brief_window: Arc<Semaphore>,
     flows: Lines<(Flow, bool)>,
-    passed: Mutex<Passed>,
-}
-
-/// The short changes that every voter has logged in the last [`LAG_TIME`].
-#[derive(Default)]
-struct Passed {
-    changes: VecDeque<(Time, usize)>,
-    bytes: usize,
-}
-
-impl Passed {
-    fn note(&mut self, now: Time, bytes: usize) {
-        self.changes.push_back((now, bytes));
-        self.bytes += bytes;
-    }
-
-    fn window(&mut self, now: Time) -> usize {
-        while let Some((_, bytes)) = self.changes.pop_front_if(|(at, _)| *at + LAG_TIME < now) {
-            self.bytes -= bytes;
-        }
-        self.bytes.clamp(LAG_BYTES, LAG_BYTES_MAX)
-    }
-}
-
-impl Pace {
-    /// The room that a short change takes in a window. On paths that have just carried more than that holds, it
-    /// takes less than its length, or the round trip alone would bound the changes a second.
-    pub(crate) fn room_for(&self, change: &Encoded, now: Time) -> u32 {
-        (change.len() * LAG_BYTES).div_ceil(self.passed.lock().window(now)) as u32
-    }
 }
 
 impl Default for Pace {
     fn default() -> Self {
         let [window, brief_window] =
             [LAG_BYTES, BRIEF_LAG_BYTES].map(|it| Arc::new(Semaphore::new(it)));
-        Self { window, brief_window, flows: Lines::default(), passed: Mutex::default() }
+        Self { window, brief_window, flows: Lines::default() }
     }
 }
 
@@ -102,8 +70,7 @@ pub(crate) async fn take_turn(node: &Arc<Node>, flow: Flow, change: &Encoded) ->
     let is_brief = flow.kind == Kind::Other && change.len() <= BRIEF_CHANGE_BYTES_MAX;
     let window = if is_brief { &node.pace.brief_window } else { &node.pace.window };
     let _first_of_its_flow = node.pace.flows.alone((flow, is_brief)).await;
-    let room = window.clone().acquire_many_owned(node.pace.room_for(change, node.now())).await;
-    let bytes = change.len();
+    let room = window.clone().acquire_many_owned(change.len() as u32).await;
     let (node, (_until_applied, applied)) = (node.clone(), oneshot::channel());
     tokio::spawn(async move {
         let _room = room;
@@ -115,20 +82,15 @@ pub(crate) async fn take_turn(node: &Arc<Node>, flow: Flow, change: &Encoded) ->
             let (index, voters) = (ledger.applied.index(), ledger.membership.voter_ids());
             let waits = Vec::from_iter(voters.map(|id| reach(&node, &joined, id, index)));
             drop(ledger);
-            let passing = async {
-                if join_all(waits).await.into_iter().all(|has_it| has_it) {
-                    node.pace.passed.lock().note(node.now(), bytes);
-                }
-            };
-            node.peers.headway.carry_ahead(passing).await;
+            node.peers.headway.carry_ahead(join_all(waits)).await;
         }
     });
     Turn::InWindow { _until_applied }
 }
 
 /// Waits until `voter` has logged `index`. One that is down, or whose disk hangs, is not waited for,
-/// and one that has far to catch up only slows the others. False if that has run out of time.
-async fn reach(node: &Node, joined: &Joined, voter: Label, index: Option<u64>) -> bool {
+/// and one that has far to catch up only slows the others.
+async fn reach(node: &Node, joined: &Joined, voter: Label, index: Option<u64>) {
     let is_on_its_way = |report: &Report| {
         voters::matched(report, &voter) < index
             && voter != report.id
@@ -140,7 +102,7 @@ async fn reach(node: &Node, joined: &Joined, voter: Label, index: Option<u64>) -
         while is_on_its_way(&reports.borrow_watched()) && reports.changed().await.is_ok() {}
     };
     let round_trip = node.peers.distances.to(&voter).min(ROUND_TRIP_MAX);
-    timeout(LAG_PATIENCE + LAG_ROUND_TRIPS * round_trip, arrival).await.is_ok()
+    let _ = timeout(LAG_PATIENCE + LAG_ROUND_TRIPS * round_trip, arrival).await;
 }
 
 #[cfg(test)]
@@ -151,20 +113,6 @@ mod tests {
     use super::*;
     use crate::limits::SHORT_CHANGE_BYTES_MAX;
     use crate::raft::storage_tests::open_node;
-
-    #[test]
-    fn the_window_is_what_has_just_passed_within_its_bounds() {
-        let mut passed = Passed::default();
-        for (bytes, expected) in [
-            (LAG_BYTES / 2, LAG_BYTES),
-            (LAG_BYTES, 3 * LAG_BYTES / 2),
-            (LAG_BYTES_MAX, LAG_BYTES_MAX),
-        ] {
-            passed.note(Time::ZERO, bytes);
-            assert_eq!(passed.window(Time::ZERO + LAG_TIME), expected);
-        }
-        assert_eq!(passed.window(Time::ZERO + 2 * LAG_TIME), LAG_BYTES);
-    }
 
     #[tokio::test]
     async fn a_rollback_does_not_wait_for_the_room_that_commits_hold() {
