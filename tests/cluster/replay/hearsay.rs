@@ -72,7 +72,7 @@ fn nor_can_it_with_its_whole_disk_if_a_core_has_heard() {
 }
 
 /// An overlay whose one replica is lost, and whose core is down.
-fn with_a_revocation_that_only_a_core_has_seen() -> Overlay {
+fn with_a_revocation_that_only_a_core_has_seen(has_crashed: bool) -> Overlay {
     let mut overlay =
         Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1));
     overlay.publish("/studio/a", b"a");
@@ -84,7 +84,11 @@ fn with_a_revocation_that_only_a_core_has_seen() -> Overlay {
     overlay.revoke_key();
     let kept = overlay.node("core-0").unwrap().data_dir.join("revocations");
     eventually("the core has kept it", || kept.exists());
-    overlay.kill("core-0").unwrap();
+    if has_crashed {
+        overlay.kill("core-0").unwrap();
+    } else {
+        overlay.stop("core-0").unwrap();
+    }
     overlay.wipe("registry-0");
     ORIGINS.iter().for_each(|id| overlay.restart(id).unwrap());
     overlay
@@ -92,7 +96,7 @@ fn with_a_revocation_that_only_a_core_has_seen() -> Overlay {
 
 #[test]
 fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
-    let mut overlay = with_a_revocation_that_only_a_core_has_seen();
+    let mut overlay = with_a_revocation_that_only_a_core_has_seen(true);
     let state = outcome_of(&overlay, RESTORE);
     assert_eq!(
         (&state["verdict"], &state["silent_cores"]),
@@ -101,6 +105,18 @@ fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
     overlay.revive("registry-0");
     assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
 
+    overlay.restart("core-0").unwrap();
+    eventually("it is given back", || {
+        overlay.line("key list").succeeds()["keys"][0]["revoked"] == true
+    });
+}
+
+/// One that crashes may have yet to store how far it had heard.
+#[test]
+fn a_core_that_comes_back_and_has_heard_of_more_does_not_end_the_wait() {
+    let mut overlay = with_a_revocation_that_only_a_core_has_seen(false);
+    assert_eq!(outcome_of(&overlay, RESTORE)["awaits_only_cores"], true);
+    overlay.revive("registry-0");
     overlay.restart("core-0").unwrap();
     let log = overlay.path("cluster/logs/core-0.log");
     eventually("the core objects", || {
@@ -128,7 +144,7 @@ fn it_resumes_by_itself_once_a_silent_core_is_back_and_knows_of_nothing_lost() {
 
 #[test]
 fn a_core_that_has_started_again_gives_it_back_before_the_era_begins() {
-    let mut overlay = with_a_revocation_that_only_a_core_has_seen();
+    let mut overlay = with_a_revocation_that_only_a_core_has_seen(true);
     overlay.restart("core-0").unwrap();
     let mut state = Value::Null;
     eventually("the core answers", || {
