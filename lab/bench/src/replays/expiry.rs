@@ -37,7 +37,8 @@ pub(super) fn run(filling: Filling, mut plan: Plan, report: &mut Report) -> Resu
     let figures = first_pass(&cluster, &folder, "1s")?;
     report.add("the first of a folder of 100 old names beside them: ms, reads", "", figures);
     let began = Instant::now();
-    while cluster.run(&["ls", &folder])?["names"].as_array().is_none_or(|left| !left.is_empty()) {
+    let held = || cluster.run(&["ls", &folder, "--held"]).ok()?["names"].as_array().map(Vec::len);
+    while held() != Some(FEW as usize) {
         ensure!(began.elapsed() < PATIENCE, "the old names are never retired");
     }
     Ok(())
