@@ -28,6 +28,9 @@ These are single runs on one core of a busy Zen 5, with 192 MiB of memory. The r
 
 Half of what is left on that thread is the MAC. The worker's profile is flat: its largest function takes 2% of the edge's time.
 
+Near HTTP players have little read ahead, so the 4 ms could slow them. With 64 MiB of memory, 16 of them got 0.7 to 1.6 GB/s against 1.2 to 1.7, and 48 got 1.2 to 1.8 against 0.9 to 1.7.
+Those are four pairs each on a very busy host, which show no loss and would hide one of a fifth. With a hung disk (`lab relay hung-disk`), no download failed.
+
 ## Each byte once
 
 450 slow players read 1.2 GB evenly, so reading each miss once gives 85 to 90 bytes for 100 that are sent.
