@@ -292,12 +292,14 @@ impl Turns {
     pub fn tick(&self, now: Time, has_backlog: bool) {
         let mut scheduler = self.scheduler_mut();
         scheduler.set_uplink(self.uplink.bytes_per_second());
+        // Telling a crowd takes a send for each, which would prolong a queue that was about to end.
+        let had_stood = scheduler.has_stood();
         scheduler.tick(now, has_backlog);
         let busy = Duration::from_nanos(self.uplink.busy.load(Relaxed));
         let (since, before) = self.ticked.replace((now, busy));
         self.uplink_use.set((busy - before).div_duration_f64(now - since).min(1.0));
-        let is_full =
-            scheduler.has_stood() || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100;
+        let is_full = (had_stood && scheduler.has_stood())
+            || busy - before > (now - since) * FULL_UPLINK_PERCENT / 100;
         if is_full {
             self.full_until.set(now + LAP_TIME);
         }
@@ -401,6 +403,25 @@ mod tests {
             let (busy, queue) = uplink_use(still);
             assert!(busy >= busy_min && queue <= queue_max, "{still} ms: {busy}%, {queue} ms");
         }
+    }
+
+    #[test]
+    fn players_are_told_of_a_queue_only_once_it_has_stood_for_two_sweeps() {
+        let turns = Turns::new(Uplink::new(None).into());
+        let mut now = Time::now();
+        for host in 0..9 {
+            let payer = crate::scheduler::Payer::at([10, 0, host, 1].into());
+            let mut scheduler = turns.scheduler_mut();
+            let flow = scheduler.open(Terms { payer, is_debtor: false, workers: 1 }, Rc::default());
+            scheduler.wait(now, flow, TURN_BYTES_MIN);
+        }
+        let told = [(); 2].map(|()| {
+            assert!(turns.scheduler_mut().next_turn(now, Load::Idle).is_some());
+            now += crate::limits::SWEEP_EVERY;
+            turns.tick(now, false);
+            (turns.scheduler().has_stood(), turns.is_full())
+        });
+        assert_eq!(told, [(true, false), (true, true)]);
     }
 
     #[test]
