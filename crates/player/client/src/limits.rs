@@ -247,7 +247,10 @@ pub const ROUND_TRIP_MAX: Duration = Duration::from_secs(1);
 /// The shortest time over which the line's rate is measured.
 pub const RATE_PERIOD: Duration = Duration::from_millis(300);
 
-/// The same in round trips, since TCP starts slowly.
+/// What is kept of earlier samples in a steady rate, with each new one. It spans about two seconds.
+pub const RECENT_KEPT: f64 = 0.85;
+
+/// [`RATE_PERIOD`] in round trips, since TCP starts slowly.
 pub const RATE_ROUND_TRIPS: u32 = 10;
 
 /// The same in bytes, since they come a segment at a time.
@@ -298,6 +301,10 @@ pub const SCOUT_PAUSE_FIRST: Duration = Duration::from_millis(500);
 /// How many times more an edge must offer than one that the player has. With less, players chase the
 /// dents that each other's trials make.
 pub const OFFER_GAIN: f64 = 1.2;
+
+/// How many times more a full one must, besides, while a mirror fills the line. Short of that, a move would only
+/// change whom the mirror stands in for.
+pub const OFFER_GAIN_BESIDE_MIRROR: f64 = 2.0;
 
 /// How many times more one far abroad must, besides.
 pub const FAR_OFFER_GAIN: f64 = 1.25;
@@ -605,3 +612,11 @@ pub const MIRROR_TRIAL_TIME: Duration = Duration::from_secs(4);
 
 /// A mirror that has been in use for this long has the shortest rest after its next failure.
 pub const MIRROR_EARNS_TRUST_IN: Duration = Duration::from_secs(6);
+
+/// Until a first mirror has shown its rate, it may owe so many times what it has brought. Each further request
+/// opens a connection, which starts slowly.
+pub const STARTING_GROWTH: u64 = 16;
+
+/// The bytes a second from which edges are not tried beside a first mirror, unless the line is known to carry
+/// far more: 200 Mbit/s. A cold edge would hold the window up for longer than it lasts.
+pub const MIRROR_RATE_AMPLE: f64 = 25e6;

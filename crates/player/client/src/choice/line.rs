@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::limits::{
     LINE_FULL, LINE_FULL_IN_A_CROWD, LINE_GUESS, RATE_PERIOD, RATE_ROUND_TRIPS, READ_AHEAD_FIRST,
-    READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME, SAMPLE_BYTES,
-    SLOWNESS_MAX, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WARY_FOR, WARY_READ_AHEAD,
+    READ_AHEAD_MAX, READ_AHEAD_MIN, READ_AHEAD_ROUND_TRIPS, READ_AHEAD_TIME, RECENT_KEPT,
+    SAMPLE_BYTES, SLOWNESS_MAX, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WARY_FOR, WARY_READ_AHEAD,
 };
 
 /// The most bytes a second that the line carries.
@@ -40,6 +40,8 @@ impl Sample {
 #[derive(Debug)]
 pub(crate) struct Line {
     pub capacity: Capacity,
+    /// Whether nothing was known of it at the start.
+    pub is_new: bool,
     /// The round trip to the nearest region.
     pub round_trip: Duration,
     /// The same to the farthest edge that is in use abroad.
@@ -47,6 +49,8 @@ pub(crate) struct Line {
     /// What has come while some edge was sending throughout, and the rate of the sample before.
     sample: Sample,
     pub rate: f64,
+    /// The last few samples, fading.
+    recent: Sample,
     /// The bytes that have crossed the line during that sample, and the rate that the one before showed by those.
     arrived: u64,
     shown: f64,
@@ -66,10 +70,12 @@ impl Line {
         let is_unknown = capacity == Capacity::Unknown;
         Self {
             capacity,
+            is_new: is_unknown,
             round_trip: Duration::ZERO,
             reach: Duration::ZERO,
             sample: Sample::default(),
             rate: 0.0,
+            recent: Sample::default(),
             arrived: 0,
             shown: 0.0,
             lap: Sample::default(),
@@ -125,6 +131,11 @@ impl Line {
     /// Whether the edges give less than half of what it is known to carry.
     pub fn is_starved(&self) -> bool {
         self.known_capacity().is_some_and(|capacity| 2.0 * self.rate < capacity)
+    }
+
+    /// The rate of the last few samples. A connection hands nothing on while it repairs a loss, and then all at once.
+    pub fn steady_rate(&self) -> f64 {
+        self.recent.rate()
     }
 
     /// Whether it is time to find out if it carries more than it has shown.
@@ -190,6 +201,11 @@ impl Line {
         self.lap.add(sample);
         self.doubt_in = self.doubt_in.saturating_sub(sample.time);
         self.rate = sample.rate();
+        self.recent = Sample {
+            time: self.recent.time.mul_f64(RECENT_KEPT),
+            bytes: self.recent.bytes * RECENT_KEPT,
+        };
+        self.recent.add(sample);
         // Bytes that waited behind a lost packet come in a burst. TCP hides that, so it takes two samples.
         let crossed = Sample { bytes: std::mem::take(&mut self.arrived) as f64, ..sample };
         let before = std::mem::replace(&mut self.shown, self.rate.min(crossed.rate()));

@@ -10,7 +10,8 @@ use super::line::Sample;
 use super::{Choice, Setback};
 use crate::limits::{
     EDGES_AT_ONCE_MAX, GREETING, NARROW_AFTER, RATE_PERIOD, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
-    SILENCE, SILENCE_ROUND_TRIPS, STALL, STRIKES_CLEARED_BY_BYTES, TICK, UNOBSERVED_MAX,
+    SILENCE, SILENCE_ROUND_TRIPS, STALL, STARTING_GROWTH, STRIKES_CLEARED_BY_BYTES, TICK,
+    UNOBSERVED_MAX,
 };
 
 /// The state of one link.
@@ -115,6 +116,11 @@ impl Watched {
     /// Bytes a second, and never zero.
     pub fn rate(&self) -> Option<f64> {
         (self.sample.time >= RATE_PERIOD / 2).then(|| self.sample.rate().max(1.0))
+    }
+
+    /// Whether it has yet to show a rate, and owes no more than a few times what it has brought.
+    pub fn is_starting_well(&self) -> bool {
+        self.rate().is_none() && self.queued() <= STARTING_GROWTH * self.traffic.received
     }
 
     pub fn is_full(&self) -> bool {

@@ -147,7 +147,8 @@ impl Choice {
             }
             // Its requests run side by side, so a long queue would slow the one that is needed next.
             let rate = self.mirroring.link(mirror.place).and_then(Watched::rate).unwrap_or(0.0);
-            let has_room = self.has_short_queue(mirror.place, rate.max(self.line.ceiling()));
+            let has_room = self.has_short_queue(mirror.place, rate.max(self.line.ceiling()))
+                || self.mirroring.link(mirror.place).is_some_and(Watched::is_starting_well);
             return (has_room || !may_wait).then_some(Source::Mirror(usize::MAX));
         }
         let overflow = self.overflow(now);
@@ -318,8 +319,10 @@ impl Choice {
     fn probe_line(&mut self, now: Time) {
         let Capacity::Seen(capacity) = self.line.capacity else { return };
         let (until, shown) = self.mirroring.probe;
+        // Edges that fill a line which is remembered give no reason to pay for finding out.
+        let is_doubtful = self.line.is_new || self.offers() < OVERFLOW_BELOW * capacity;
         let is_due = until == Time::ZERO || now >= until + TRIAL_PAUSE_MAX;
-        if is_due || capacity >= WIDEN_GAIN * shown {
+        if is_doubtful && (is_due || capacity >= WIDEN_GAIN * shown) {
             self.mirroring.probe = (now + OVERFLOW_PROBE_TIME, capacity);
         }
     }
@@ -338,10 +341,10 @@ impl Choice {
         queued as f64 <= 2.0 * rate * self.line.read_ahead_time().as_secs_f64()
     }
 
-    /// What the edges that bring content say they have for this player. What they have brought would not do, since
-    /// the mirror takes the line from them.
+    /// What the edges that bring content say they have for this player, or have brought if that is more. That they have
+    /// brought less shows nothing, since the mirror takes the line from them.
     fn offers(&self) -> f64 {
-        self.serving().map(Watched::offer).sum()
+        self.serving().map(|link| link.offer().max(link.rate().unwrap_or(0.0))).sum()
     }
 
     pub(super) fn is_wanting(&self, now: Time, link: &Watched) -> bool {

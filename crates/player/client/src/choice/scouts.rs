@@ -11,8 +11,8 @@ use ridgeline_proof::Time;
 use super::links::Watched;
 use super::{Choice, Stripe, Want, doubled, order};
 use crate::limits::{
-    ABROAD_AFTER, GUEST_EDGES, GUEST_FAILED_PAUSE, NEAR, OFFER_GAIN, SCOUT_PAUSE_FIRST,
-    SCOUT_PAUSE_MAX, SHARE_CHANGE, TRIAL_PAUSE_MAX,
+    ABROAD_AFTER, GUEST_EDGES, GUEST_FAILED_PAUSE, NEAR, OFFER_GAIN, OFFER_GAIN_BESIDE_MIRROR,
+    SCOUT_PAUSE_FIRST, SCOUT_PAUSE_MAX, SHARE_CHANGE, TRIAL_PAUSE_MAX,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,7 +97,7 @@ impl Choice {
             Beat::Abroad if is_crowded => {
                 self.line.is_short(false) || self.mirroring.is_in_use(now)
             }
-            Beat::Abroad => !has_guest && self.line.is_starved(),
+            Beat::Abroad => !has_guest && self.line.is_starved() && !self.mirroring.leads(now),
         };
         let is_urgent = beat == Beat::Home && self.lacks_words(now);
         if !is_needed || (self.sharing.is_on_trial() && !is_urgent) {
@@ -143,8 +143,9 @@ impl Choice {
             return;
         }
         let is_better = link.is_some_and(|link| match self.least_worth(now) {
-            // Among full edges, a move would only change whom the mirror stands in for.
-            Some(_) if self.mirroring.is_in_use(now) && link.is_full() => false,
+            Some(own) if self.mirroring.is_in_use(now) && link.is_full() => {
+                self.worth(now, link) > OFFER_GAIN_BESIDE_MIRROR * self.bar(now, beat, own)
+            }
             Some(own) if self.is_crowded(now) => self.worth(now, link) > self.bar(now, beat, own),
             _ => !link.is_full() && self.line.is_starved(),
         });

@@ -14,8 +14,8 @@ use ridgeline_proof::Time;
 use super::links::Watched;
 use super::{Choice, order};
 use crate::limits::{
-    ABROAD_GAIN, CROWDED_PAUSE_MAX, EDGES_AT_ONCE_MAX, MOVE_GAIN, NARROW_AFTER, TRIAL_PAUSE_FIRST,
-    TRIAL_PAUSE_MAX, TRIAL_SAMPLES, TRIAL_START_SAMPLES_MAX, WIDEN_GAIN,
+    ABROAD_GAIN, CROWDED_PAUSE_MAX, EDGES_AT_ONCE_MAX, MIRROR_RATE_AMPLE, MOVE_GAIN, NARROW_AFTER,
+    TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, TRIAL_SAMPLES, TRIAL_START_SAMPLES_MAX, WIDEN_GAIN,
 };
 
 #[derive(Debug)]
@@ -116,24 +116,26 @@ impl Choice {
         self.sharing.guests = guests;
         let Sharing { width, calm_until, settled_rate, narrow_at, .. } = self.sharing;
         let has_guest = !self.sharing.guests.is_empty();
-        let is_short = self.line.is_short(false);
+        // The operator wants a first mirror to have all that it can carry.
+        let leads = self.mirroring.leads(now);
+        let is_short = if leads {
+            2.0 * self.line.steady_rate() < self.line.ceiling()
+        } else {
+            self.line.is_short(false)
+        };
         let (is_too_wide, is_too_narrow) = if self.is_crowded(now) {
             let wanted = self.width_in_a_crowd(now);
             (width > wanted, width < wanted && now >= calm_until)
         } else {
             let is_due = now >= calm_until || 2.0 * self.line.rate < settled_rate;
-            // The operator wants a first mirror to have all that it can carry.
-            let is_wanted = if self.mirroring.leads(now) {
-                self.line.is_starved()
-            } else {
-                is_short || has_guest
-            };
-            (width > 1 && !is_short, is_due && is_wanted)
+            (width > 1 && !is_short, is_due && (is_short || has_guest))
         };
+        let is_content = leads && self.line.rate >= MIRROR_RATE_AMPLE;
+        let is_doubted = self.line.is_doubted() && !is_content;
         if is_too_wide && now >= narrow_at {
             self.sharing.narrow_at = now + NARROW_AFTER;
             self.dismiss(now, self.slowest(now, None));
-        } else if is_too_narrow || (self.line.is_doubted() && now >= calm_until) {
+        } else if is_too_narrow || (is_doubted && now >= calm_until) {
             self.begin_trial(now, self.neighbour(now).filter(|_| !has_guest));
         }
     }
@@ -143,7 +145,7 @@ impl Choice {
         let trial = Trial {
             began: now,
             incumbents: self.serving().map(|link| link.edge).collect(),
-            rate: self.line.rate,
+            rate: if self.mirroring.leads(now) { self.line.steady_rate() } else { self.line.rate },
             guest,
             waited: 0,
             measured: None,

@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 use std::mem::discriminant;
+use std::time::Duration;
 
-use ridgeline_client::Error;
+use ridgeline_client::{Client, Error, Via};
 use ridgeline_proof::catalogue::compaction::{SignedCompaction, Statement};
 use ridgeline_proof::catalogue::{Cosignature, Cosignatures};
 use ridgeline_proof::testing::{certify, member, name, operator, seating, secret};
 use ridgeline_proof::{Role, codec};
 use ridgeline_wire::{Ask, Refusal};
 
-use crate::edge::{Reply, TestEdge, client, fetch, honestly, impatient};
+use crate::edge::{Reply, TestEdge, client, config, fetch, honestly, impatient};
 use crate::overlay::{Answer, Overlay, SEGMENT};
 use crate::region::region;
 
@@ -209,7 +210,7 @@ async fn one_edge_of_a_region_cannot_serve_a_retired_name() {
     for number in 0..20 {
         let (name, _) = overlay.publish(&format!("/studio/{number}"), 100);
         overlay.retire(&name);
-        let outcome = fetch(&ridgeline_client::Client::new(config.clone()).unwrap(), &name).await;
+        let outcome = fetch(&Client::new(config.clone()).unwrap(), &name).await;
         assert!(matches!(outcome, Err(Error::NotFound(_))), "{name}");
     }
 }
@@ -273,4 +274,31 @@ async fn a_signed_gap_beats_a_binding_and_a_forged_one_does_not() {
     assert_eq!(fetch(&client(&[&denier, &other]), &name).await.unwrap(), bytes);
     denier.behave(compacted(false, &[]));
     assert!(matches!(fetch(&client(&[&denier, &other]), &name).await, Err(Error::NotFound(_))));
+}
+
+#[tokio::test]
+async fn the_only_edge_is_used_again_soon_after_it_has_long_lied_to_many_calls() {
+    let overlay = Overlay::default();
+    let (edge, (name, bytes)) =
+        (TestEdge::start(&overlay, "a"), overlay.publish("/studio/f", 99_999));
+    let mut config = config(&[&edge]);
+    (config.via, config.timeout) = (Some(Via::Direct), Duration::from_secs(3));
+    let client = Client::new(config).unwrap();
+    let mut random = fastrand::Rng::with_seed(1);
+    edge.behave(move |overlay, ask| match random.u8(..6) {
+        0 => None,
+        1 => Some(Err(Refusal::Stale)),
+        2 | 3 => Some(Ok(Answer::Record(vec![7; 99].into()))),
+        _ => honestly(overlay, ask),
+    });
+    let calls = (0..4).map(|_| async {
+        for _ in 0..5 {
+            assert!(fetch(&client, &name).await.ok().is_none_or(|got| got == bytes));
+        }
+    });
+    futures_util::future::join_all(calls).await;
+    edge.behave(honestly);
+    // An ask that it has withheld is given up after the time-out.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert!(fetch(&client, &name).await.unwrap() == bytes);
 }

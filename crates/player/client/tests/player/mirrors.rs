@@ -263,6 +263,34 @@ async fn one_edge_cannot_send_a_launcher_to_the_mirror() {
     }
 }
 
+#[tokio::test]
+async fn an_edge_that_states_a_tiny_share_is_left_for_a_full_one_that_fills_the_line() {
+    let scene = Scene::new(4, 64, 0).await.on_a_line();
+    scene.edges.iter().for_each(fill);
+    let client = scene.client();
+    let mut reader = scene.reader(&client).await;
+    read_for(&mut reader, Duration::from_secs(6)).await.unwrap();
+    scene.edges.iter().for_each(|edge| drop(edge.take_segments()));
+    read_for(&mut reader, Duration::from_secs(1)).await.unwrap();
+    // Its own edges go on as they were.
+    for edge in scene.edges.iter().filter(|edge| edge.take_segments().is_empty()) {
+        edge.state().pause = Duration::ZERO;
+        edge.state().advice = Some(Advice::new(Duration::ZERO, true).with_share(10.0 * SHARE));
+    }
+    read_for(&mut reader, Duration::from_secs(13)).await.unwrap();
+    assert!(scene.mirror.take_requests() > 0);
+    read_for(&mut reader, Duration::from_secs(3)).await.unwrap();
+    assert_eq!(scene.mirror.take_requests(), 0);
+}
+
+#[tokio::test]
+async fn full_edges_that_bring_more_than_they_state_and_fill_the_line_need_no_mirror() {
+    let scene = Scene::new(4, 16, 0).await.on_a_line();
+    let advice = Advice::new(Duration::ZERO, true).with_share(SHARE);
+    scene.edges.iter().for_each(|edge| edge.state().advice = Some(advice));
+    assert!(scene.download(&scene.client()).await < 0.02);
+}
+
 /// The mirror stands in for so many edges that give this `reply`, until they recover.
 async fn stands_in(count: usize, reply: Option<Refusal>) {
     let mut scene = Scene::new(count, 60, 0).await.on_a_line();
