@@ -487,6 +487,9 @@ pub const MEMBER_PAGES_AHEAD: usize = 64;
 /// The longest HTTP response head. Past it, the link fails.
 pub const RESPONSE_BYTES_MAX: usize = 16 << 10;
 
+/// The responses such as `103 Early Hints` that may come before the real one. Past it, the request fails.
+pub const INTERIM_RESPONSES_MAX: u64 = 8;
+
 /// Bytes gathered for one write to disk. A killed download loses at most two of these.
 pub const WRITE_BYTES: usize = 1 << 20;
 

@@ -140,7 +140,8 @@ impl State {
         tracing::debug!(mirror = url.as_str(), "connecting");
         self.choice.forget_mirror(place);
         self.connections += 1;
-        let site = Site::new(&self.config, url, &self.roster.proxies, self.throttle.clone());
+        let site =
+            Site::new(&self.config, (place, url), &self.roster.proxies, self.throttle.clone());
         link.insert(Arc::new(EdgeLink::to_mirror(&self.config, place, site, tally.clone()))).clone()
     }
 

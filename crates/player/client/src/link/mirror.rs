@@ -59,7 +59,7 @@ struct Order {
 impl Site {
     pub fn new(
         config: &Config,
-        url: &MirrorUrl,
+        (place, url): (usize, &MirrorUrl),
         proxies: &Proxies,
         throttle: Option<Arc<Throttle>>,
     ) -> Self {
@@ -67,8 +67,7 @@ impl Site {
             host if host.contains(':') => format!("[{host}]:{}", url.port()),
             host => format!("{host}:{}", url.port()),
         };
-        // To a proxy's password, all mirrors are one more edge.
-        let proxy = proxies.find(usize::MAX, &target, url.is_tls());
+        let proxy = proxies.find_for_mirror(place, &target, url.is_tls());
         let dialler = Dialler { source: config.source, round_trip: None, is_narrow: false };
         let server = Server::new(dialler, target, proxy).named(url.authority(), url.is_tls());
         let pace = Arc::<Throttle>::default();

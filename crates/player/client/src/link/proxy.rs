@@ -19,6 +19,8 @@ use crate::limits::PASSWORD_TRIAL_MAX;
 pub(crate) struct Proxies {
     matcher: Matcher,
     password: Arc<Password>,
+    /// The same as mirrors have shown it. Their challenges must not keep it from edges.
+    mirrors_password: Arc<Password>,
     /// A variable that holds no proxy's URL. It is ignored, and named if no edge can be reached.
     pub ignored: Option<&'static str>,
 }
@@ -98,7 +100,7 @@ impl Proxies {
             }
         };
         let matcher = builder.build_strict().or(Err(Error::BadProxy))?;
-        Ok(Self { matcher, password: Arc::default(), ignored })
+        Ok(Self { matcher, password: Arc::default(), mirrors_password: Arc::default(), ignored })
     }
 
     /// The proxy for `host:port`. A tunnel carries either scheme, so one proxy serves for both.
@@ -106,6 +108,17 @@ impl Proxies {
         let schemes = if is_https { ["https", "http"] } else { ["http", "https"] };
         let find = |scheme| self.matcher.intercept(&format!("{scheme}://{target}").parse().ok()?);
         Some(Proxy(schemes.into_iter().find_map(find)?, self.password.clone(), edge))
+    }
+
+    /// The same for the mirror that has this `place`.
+    pub fn find_for_mirror(&self, place: usize, target: &str, is_https: bool) -> Option<Proxy> {
+        let Proxy(intercept, password, _) = self.find(place, target, is_https)?;
+        let is_wrong = *password.verdict.lock() == Verdict::Wrong;
+        Some(Proxy(
+            intercept,
+            if is_wrong { password } else { self.mirrors_password.clone() },
+            place,
+        ))
     }
 }
 
@@ -199,6 +212,17 @@ mod tests {
         let proxies = found(&[("http_proxy", "http://ann:pw@proxy.example")]);
         for (edge, status) in [(0, 200), (1, 407), (0, 200), (2, 407), (0, 200)] {
             let proxy = proxies.find(edge, "192.0.2.1:80", false).unwrap();
+            assert!(has_password(&proxy, &Method::GET, status).await);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_mirror_that_challenges_keeps_the_password_from_no_edge_and_no_other_mirror() {
+        let proxies = found(&[("http_proxy", "http://ann:pw@proxy.example")]);
+        let edge = |edge| proxies.find(edge, "192.0.2.1:80", false).unwrap();
+        let mirror = |place| proxies.find_for_mirror(place, "192.0.2.2:80", false).unwrap();
+        for (proxy, status) in [(edge(1), 407), (mirror(0), 407), (edge(0), 200), (mirror(1), 200)]
+        {
             assert!(has_password(&proxy, &Method::GET, status).await);
         }
     }

@@ -11,11 +11,13 @@ use hyper::header::{HOST, HeaderMap};
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use super::dial::{self, Dialler, Stream};
 use super::proxy::Proxy;
 use super::throttle::{Socket, Throttle};
 use super::tls;
+use crate::limits::INTERIM_RESPONSES_MAX;
 
 pub(super) type Connection = SendRequest<Empty<Bytes>>;
 
@@ -106,8 +108,16 @@ impl Server {
         let aborted = |error| io::Error::new(io::ErrorKind::ConnectionAborted, error);
         let mut send = async |get: hyper::http::request::Builder| {
             connection.ready().await.map_err(aborted)?;
-            let get = get.body(Empty::new()).map_err(io::Error::other)?;
-            let response = connection.send_request(get).await.map_err(aborted)?;
+            let mut get = get.body(Empty::new()).map_err(io::Error::other)?;
+            let (count, mut counted) = watch::channel(0);
+            hyper::ext::on_informational(&mut get, move |_| count.send_modify(|count| *count += 1));
+            let response = tokio::select! {
+                biased;
+                response = connection.send_request(get) => response.map_err(aborted)?,
+                Ok(_) = counted.wait_for(|count| *count > INTERIM_RESPONSES_MAX) => {
+                    return Err(io::Error::other("it sends interim responses without end"));
+                }
+            };
             match response.status().as_u16() {
                 200 | 206 => Ok(response),
                 _ => Err(dial::refused_by_either(&response)),

@@ -55,8 +55,8 @@ struct Known {
     /// The edges that have said, with no proof, that there is none.
     denials: u32,
     lookup: Lookup,
-    /// The accounts of keys' publishers, which say what is paid for. They are kept as long as the list, since
-    /// no folder can be made paid while it has a mirror.
+    /// The accounts of keys' publishers, which say what is paid for. They are kept as long as that root, since
+    /// a folder can be made paid only after an order that changes it.
     accounts: HashMap<KeyId, (Option<PublicAccount>, Lookup)>,
 }
 
@@ -84,6 +84,8 @@ impl Known {
         };
         if list != self.list {
             tracing::debug!(?list, "the mirrors have changed");
+        }
+        if self.table != Some(keys.root) {
             self.accounts.clear();
         }
         (self.list, self.denials) = (list, denials);
@@ -200,7 +202,7 @@ impl Client {
     pub async fn check_mirror(&self, url: &MirrorUrl) -> io::Result<Bytes> {
         let config = &self.0.config;
         let proxies = Proxies::new(config.proxy.as_deref()).map_err(io::Error::other)?;
-        let site = Site::new(config, url, &proxies, None);
+        let site = Site::new(config, (0, url), &proxies, None);
         let unanswered = |_| io::Error::new(io::ErrorKind::TimedOut, Fault::Silent);
         timeout(config.timeout, site.check()).await.map_err(unanswered)?
     }

@@ -39,6 +39,8 @@ pub enum Conduct {
     /// It sends nothing, or nothing after half of the body.
     Mute,
     Stalls,
+    /// It sends `100 Continue` a hundred times, and nothing else.
+    Continues,
 }
 
 pub struct State {
@@ -121,7 +123,10 @@ impl TestMirror {
             let conduct = (self.state().conduct)(&address);
             let (head_of_response, body) = self.respond(&address, range_in(&head), conduct);
             self.state().requests.push((address, head));
-            if conduct == Conduct::Mute {
+            if conduct == Conduct::Continues {
+                stream.write_all("HTTP/1.1 100 Continue\r\n\r\n".repeat(100).as_bytes()).await?;
+            }
+            if matches!(conduct, Conduct::Mute | Conduct::Continues) {
                 return std::future::pending().await;
             }
             stream.write_all(format!("HTTP/1.1 {head_of_response}\r\n\r\n").as_bytes()).await?;

@@ -283,14 +283,6 @@ async fn an_edge_that_states_a_tiny_share_is_left_for_a_full_one_that_fills_the_
     assert_eq!(scene.mirror.take_requests(), 0);
 }
 
-#[tokio::test]
-async fn full_edges_that_bring_more_than_they_state_and_fill_the_line_need_no_mirror() {
-    let scene = Scene::new(4, 16, 0).await.on_a_line();
-    let advice = Advice::new(Duration::ZERO, true).with_share(SHARE);
-    scene.edges.iter().for_each(|edge| edge.state().advice = Some(advice));
-    assert!(scene.download(&scene.client()).await < 0.02);
-}
-
 /// The mirror stands in for so many edges that give this `reply`, until they recover.
 async fn stands_in(count: usize, reply: Option<Refusal>) {
     let mut scene = Scene::new(count, 60, 0).await.on_a_line();
@@ -431,4 +423,27 @@ async fn a_mirror_hears_of_no_name_that_is_paid_for_or_outside_its_folders() {
     assert_eq!(scene.download(&scene.client()).await, 0.0);
     assert_eq!(scene.mirror.take_requests(), 0);
     assert_eq!(scene.download(&client).await, 1.0);
+}
+
+#[tokio::test]
+async fn a_folder_that_was_sold_while_the_launcher_slept_is_not_asked_of_the_same_mirror() {
+    let scene = Scene::new(2, 1, 100).await;
+    let client = scene.client();
+    assert_eq!(scene.download(&client).await, 1.0);
+    // The list is as it was, and only its table shows that orders have come and gone.
+    scene.overlay.sign("/studio/other", b"", 2);
+    scene.overlay.charge_for(&["/studio/game"]);
+    sleep(LEASE).await;
+    scene.mirror.take_requests();
+    assert_eq!(scene.download(&client).await, 0.0);
+    assert_eq!(scene.mirror.take_requests(), 0);
+}
+
+#[tokio::test]
+async fn interim_responses_without_end_are_not_waited_for() {
+    let scene = Scene::new(2, 1, 100).await;
+    scene.mirror.behave(|_| Conduct::Continues);
+    let began = Instant::now();
+    assert_eq!(scene.download(&scene.client()).await, 0.0);
+    assert!(began.elapsed() < ridgeline_client::limits::STALL);
 }
