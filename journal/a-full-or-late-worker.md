@@ -44,3 +44,51 @@ Then 329 of 5,000 failed, where 48 had on another machine. In a pair of invalid 
 A refusal also counts as a sign of life. Both changes were taken out, and the build without them has no valid run. In its one run 1,394 failed, on a host that took 13 to 38% of the cores in the next two trials.
 
 The worker was only 55 to 76% busy in those seconds. So the next place to look is the player, which gives up datagrams for good after a few silent sessions.
+
+## Five more cures
+
+That 1,394 was the host's doing. But counters each 200 ms show that a woken edge sends almost nothing for 1.3 s, so a player whose last segment came a second before the pause fails.
+
+- Its socket holds 8,000 datagrams, which are the oldest. All of them are stale, and the newer ones were dropped.
+- XDP goes on answering hellos, so players take the path for one that drops frames, and turn to TCP. The edge wakes to 6,000 connections and 2,000 new sessions.
+- Its rate then seems tiny, so it refuses 33,000 requests as busy. That hides failures, since a refusal renews a player's patience.
+
+Each row is one valid run with 5,000 players on a Zen 3, two at a time. The last two are from a slower host, whose worker was 85 to 95% busy before the pause. [The patches](../experiments/paused-edge) are kept.
+
+| Variant | Failed | Gbit/s in the second, third and fourth second | Connections |
+|---|--:|--:|--:|
+| None | 220 | 5.5; 8.0; 8.7 | 6,100 |
+| Hardly any refusals, and XDP answers every hello meanwhile | 2,136 | 2.7; 2.4; 7.9 | 6,200 |
+| That, and the socket is emptied unread | 640 | 7.0; 9.8; 7.0 | 5,300 |
+| The same, but XDP drops hellos meanwhile | 3,413 | 0.5; 1.1; 3.7 | 9,400 |
+| Players keep to datagrams while only welcomes come | 345 | 2.0; 5.4; 8.2 | 300 |
+| That, with more time for turns | 351 | 5.9; 5.4; 6.4 | 1,000 |
+
+None is taken. Whichever way they come back, 5,000 players cost a nearly full worker over a second. What is left to try is that they keep their old sessions, which needs a word in XDP's welcome that the edge stands still.
+
+## Telling a crowd kept the worker full
+
+An edge called itself full for a second once a queue had stood for one sweep. It then sent every player a notice, and another when that ended. Those sends made the queue stand again.
+Now the queue must stand for two sweeps. This is one pair of valid runs of `target/mixed` in peace, with 10,600 players and a file of 500 MB.
+
+| | % of the lines | Workers' cores | Frames a send | Sweeps in which it was full | Notices, % of sends |
+|---|--:|--:|--:|--:|--:|
+| One sweep | 92.0 | 2.57 | 19.8 | 14 of 75 | 5.6 |
+| Two | 97.6 | 2.29 | 21.0 | 0 | 3.0 |
+
+## A worker that only answers
+
+`target/10000-tenth-cold` collapses on a slow host, and on any with `--workers 1`. The worker then reads 45,000 datagrams a second and drops 30,000. It sends 42,000 notices and 11,000 bursts.
+Requests wait 200 ms in the socket, so players repeat them and open new sessions, which need more notices. Nothing in that loop slows the players down.
+
+We guessed that the fixed 4 MiB of turns between two reads was the cause. [More of them](../experiments/turns-match-intake) did not end it. These are flooded, with a file of 500 MB, and one run each.
+
+| Gbit/s; failed | As it is | Turns match the time of reading | That, and a socket that is 60 ms behind is emptied |
+|---|--:|--:|--:|
+| Two workers | 20.3; 2 | 16.6; 4 | |
+| One worker | 0.8; 9,821 | 1.5; 7,038, invalid | 2.1; 7,174, invalid |
+
+With two workers, more turns empty the line, so the queue moves to the socket, where nobody is told to wait.
+Two ways to send fewer notices are [built](../experiments/paused-edge) and have no valid run: `hush` sends a session at most one in 400 ms while the socket is behind, and `merge` lets advice wait for the notice of a line.
+
+Copies of the requests that open a session were part of that load, since the filter could not tell them apart behind their credential. It now drops them if that is empty. That was not measured by itself.

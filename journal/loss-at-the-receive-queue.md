@@ -38,6 +38,15 @@ We saw 30 such failures at 35%, and none at 16%. So three queues cannot promise 
 
 Handing forged frames to a CPU map would give the rig a deep queue. It was not built: on a real card a drop costs less than the hand-over, so it would only flatter the rig.
 
+### An even flood
+
+The rig picks a queue by the sending core, so the row's seven attacking cores put three sevenths of the flood on one of three queues. A card would spread it evenly.
+With nine attacking cores and a file of 500 MB, `3+3` lost 22% and gave 17.9 Gbit/s, which is 75% of the lines, and **no download failed.** That is one run, and invalid, since the players' cores were 94% busy.
+By the sum above a few would still fail in most runs.
+
+All six cores were then 90% busy, so no other division has much to give. We also had [receiving cores stand in for full helpers](../experiments/stand-in-helpers).
+On `1+5` that gave 12.3 Gbit/s with none failing, under only 2.4 million packets. Its runs on `2+4` met a busy host.
+
 ## Making it cheap
 
 A newcomer needs five round trips, and a lost request costs it two more. Sessions began with two copies of each request, and learned the need for more by time-outs, which a slow player meets seldom.
