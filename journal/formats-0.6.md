@@ -44,6 +44,7 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | What a restore casts doubt on | A mark in the origin's index. Three tables of 0.5 go, and finding one shows that 0.5 has run |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
 | Signed mirrors | A `Change` with the root key's order, and a section. Those in force are [a row of the table of keys](mirrors-record.md) that 0.5 decodes, passes on and proves |
+| Runs for mirrors | [Paths](mirror-addresses.md) under `/.ridgeline/runs/` on an edge's HTTP ports, whose bodies are the frames of level 0. An edge of 0.5 answers 404. Caches keep them, so another body needs another path |
 | "Busy" with a wait | A notice of kind 6, by datagram and on a stream. A player of 0.5 skips it |
 | Relay links by datagrams | The data port's level 3. A child uses them only with a parent that has stated it |
 | A release's game and reclaimed files | Optional parts under `RELEASE/.ridgeline/`, each with a format byte. Older launchers never ask for them. Manifests and deltas do not change |
