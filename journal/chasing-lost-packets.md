@@ -67,8 +67,15 @@ These are by [lossy.sh](../experiments/read-path/README.md), for one connection 
 | Room and chasers | | | 106 | 95; 183 |
 | All three changes, as built | 60; 68 | 1.16; 1.28 | | |
 
-Room gains about 15%. **Chasers show no gain in rate here,** and the small files are too noisy to judge. They stay because they remove a wait that `ss` shows, of up to a second. The shorter floor was left out.
-We do not know why two runs gave 5 and 6 MB/s. Neither had the window after a time-out, and the fault of the tool below may have recurred.
+Room gains about 15%. **Chasers by themselves show no gain in rate.** The shorter floor was left out. The three changes together mostly remove the bad runs. These are later ones, on a host that was busier still:
+
+| Build | 1 ms, 60% lost: MB/s in six runs | Files of 256 KiB at 10 ms: p99 in four runs, ms |
+|---|---|---|
+| As it was | **10**, 47, 57, 80, 107, 121 | 261, 307, 372, 1,211 |
+| As built | **20**, 114, 116, 121, 126, 132 | 176, 204, 332, 860 |
+
+Downloads failed in the two runs in bold. In the first, `ss` showed the cause: a new connection had filled its window of 60 KB, and one packet was lost in nine time-outs running, which took 4.5 s.
+In the second it showed a healthy link, but only from its first 26 MB on. **We did not find that cause.** One gap is known: a parent with nothing more to write notices a connection's first losses only when something else wakes it, up to a second later.
 
 At 10 ms the limit is the window: 11 MB must last for the nine round trips that its worst hole takes, which is about 100 MB/s for each connection. A worker has one to each of its region's cores.
 
