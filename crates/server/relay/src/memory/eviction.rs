@@ -432,9 +432,9 @@ impl Blocks {
             let is_spent = |_: &Queued, is_spent| is_spent;
             let evicted = (is_long
                 && self.evict_if(search, Queue::Probation, new.min(OWED_TRIES), is_spent))
-                || (self.newcomers_may_grow() && self.evict_least_read(search))
+                || (self.newcomers_may_grow() && self.evict_from_main(search))
                 || self.evict_least_owed(search)
-                || (self.newcomers_may_grow() && self.evict(search, Queue::Main));
+                || (self.newcomers_may_grow() && self.evict_least_read(search, |_| true));
             if !evicted {
                 self.full_until = search.now + FULL_PAUSE;
             }
@@ -462,13 +462,27 @@ impl Blocks {
         free(Queue::Probation) <= OWED_TIMES_MAIN * free(Queue::Main)
     }
 
-    /// Raises the bar until a block of the main queue falls under it. If none does even then, the
-    /// oldest goes. Pieces that come back enter this queue at once, so here too what is owed stays.
-    fn evict_least_read(&mut self, search: Search) -> bool {
-        while !self.evict_if(search, Queue::Main, self.len(Queue::Main), |_, is_spent| is_spent) {
+    /// Pieces that come back enter the main queue at once. There too what is owed stays, while it fits the
+    /// newcomers' two thirds.
+    fn evict_from_main(&mut self, search: Search) -> bool {
+        let main = self.len(Queue::Main);
+        if self.evict_if(search, Queue::Main, main, |_, is_spent| is_spent) {
+            return true;
+        }
+        let blocks = self.queues[Queue::Main as usize].iter();
+        let owed = blocks.filter(|at| !self.queued[at].is_spent(search.now)).count();
+        let others = self.len(Queue::Main) - owed;
+        let fits = self.len(Queue::Probation) + owed <= OWED_TIMES_MAIN * others;
+        self.evict_least_read(search, |is_spent| is_spent || !fits)
+    }
+
+    /// Raises the bar until a block of the main queue that `may_go` falls under it. If none does even then,
+    /// the oldest goes. `may_go` is told whether a block [is spent](Queued::is_spent).
+    fn evict_least_read(&mut self, search: Search, may_go: impl Fn(bool) -> bool) -> bool {
+        while !self.evict_if(search, Queue::Main, self.len(Queue::Main), |_, spent| may_go(spent)) {
             let is_idle = |queued: &Queued| {
                 !queued.is_in_use(search.now)
-                    && queued.is_spent(search.now)
+                    && may_go(queued.is_spent(search.now))
                     && !queued.runs.iter().any(|run| run.is_awaited(search.now))
             };
             let mut main = self.queues[Queue::Main as usize].iter().map(|at| &self.queued[at]);

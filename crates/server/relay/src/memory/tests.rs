@@ -170,6 +170,23 @@ fn readers_who_never_take_what_was_read_ahead_leave_a_third_to_others_and_nothin
 }
 
 #[test]
+fn readers_who_never_take_pieces_that_come_back_leave_a_third_to_others_too() {
+    let (cache, popular) = cache_of_favourites();
+    for _ in 0..READS_MAX {
+        popular.iter().for_each(|sample| _ = read(&cache, sample));
+    }
+    for sample in samples(100..200, MIB) {
+        cache.history.remember(cache.history.key(&RunId::of(&sample.file, 0), 0), READS_MAX - 1);
+        if let Ok(run) = cache.get_or_add(Time::ZERO, &sample.file, 0..64) {
+            sample.complete(&run, 0..64);
+            run.note_owed();
+        }
+    }
+    let kept = popular.iter().filter(|sample| cache.get(&sample.file, 0).is_some()).count();
+    assert!(kept >= 18, "{kept} MiB");
+}
+
+#[test]
 fn a_cache_that_gives_way_keeps_what_is_popular_and_grows_back() {
     let (cache, popular, cold) = (cache(96), samples(0..8, MIB), samples(8..70, MIB));
     let hits = |files: &[Sample]| files.iter().filter(|sample| read(&cache, sample)).count();
