@@ -42,6 +42,7 @@ Those are four pairs each on a very busy host, which show no loss and would hide
 | **The lead is measured by places in files** | **87** | **0** |
 
 We first blamed the eviction. A piece that the cache remembers enters the main queue at once, where nothing kept it for its reader. That was a fault, which a unit test shows, but not this one.
+Its first cure had no bound, and let readers who took nothing push out all popular content.
 Then we took the cache to be simply too small, as [the earlier entry](one-read-ahead.md) had.
 
 A log of ages settled it. Half of the pieces were taken within 60 ms, and those that were evicted had waited for 530. So some players were read far ahead of. A session counted the bytes that it had opened, less all that it had sent.
@@ -49,3 +50,16 @@ But the log also showed a player beginning its next run, and coming back. Such a
 Now only bytes that were read ahead shorten the lead, so no error lasts.
 
 With 900 players, which is 0.2 MiB for each, one run read 89 bytes for 100 and gave them 94% of their lines. Before, it was 165 and 56%.
+
+## Beside nginx
+
+Each is one valid run on an idle machine with 32 cores, before that bound. 0.5.0 was not run beside them, so the goal of 0.6 times its cost is not shown.
+
+| Row | Processor seconds a GB | nginx | Goal | % of the lines; nginx's | Read for 100 sent |
+|---|--:|--:|---|--:|--:|
+| `cost/140-disk` | 0.84 | 1.69 | 2.5 times: **missed**, at 2.0 | **92.5**; 95.5 | 49 |
+| `cost/900-disk` | 2.12 | 4.56 | Twice: met | 98.6; 81 | 58 |
+
+We do not know why the fast players got under 95% of their lines. The 4 ms are a suspect.
+
+`target/library` gave 12.3 Gbit/s in peace and 12.1 in the flood, with a first byte p99 of 0.63 and 0.62 s. In the flood one download stalled for 5 s, and we did not find why.

@@ -85,6 +85,19 @@ So no child tells its parent of its own loss, and the data port did not change.
 With one receive core, which loses 53 to 63%, the row gave 1.5 Gbit/s as it was, 1.5 with room and chasers, and 3.0 and 4.1 with three connections for each worker. Its links sat in time-outs with a window of one.
 That led to the third change. Several connections were not built: each would count as a parent in races and in blame.
 
+## The build, in turn with 0.5.0
+
+Gbit/s in peace and in the flood. Each is one run, on another machine with 32 cores.
+
+| Row | This build | 0.5.0 | |
+|---|--:|--:|---|
+| `flood/cold` | 7.2; 4.9, or **69%** | 7.9; 4.0, or 50% | The goals of 70% and 5.0 are missed. It is 62% of 0.5.0's peace |
+| The same | 6.4; 4.0 | 3.3; 3.4 | Our flood fell short, and 0.5.0 met new memory |
+| `flood/cold-card` | 7.2; 4.8, or 66% | | |
+| `flood/three-workers-cold` | 9.3; 2.5, or 27% | | The flood's rate rose from 1.5 on the first machine, and the share is no better |
+
+In peace this build lost 6 to 10% at the receive queues, and 0.5.0 lost 1%. The code before these changes lost 6% too, in two runs. A slower peace is not ruled out.
+
 ## A wrong reading
 
 Our first runs of `lossy.sh` gave 1.5 MB/s as it was and 50 with the changes, and failed downloads in several variants. `ss` showed round trips of seconds, and exactly 500 packets a second. That is also the filter's ration of doubtful segments, which we suspected.
