@@ -583,6 +583,10 @@ pub const OVERFLOW_BELOW: f64 = 0.8;
 /// for an edge that states no share.
 pub const OVERFLOW_MIN: f64 = 0.15;
 
+/// How many times as far ahead readers may then ask. Each source has its own bound, and an edge must not run dry
+/// behind what the mirror owes.
+pub const OVERFLOW_READ_AHEAD: usize = 4;
+
 /// How many times more than it has brought is kept for an edge, so that it can show if it has more.
 pub const EDGE_ROOM: f64 = 1.15;
 

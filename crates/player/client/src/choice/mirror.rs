@@ -160,7 +160,7 @@ impl Choice {
         let Some(edge) = edge else { return Some(Source::Edge(SHARED_ASK_MIN)) };
         let period = self.line.read_ahead_time().as_secs_f64();
         let ask = |rate: f64| ((rate * period) as usize).max(SHARED_ASK_MIN);
-        let rate = self.expected(now, edge);
+        let rate = self.hoped(now, edge);
         match overflow {
             _ if edge.queued() as f64 <= rate * period => Some(Source::Edge(ask(rate / 2.0))),
             Some(rate) if self.has_short_queue(mirror.place, rate) => {
@@ -193,9 +193,8 @@ impl Choice {
         }
         let Some(overflow) = self.overflow(now).filter(|_| !mirror.is_first) else { return false };
         let patience = 3.0 * self.line.read_ahead_time().as_secs_f64();
-        let is_far_off = |link| {
-            queued as f64 > patience * self.expected(now, link) + 2.0 * SHARED_ASK_MIN as f64
-        };
+        let is_far_off =
+            |link| queued as f64 > patience * self.hoped(now, link) + 2.0 * SHARED_ASK_MIN as f64;
         self.link(edge).is_some_and(is_far_off) && self.has_short_queue(mirror.place, overflow)
     }
 
@@ -309,7 +308,13 @@ impl Choice {
             return None;
         }
         self.probe_line(now);
-        let is_short = self.offers() < OVERFLOW_BELOW * self.line_wanted(now);
+        // A line that edges fill needs no mirror, whatever they state.
+        let brought = if self.mirroring.is_in_use(now) {
+            0.0
+        } else {
+            self.line.rate.max(self.line.steady_rate())
+        };
+        let is_short = self.offers().max(brought) < OVERFLOW_BELOW * self.line_wanted(now);
         is_short
             .then(|| self.split(now).map_or(self.line_wanted(now) - self.offers(), |it| it.mirror))
     }
@@ -334,6 +339,11 @@ impl Choice {
         } else {
             line
         }
+    }
+
+    /// The bytes a second that an edge is asked for beside a mirror. It may have more than the share that it states.
+    fn hoped(&self, now: Time, link: &Watched) -> f64 {
+        self.expected(now, link).max(EDGE_ROOM * link.rate().unwrap_or(0.0))
     }
 
     fn has_short_queue(&self, place: usize, rate: f64) -> bool {

@@ -55,7 +55,8 @@ use self::trial::Sharing;
 pub(crate) use self::witnesses::Claim;
 use crate::limits::{
     ALARMS_FADE_EVERY, ALARMS_FREE, EDGES_AT_ONCE_MAX, HAND_EDGES_MIN, LINKS_MAX,
-    PATIENCE_DOUBLINGS_MAX, ROUND_TRIP_GUESS, ROUND_TRIP_MAX, SMALL_DIAL_EVERY, SURVEYED_EDGES,
+    OVERFLOW_READ_AHEAD, PATIENCE_DOUBLINGS_MAX, READ_AHEAD_MAX, ROUND_TRIP_GUESS, ROUND_TRIP_MAX,
+    SMALL_DIAL_EVERY, SURVEYED_EDGES,
 };
 
 /// What an edge is needed for.
@@ -204,8 +205,9 @@ impl Choice {
         let overflows =
             self.mirroring.is_in_use(self.observed) && !self.mirroring.leads(self.observed);
         let sources = self.sharing.width + usize::from(overflows);
+        let periods = if overflows { OVERFLOW_READ_AHEAD } else { 1 };
         ReadAhead {
-            bytes: self.line.window(sources),
+            bytes: (periods * self.line.window(sources)).min(READ_AHEAD_MAX),
             round_trip: self.regions.home_round_trip().unwrap_or_default(),
             asks: sources,
             is_strict: self.is_starved_on_several() && self.has_budget(),

@@ -283,6 +283,20 @@ async fn an_edge_that_states_a_tiny_share_is_left_for_a_full_one_that_fills_the_
     assert_eq!(scene.mirror.take_requests(), 0);
 }
 
+#[tokio::test]
+async fn edges_that_go_on_stating_a_small_share_get_the_line_back_once_they_can_fill_it() {
+    let scene = Scene::new(4, 64, 0).await.on_a_line();
+    scene.edges.iter().for_each(fill);
+    let client = scene.client();
+    let mut reader = scene.reader(&client).await;
+    read_for(&mut reader, Duration::from_secs(7)).await.unwrap();
+    scene.edges.iter().for_each(|edge| edge.state().pause = Duration::from_millis(1));
+    read_for(&mut reader, Duration::from_secs(14)).await.unwrap();
+    assert!(scene.mirror.take_requests() > 0);
+    read_for(&mut reader, Duration::from_secs(3)).await.unwrap();
+    assert_eq!(scene.mirror.take_requests(), 0);
+}
+
 /// The mirror stands in for so many edges that give this `reply`, until they recover.
 async fn stands_in(count: usize, reply: Option<Refusal>) {
     let mut scene = Scene::new(count, 60, 0).await.on_a_line();
