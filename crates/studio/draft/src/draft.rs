@@ -190,7 +190,12 @@ impl Draft {
     ) -> Result<Self, DraftError> {
         let scanned = Arc::new(blocking(|| Scanned::read(listing, name, previous, options)).await?);
         let (shared, earlier) = (scanned.clone(), bases.clone());
-        let compressing = blocking(move || shared.compress(&earlier));
+        // Blocks keep every thread of a pool until the last is made. On the common one they would hold up the
+        // download of a base, which sorts its chunks there.
+        let compressing = blocking(move || match rayon::ThreadPoolBuilder::new().build() {
+            Ok(own) => own.install(|| shared.compress(&earlier)),
+            Err(_) => shared.compress(&earlier),
+        });
         let comparing = async {
             let mut patches = Vec::new();
             for base in &bases {
