@@ -107,6 +107,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A gateway for game servers](ingest.md) | Stands |
 | [Taking uploads from many servers](taking-uploads.md) | Stands |
 | [Sending each byte once](sending-once.md) | Stands |
+| [Where a publish's time goes](a-publishs-time.md) | Stands |
 | [Who gets the last room in a quota](quota-races.md) | Stands |
 | [The tree store: packs, an index, and the page cache](tree-store.md) | Stands |
 | [Replication: receipts from a majority, then one commit](replication.md) | Stands in part |

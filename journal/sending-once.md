@@ -40,11 +40,13 @@ A claim is passed over only if the whole upload has slowed to a quarter of its b
 That rule alone let one slow origin set the pace of a release that is one tree, since no other pace was ever seen: 25 s for 3 MB, with that origin at 1 Mbit/s.
 So an idle link sends ballast after a second, and the claim is passed over if that goes twice as fast. Sending the tree itself as the test would double the bytes on every thin line.
 
-A tree that needs under 16 KiB goes to each origin with its recipe. That triples the origins' work, but they do it side by side, and no raw bytes cross between regions.
+A tree that needs under 16 KiB goes to each region with its recipe, so no raw bytes cross between regions. At first it went to [each origin](a-publishs-time.md).
 
 Publishes of up to 64 MiB with no release go to each origin as before. Replays and live pieces do not shrink, and a fetch would add a sync and two round trips to their lag.
 
 ## Where the time goes
+
+This was the first version. [A later entry](a-publishs-time.md) has the table as it is now.
 
 Seconds from the start, in the middle one of three runs. The studio had four CPUs, and **all three origins shared four more**. For 0 A.D. each side had eight.
 The limit is the line's time for a player's download and the studio's own, or the studio's processor time over its CPUs, whichever is more.

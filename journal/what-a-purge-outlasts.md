@@ -46,5 +46,6 @@ An origin that was down for a whole hold still keeps the bytes for another. To e
 - An origin that a publish has lost its link to takes that publish for stopped, so a purge then makes it start over.
 - An idle link whose last upload failed counts as under way for ten minutes. A short limit would abort a publish that is hashing a large build again.
 
-**A wrong guess:** that a purge should also outlast the uploads that begin while the file is being erased, since they can borrow it. That doubled its time beside
-publishers that keep being killed, and `lab check --aim missed-purges` gave up on it. Such an upload has the bytes itself, and could as well have come a moment after the answer.
+**A wrong guess:** that a purge should also outlast the uploads that begin while the file is being erased, since they can borrow it. Such an upload has the bytes itself, and could as well
+have come a moment after the answer. Waiting for them doubled a purge's time beside publishers that keep being killed, and `lab check --aim missed-purges` gave up on it.
+Even the collector's two passes for a dead upload were too long under that storm of faults, so a purge now wakes it.
