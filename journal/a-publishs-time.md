@@ -32,7 +32,7 @@ The changes were timed together, but each moves its own rows.
 - **A patch's source is as long as the samples warrant.** A third of 0 A.D.'s diff went on indexing 24 MB of source for a target that shared little, and on a second trial without it.
   On 600 MB of its archive that fell to a seventh, and the patch from 245.0 to 242.6 MB. The budget spent much of the gain on slow methods. The patches of Blender, Widelands and all of 0 A.D. kept their size.
 - **The download never overlapped with the blocks.** The table shows it: it ends one line's time after they do. It sorts its chunks on the common pool of threads, which the blocks kept until the last was made.
-  They now have their own. This came after the table.
+  They now have their own. This came after the table. In one run on a busy machine, Blender's base then came in 3.2 s from the start of the blocks, where the line needs 2.8.
 - **`--previous-folder`** reads the base from a folder. Keeping a copy of each build would double a build machine's disk, and the folder that was last published from is usually the one that has just been overwritten.
 
 ## A far publish that never ended

@@ -41,7 +41,7 @@ Until 0.6 is released, its levels are open. Whatever is added belongs to them, b
 | A commit with a stream's pieces and moves | A `Change` and a `Step` with a commit and its terms, whose statement names the move. They apply the existing rules in one draft |
 | Uploads that origins rebuild and pass on | The upload requests `Build`, with a recipe, and `Pull`, which an origin serves by the fetches of repair. Receipts and stored trees do not change |
 | Long lists of names | Squeezed frames, on links to the registry and uploads. Each hop decides by its own level |
-| What a restore casts doubt on | A mark in the origin's index. Three tables of 0.5 go, and finding one shows that 0.5 has run |
+| What a restore casts doubt on | A mark in the origin's index. One table of 0.5 goes, and finding it shows that 0.5 has run |
 | A full table of a key's links | A new reply that names a wait. An older client is held in the queue instead |
 | Signed mirrors | A `Change` with the root key's order, and a section. Those in force are [a row of the table of keys](mirrors-record.md) that 0.5 decodes, passes on and proves |
 | Runs for mirrors | [Paths](mirror-addresses.md) under `/.ridgeline/runs/` on an edge's HTTP ports, whose bodies are the frames of level 0. An edge of 0.5 answers 404. Caches keep them, so another body needs another path |

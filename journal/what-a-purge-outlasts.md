@@ -3,25 +3,20 @@
 ## The problem
 
 The promise check found three times that an origin which had missed a purge kept a small file after one recovery, for as long as its neighbours lived.
-And `retire --now` could say "deleted" while an unfinished upload had some of the bytes.
+And `retire --now` can say "deleted" while an unfinished upload has some of the bytes.
 
-Both came from guesses. After a restore, an origin guessed from places in two catalogues whether a name's end was later than its last publish. A purge
-guessed from fingerprints whether an upload had some of the file. That missed stretches under a chunk and every packed form, and it aborted publishes that shared one chunk.
+Both come from guesses. After a restore, an origin guessed from places in two catalogues whether a name's end was later than its last publish. A purge
+guesses from fingerprints whether an upload has some of the file. The first guess has gone. The second stays, since its replacement was worse.
 
-## The rule
+## The rule for restores
 
-Bytes with no name are on an origin for an upload. So ask what has become of the upload, and not what the bytes are.
-
-- **A restore** casts doubt only on bytes that an upload pins which the catalogue had not aborted when the era began. No other can have made a lost commit with this origin's receipt.
-  Origins abort a file's uploads before they erase it, so the catalogue already has that fact for one that was down.
-- **A purge** outlasts every upload of the publisher that began before it. It deletes those with no link, and waits for the others.
+Bytes with no name are on an origin for an upload. So a restore casts doubt only on bytes that an upload pins which the catalogue had not aborted when the era began. No other can have
+made a lost commit with this origin's receipt. Origins abort a file's uploads before they erase it, so the catalogue already has that fact for one that was down.
 
 The index judges when it has read exactly the entries from before the era. It used to judge when it heard of the era, and then doubted every older entry that it read.
 What is in doubt is kept for one hold. That was so for whole trees, and is now so for a file in a shared one.
 
-The fingerprints of erased files went, with the marks on uploads, the place of each tree's last publish and the list of trees that were pinned while the index lagged.
-
-## Options for restores
+The place of each tree's last publish went, and the list of trees that were pinned while the index lagged.
 
 | Option | Why not |
 |---|---|
@@ -39,13 +34,16 @@ That one also believes an abort from an era between the two, for a file that it 
 
 An origin that was down for a whole hold still keeps the bytes for another. To end that it would have to delete on another node's clock, which a promise rules out.
 
-## What it costs
+## A purge without fingerprints, which was taken out
 
-- A killed upload can no longer be resumed after any purge by its publisher.
-- `retire --now` says "withdrew" beside a publish that takes over 20 s more, and after a restore that has spared one of the publisher's uploads. It said "deleted" then, and could be wrong.
-- An origin that a publish has lost its link to takes that publish for stopped, so a purge then makes it start over.
-- An idle link whose last upload failed counts as under way for ten minutes. A short limit would abort a publish that is hashing a large build again.
+[The experiment](../experiments/purge-outlasts-uploads) does not look into uploads. A purge deletes each of the publisher's that has stopped, and waits for those under way.
+That also catches stretches under a chunk and every packed form, and it deletes 300 lines. But it hurts in plain use:
 
-**A wrong guess:** that a purge should also outlast the uploads that begin while the file is being erased, since they can borrow it. Such an upload has the bytes itself, and could as well
-have come a moment after the answer. Waiting for them doubled a purge's time beside publishers that keep being killed, and `lab check --aim missed-purges` gave up on it.
-Even the collector's two passes for a dead upload were too long under that storm of faults, so a purge now wakes it.
+- A studio that deletes replays every hour can never resume a killed upload.
+- One that always has a long upload under way never hears "deleted", since each run waits for the uploads before it.
+- An origin that has lost its link to a publish takes it for stopped, and aborts it for all.
+- One spared tree may have any bytes. So every purge says "withdrew" for a hold, and the way out deletes what a later backup lists.
+
+The first has no cure. Without a look at the bytes, a purge must either destroy a stopped upload or not say "deleted".
+
+**A wrong guess:** that those were rare cases, since most uploads end within seconds. A review ran them.

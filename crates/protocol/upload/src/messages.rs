@@ -186,8 +186,8 @@ pub struct Purged {
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error,
 )]
 pub enum Kept {
-    /// It has begun, or waits for an upload to end.
-    #[error("is still erasing them, or waits for an earlier upload that may have some of them")]
+    /// It has begun.
+    #[error("is still erasing them")]
     Erasing,
     /// A header does not read, so what its tree holds is unknown.
     #[error("has a damaged tree that may have them, until it is repaired")]
@@ -195,9 +195,9 @@ pub enum Kept {
     /// Only an origin of 0.4 says this: a peer is older still, or has not been reached.
     #[error("cannot erase part of a tree until it has seen every origin of its group run 0.4")]
     OldPeer,
-    /// They are or may be part of a name that a restore of the registry may have taken.
+    /// They are part of a name that a restore of the registry may have taken.
     #[error(
-        "may have them under another name, which a later backup of the registry may list, until you \
+        "has them under another name, which a later backup of the registry may list, until you \
          run `publisher abort-uploads --spared`"
     )]
     Spared,

@@ -57,7 +57,7 @@ async fn build(uploader: Uploader, put: Put, parcel: Spool, pin: Pin, charge: Ch
     let (replica, root) = (uploader.replica.clone(), put.root);
     let bench = replica.intake.bench(&uploader.key).await;
     uploader.authorize().await?;
-    let _in_hand = replica.under_way.take_in_hand(uploader.key.publisher()).await;
+    let _in_hand = replica.in_hand.enter(uploader.key.publisher()).await;
     let maker = uploader.clone();
     let made = blocking(move || make(&maker, put, parcel));
     let incoming = made.await.map_err(disk)?.ok_or(Refused::Lacking(root))?;

@@ -26,6 +26,7 @@ use crate::limits::{
     COLLECT_GRACE, COLLECT_PAUSE, COLLECT_REST_FACTOR, COLLECT_REST_MAX, ERASE_PATIENCE,
     PINS_KEPT_MAX, REVIEW_BATCH, REVIEW_WORK_MAX,
 };
+use crate::remnants::Remnants;
 use crate::store::{Commit, Dispute, Edit, Indexed, Pin, TreeRow, Urgency};
 use crate::{Replica, Settings};
 
@@ -57,16 +58,18 @@ fn judge(
     let held = if row.is_only_an_upload() { 0 } else { settings.hold_seconds };
     let abandon_after = Duration::from_secs(settings.abandon_after_seconds.max(held));
     let is_given_up = row.dropped || row.is_only_an_upload() && live.iter().all(is_revoked);
-    let is_awaited = row.dropped && row.leaves.urgency == Urgency::Now;
-    let is_over = !row.is_needed()
-        && (is_awaited || idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after));
+    let is_over =
+        !row.is_needed() && idle >= COLLECT_GRACE && (is_given_up || idle >= abandon_after);
     let patience = match row.leaves.urgency {
         _ if live.is_empty() => COLLECT_GRACE,
         Urgency::Now => COLLECT_GRACE,
         Urgency::Soon => ERASE_PATIENCE.min(abandon_after),
         Urgency::Postponed => abandon_after,
     };
-    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience;
+    // No name has had such leaves, so only a purge takes them before their tree.
+    let are_remnants =
+        row.leaves.count == 0 && row.leaves.urgency == Urgency::Postponed && !row.is_needed();
+    let is_erasure_due = !row.to_erase().is_empty() && idle >= patience && !are_remnants;
     let is_doubt_over = row.is_needed()
         && row.has_doubted_leaves()
         && idle.as_secs() >= settings.abandon_after_seconds.max(settings.hold_seconds);
@@ -231,8 +234,12 @@ fn review(replica: &Replica, view: &View, batch: Vec<(Hash, Time)>) -> io::Resul
         }
     }
     let deleted = edits.iter().filter(|(_, _, after)| after.is_none()).count() as u64;
+    let remnants = Remnants::of(&replica.store, &edits)?;
     let edits = (!edits.is_empty()).then(|| {
-        replica.store.begin_change(|edit| edits.into_iter().try_for_each(|it| replace(edit, it)))
+        replica.store.begin_change(|edit| {
+            edits.into_iter().try_for_each(|it| replace(edit, it))?;
+            remnants.mark(edit)
+        })
     });
     Ok(Review { last, uploads, edits, deleted, disputes })
 }
@@ -319,15 +326,6 @@ mod tests {
     fn a_retired_tree_does_not_wait_to_be_abandoned() {
         assert_eq!(judge(&row(0, true, 1), &pins(1), COLLECT_GRACE, HOUR), Verdict::Abort(pins(1)));
         assert_eq!(judge(&row(0, true, 0), &[], COLLECT_GRACE, HOUR), Verdict::Delete);
-    }
-
-    #[test]
-    fn a_tree_that_a_purge_waits_for_has_no_grace() {
-        let mut row = row(0, true, 1);
-        assert_eq!(judge(&row, &pins(1), Duration::ZERO, HOUR), Verdict::Keep);
-        row.leaves.urgency = Urgency::Now;
-        assert_eq!(judge(&row, &pins(1), Duration::ZERO, HOUR), Verdict::Abort(pins(1)));
-        assert_eq!(judge(&row, &[], Duration::ZERO, HOUR), Verdict::Delete);
     }
 
     #[test]

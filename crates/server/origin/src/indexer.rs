@@ -112,6 +112,9 @@ impl Replica {
             if let Some(era) = self.store.read(Snapshot::era)?.filter(|era| era.number == number) {
                 return Ok(era);
             }
+            if self.follower.view().is_some_and(|latest| latest.bulletin.era != number) {
+                return Err(io::Error::other("the registry has been restored meanwhile"));
+            }
             let parent = branch.map(|branch| branch.era);
             self.store
                 .change(move |edit| edit.enter_era(Era { number, began_at }, parent).map(drop))?;

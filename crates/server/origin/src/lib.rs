@@ -27,6 +27,7 @@ mod purge;
 mod questions;
 mod quota;
 mod reads;
+mod remnants;
 mod repair;
 mod scrubber;
 mod seal;
@@ -90,6 +91,7 @@ struct Parts {
     /// The trees that repair is fetching.
     fetching: Mutex<HashSet<Hash>>,
     pull_links: pulling::Links,
+    in_hand: purge::InHand,
     under_way: UnderWay,
     metrics: Metrics,
     standing: Mutex<Standing>,
@@ -129,6 +131,7 @@ impl Origin {
             suspects,
             fetching: Mutex::default(),
             pull_links: Mutex::default(),
+            in_hand: purge::InHand::default(),
             under_way: UnderWay::default(),
             metrics,
             standing,

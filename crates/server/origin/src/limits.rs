@@ -31,6 +31,14 @@ pub const RUN_HOOK_BYTES_MIN: usize = 64 << 10;
 /// The hooks of one tree: more than honest content has. Further ones are left out.
 pub const HOOKS_MAX: usize = 384;
 
+/// The fingerprints that are kept of erased files: those of the last 100 GB or so of large ones, or of
+/// half a million small ones. The oldest are forgotten.
+pub const TRACES_BYTES_MAX: u64 = 64 << 20;
+
+/// One commit keeps no more of them than the disk has room for this many times over. The index's pages
+/// are partly empty, and its file grows in steps.
+pub const TRACES_ROOM_FACTOR: u64 = 16;
+
 /// The longest reused buffer: a tree's payloads, read in whole blocks.
 pub const BUFFER_BYTES_MAX: usize = TREE_BYTES_MAX + (8 << 10);
 
@@ -93,10 +101,6 @@ pub const PULL_TIME_MIN: Duration = Duration::from_secs(2);
 
 /// How long a purge waits for its publisher's trees that are being made or fetched. It then says that it is still erasing.
 pub const IN_HAND_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// A purge takes an upload for stopped once it has asked nothing for so long, though it has a link. Checking a build of
-/// 100 GB again takes less.
-pub const UPLOAD_SILENCE_MAX: Duration = Duration::from_mins(10);
 
 /// The trees of one allowance that wait to be made, or are being fetched from peers. Its links then read no further.
 pub const QUEUED_TREES_MAX: usize = 64;

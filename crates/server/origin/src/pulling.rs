@@ -58,7 +58,7 @@ impl Pull {
     pub async fn run(self) -> Reply {
         self.uploader.authorize().await?;
         let Uploader { replica, key } = &self.uploader;
-        let _in_hand = replica.under_way.take_in_hand(key.publisher()).await;
+        let _in_hand = replica.in_hand.enter(key.publisher()).await;
         let fetched = timeout(self.time_max(), self.fetch()).await;
         let (put, spool, charge) = match fetched.unwrap_or(Err(LinkError::TimedOut.into())) {
             Ok(fetched) => fetched,

@@ -1,167 +1,125 @@
-//! Erases the copies of purged content that the catalogue does not lead to, and says what is left.
+//! Finds the copies of purged content that the catalogue does not lead to, and says what is left.
 //!
-//! A file may have been packed once more beside other files, while its name kept an earlier tree. Such a copy is
-//! known by its digest. But an unfinished upload may have any part of the file, in any form. So a purge does not look
-//! into uploads. It outlasts all of the publisher's that began before it: it deletes those that have
-//! no link, and waits for the others to commit or die.
-//!
-//! The collector does the erasing, so it races no commit, and a leaf that a live or held name is bound to is never touched.
+//! A file may also be in an unfinished upload, or have been packed once more beside other files
+//! while its name kept an earlier tree. Only the operator's word tells such a copy from an upload
+//! that is under way, or from one whose name a restore took. The collector does the erasing, so it
+//! races no commit, and a leaf that a live or held name is bound to is never touched.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
+use std::sync::Arc;
 
-use ridgeline_proof::{Hash, Label, Name, Time, UploadId};
+use parking_lot::Mutex;
+use ridgeline_proof::{Hash, Label, Name};
 use ridgeline_upload::limits::PURGED_MAX;
 use ridgeline_upload::{Kept, Layout, Purged, Ranges, Reply, Success};
+use tokio::sync::{OwnedRwLockReadGuard, RwLock};
+use tokio::time::timeout;
 
 use crate::Replica;
-use crate::limits::{LISTED_TREES_MAX, REVIEW_BATCH, UPLOAD_SILENCE_MAX};
+use crate::limits::{IN_HAND_TIME_MAX, LISTED_TREES_MAX};
+use crate::remnants::nameless_leaves;
 use crate::session::{disk, invalid};
-use crate::store::{Edit, Pin, TreeRow, Urgency};
+use crate::store::{Edit, TreeRow};
 
-/// What an operator's link has begun. The command asks on it until nothing is left.
+/// Trees that are being made or fetched have stored bytes in hand, and no row yet. Each holds its publisher's
+/// lock to read, so that a purge can wait for those.
 #[derive(Default)]
-pub struct Purge {
-    /// The publisher, and its uploads that may have some of the content.
-    earlier: Option<(Label, HashSet<UploadId>)>,
-    /// Those that had a link before the index caught up. A commit of any other has been read.
-    linked: HashSet<UploadId>,
-}
+pub struct InHand(Mutex<HashMap<Label, Arc<RwLock<()>>>>);
 
-impl Purge {
-    /// Purges one page of a publisher's trees.
-    pub async fn page(
-        &mut self,
-        replica: &Replica,
-        publisher: Label,
-        purged: Purged,
-        after: Option<Hash>,
-    ) -> Reply {
-        if purged.files.len().max(purged.folders.len()).max(purged.file_names.len()) > PURGED_MAX {
-            return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
-        }
-        if after.is_none() {
-            self.linked = linked(replica, &publisher).collect();
-            replica.blocking(Replica::make_room_to_erase).await.map_err(disk)?;
-            replica.catch_up().await?;
-        }
-        replica.until_compared().await?;
-        let is_settled = after.is_some() || replica.under_way.settles(&publisher).await;
-        let mut purge = std::mem::take(self);
-        let page = move |replica: &Replica| {
-            let (why, next) = purge.mark_page(replica, publisher, &Content::new(purged), after)?;
-            let mut why = why.max((!is_settled).then_some(Kept::Erasing));
-            if next.is_none() && !replica.store.finish_freeing()? {
-                why = why.max(Some(Kept::Disk));
-            }
-            Ok((purge, Success::Kept { why, next }))
-        };
-        let reply;
-        (*self, reply) = replica.blocking(page).await.map_err(disk)?;
-        Ok(reply)
+impl InHand {
+    /// Call it before any stored byte is read, and drop the guard once the tree is listed or given up.
+    pub async fn enter(&self, publisher: &Label) -> OwnedRwLockReadGuard<()> {
+        self.lock_of(publisher).read_owned().await
     }
 
-    /// Hands what a page of trees may have of the content to the collector. Says why any may be left, and where the
-    /// page ends. Blocks.
-    fn mark_page(
-        &mut self,
-        replica: &Replica,
-        publisher: Label,
-        content: &Content,
-        after: Option<Hash>,
-    ) -> io::Result<(Option<Kept>, Option<Hash>)> {
+    /// Whether all that are under way have ended in time.
+    async fn settles(&self, publisher: &Label) -> bool {
+        timeout(IN_HAND_TIME_MAX, self.lock_of(publisher).write_owned()).await.is_ok()
+    }
+
+    fn lock_of(&self, publisher: &Label) -> Arc<RwLock<()>> {
+        self.0.lock().entry(publisher.clone()).or_default().clone()
+    }
+}
+
+/// Purges one page of a publisher's trees.
+pub async fn page(
+    replica: &Replica,
+    publisher: Label,
+    purged: Purged,
+    after: Option<Hash>,
+) -> Reply {
+    if purged.files.len().max(purged.folders.len()).max(purged.file_names.len()) > PURGED_MAX {
+        return Err(invalid(format_args!("a purge may name {PURGED_MAX} files")));
+    }
+    if after.is_none() {
+        replica.blocking(Replica::make_room_to_erase).await.map_err(disk)?;
+        replica.catch_up().await?;
+    }
+    replica.until_compared().await?;
+    let is_settled = after.is_some() || replica.in_hand.settles(&publisher).await;
+    let purge = move |replica: &Replica| {
         // A peer may have sent the bytes just before it erased them. This look comes first, so that a
         // tree which arrives meanwhile is among those below.
         let fetching = Vec::from_iter(replica.fetching.lock().iter().copied());
         let may_bring = |row: &TreeRow| row.publisher == publisher && !row.leaves.are_all_bound();
-        let mut why =
-            replica.store.rows(&fetching)?.iter().flatten().any(may_bring).then_some(Kept::Erasing);
-        self.linked.extend(linked(replica, &publisher));
-        let earlier = match self.earlier.take().filter(|(whose, _)| *whose == publisher) {
-            Some((_, earlier)) => earlier,
-            None => unfinished(replica, &publisher, self.linked.clone())?,
-        };
-
+        let is_arriving = replica.store.rows(&fetching)?.iter().flatten().any(may_bring);
         let roots = replica.store.summary().unbound_after(&publisher, after, LISTED_TREES_MAX);
         let next = roots.last().copied().filter(|_| roots.len() == LISTED_TREES_MAX);
-        let mut changes = Vec::new();
-        let mut settled = Vec::new();
-        for (&root, row) in roots.iter().zip(replica.store.rows(&roots)?) {
-            let Some(row) = row else { continue };
-            let Some(copy) = &row.stored else { continue };
-            let located = replica.store.header_of(&root, copy)?;
-            let layout = located.as_ref().map(|located| &located.header.layout);
-            if layout.is_none() {
-                replica.suspects.report(root);
-            }
-            let (disputes, open) = replica
-                .store
-                .read(|index| Ok((index.disputes(&root)?, index.not_aborted(&row.pins)?)))?;
-            let mut marked = row.clone();
-            let mut kept = content.mark(&mut marked, layout);
-            if disputes.is_empty() {
-                let is_linked = open.iter().any(|pin| self.linked.contains(&pin.upload));
-                kept =
-                    kept.max(outlast(&mut marked, |pin| earlier.contains(&pin.upload), is_linked));
-            }
-            why = why.max(kept);
-            settled.extend(disputes.into_iter().filter(|it| content.has(&it.name, it.digest)));
-            if marked != row {
-                changes.push((root, row, Some(marked)));
-            }
+        let mut why = mark(replica, &roots, &Content::new(purged))?;
+        if is_arriving || !is_settled {
+            why = why.max(Some(Kept::Erasing));
         }
-        self.earlier = Some((publisher, earlier));
-        if !changes.is_empty() || !settled.is_empty() {
-            // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
-            let replace = crate::collector::replace;
-            replica.store.change(move |edit: &mut Edit| {
-                settled.iter().try_for_each(|dispute| edit.settle(dispute))?;
-                changes.into_iter().try_for_each(|change| replace(edit, change))
-            })?;
+        if next.is_none() && !replica.store.finish_freeing()? {
+            why = why.max(Some(Kept::Disk));
         }
-        Ok((why, next))
-    }
+        Ok(Success::Kept { why, next })
+    };
+    replica.blocking(purge).await.map_err(disk)
 }
 
-/// The uploads that may yet commit. A link that is kept for later still names its last one.
-fn linked(replica: &Replica, publisher: &Label) -> impl Iterator<Item = UploadId> + use<> {
-    let (uploads, now) = (replica.under_way.uploads(publisher), Time::now());
-    uploads
-        .into_iter()
-        .filter(move |(_, asked)| now < *asked + UPLOAD_SILENCE_MAX)
-        .map(|(id, _)| id)
-}
-
-/// Adds to `uploads` those that pin bytes of the publisher which no name has. Blocks.
-fn unfinished(
-    replica: &Replica,
-    publisher: &Label,
-    mut uploads: HashSet<UploadId>,
-) -> io::Result<HashSet<UploadId>> {
-    let roots = replica.store.summary().unbound_after(publisher, None, usize::MAX);
-    for roots in roots.chunks(REVIEW_BATCH) {
-        let rows = replica.store.rows(roots)?;
-        uploads.extend(rows.iter().flatten().flat_map(|row| &row.pins).map(|pin| pin.upload));
+/// Hands what these trees have of the content to the collector. Blocks.
+fn mark(replica: &Replica, roots: &[Hash], content: &Content) -> io::Result<Option<Kept>> {
+    let mut why = None;
+    let mut changes = Vec::new();
+    let mut settled = Vec::new();
+    let rows = replica.store.rows(roots)?;
+    let mut traces = HashSet::new();
+    if rows.iter().flatten().any(|row| row.leaves.count == 0) {
+        traces = replica.store.read(|index| index.traces_of(&content.digests))?;
     }
-    Ok(uploads)
-}
-
-/// Gives up what earlier uploads have left unbound in a row, unless it `is_linked` to one that may yet commit it.
-/// Says why some of that is still there.
-fn outlast(row: &mut TreeRow, is_earlier: impl Fn(&Pin) -> bool, is_linked: bool) -> Option<Kept> {
-    if row.spared {
-        // It may be an upload's, or the only copy of a name that a restore took.
-        return (row.leaves.count == 0).then_some(Kept::Spared);
+    for (&root, row) in roots.iter().zip(rows) {
+        let Some(row) = row else { continue };
+        let Some(copy) = &row.stored else { continue };
+        let located = replica.store.header_of(&root, copy)?;
+        let layout = located.as_ref().map(|located| &located.header.layout);
+        if layout.is_none() {
+            replica.suspects.report(root);
+        }
+        let disputes = replica.store.read(|index| index.disputes(&root))?;
+        settled.extend(
+            disputes.into_iter().filter(|dispute| content.has(&dispute.name, dispute.digest)),
+        );
+        let mut marked = row.clone();
+        if let Some(upload) = located.as_ref().filter(|_| row.leaves.count == 0) {
+            let remnants = nameless_leaves(&replica.store, upload, &traces);
+            marked.leaves.ended = marked.leaves.ended.union(&remnants);
+        }
+        why = why.max(content.mark(&mut marked, layout));
+        if marked != row {
+            changes.push((root, row, Some(marked)));
+        }
     }
-    let has_unclaimed = !row.to_erase().is_empty() && row.leaves.urgency != Urgency::Soon;
-    if !row.pins.iter().any(is_earlier) || row.is_needed() && !has_unclaimed {
-        return None;
+    if !changes.is_empty() || !settled.is_empty() {
+        // A row that has changed meanwhile is looked at again, since the answer is that bytes are left.
+        let replace = crate::collector::replace;
+        replica.store.change(move |edit: &mut Edit| {
+            settled.iter().try_for_each(|dispute| edit.settle(dispute))?;
+            changes.into_iter().try_for_each(|change| replace(edit, change))
+        })?;
     }
-    if !is_linked {
-        row.dropped = !row.is_needed();
-        row.leaves.urgency = Urgency::Now;
-    }
-    Some(Kept::Erasing)
+    Ok(why)
 }
 
 /// What is purged.
@@ -210,16 +168,21 @@ impl Content {
             Ranges::from(0..layout.leaves() as u32).without(gaps).without(&row.leaves.bound());
         let mut why = None;
         let mut doomed = Vec::new();
+        let mut spared = Vec::new();
         for (run, leaves) in layout.placed_runs() {
             let is_named = self.names(&run.name, run.digest);
-            if !self.has(&run.name, run.digest) || run.length == 0 || !unbound.touch(leaves.clone())
-            {
+            let is_remnant = row.leaves.count == 0 && row.leaves.ended.touch(leaves.clone());
+            let is_copy = is_remnant || self.has(&run.name, run.digest);
+            if !is_copy || run.length == 0 || !unbound.touch(leaves.clone()) {
                 continue;
             }
             let is_spared =
                 row.spared || row.is_needed() && row.leaves.doubted.touch(leaves.clone());
             match is_spared && !is_named {
-                true => why = Some(Kept::Spared),
+                true => {
+                    why = Some(Kept::Spared);
+                    spared.push(leaves);
+                }
                 false => doomed.push(leaves),
             }
         }
@@ -232,6 +195,8 @@ impl Content {
             row.spared = false;
             return Some(Kept::Erasing);
         }
+        // A remnant's mark would now have it erased too.
+        row.leaves.ended = row.leaves.ended.without(&Ranges::from_iter(spared));
         row.leaves.purge(&doomed);
         why.max(Some(Kept::Erasing))
     }
@@ -266,6 +231,12 @@ mod tests {
 
     fn spared() -> TreeRow {
         TreeRow { spared: true, ..unfinished() }
+    }
+
+    fn spared_remnant() -> TreeRow {
+        let mut row = spared();
+        row.leaves.ended = (0..1).into();
+        row
     }
 
     fn first_is_live() -> TreeRow {
@@ -305,6 +276,7 @@ mod tests {
             (spared(), vec![leak], erasing, true, 0..0),
             (spared(), vec![other, leak], erasing, false, 1..2),
             (spared(), vec![copy, leak], Some(Kept::Spared), false, 1..2),
+            (spared_remnant(), vec![other, leak], Some(Kept::Spared), false, 1..2),
             (spared(), vec![("/a/leak", "other")], None, false, 0..0),
         ];
         for (mut row, files, why, is_dropped, ended) in cases {
@@ -312,33 +284,5 @@ mod tests {
             assert_eq!((row.dropped, row.leaves.ended), (is_dropped, ended.into()), "{files:?}");
         }
         assert_eq!(content.mark(&mut spared(), None), Some(Kept::Unreadable));
-    }
-
-    #[test]
-    fn a_purge_outlasts_earlier_uploads_and_aborts_none_that_has_a_link() {
-        let pinned =
-            |row| TreeRow { pins: vec![Pin { upload: UploadId([1; 16]), key: None }], ..row };
-        let mut half_bound = first_is_live();
-        half_bound.leaves.count = 2;
-        half_bound.leaves.end_unclaimed();
-        let erasing = Some(Kept::Erasing);
-        // The row, whether its upload is earlier and has a link, then the answer and whether it is given up.
-        let cases = [
-            (unfinished(), true, false, erasing, true),
-            (unfinished(), true, true, erasing, false),
-            (unfinished(), false, false, None, false),
-            (half_bound.clone(), true, false, erasing, true),
-            (half_bound, true, true, erasing, false),
-            (first_is_live(), true, false, None, false),
-            (second_is_doubted(), true, false, None, false),
-            (spared(), true, false, Some(Kept::Spared), false),
-        ];
-        for (number, (row, is_earlier, is_linked, why, is_given_up)) in
-            cases.into_iter().enumerate()
-        {
-            let mut marked = pinned(row.clone());
-            assert_eq!(outlast(&mut marked, |_| is_earlier, is_linked), why, "{number}");
-            assert_eq!(marked != pinned(row), is_given_up, "{number}");
-        }
     }
 }

@@ -18,12 +18,11 @@ use tokio::time::{sleep, timeout};
 use crate::limits::{OFFERED_KEPT_MAX, REPLIES_PENDING_MAX, REVOKED_LINK_TIME, WORKING_INTERVAL};
 use crate::pins::{check_those_here, has_file_of, pin_those_here, read_rows};
 use crate::pulling::Pull;
-use crate::purge::Purge;
 use crate::quota::Spared;
 use crate::store::{Borrower, Pin, TreeRow, Wants, span};
 use crate::under_way::Carried;
 use crate::uploader::{Pending, Uploader, at_once, detached};
-use crate::{Replica, building, handovers, questions, seal, spool, transfer};
+use crate::{Replica, building, handovers, purge, questions, seal, spool, transfer};
 
 pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result<(), LinkError> {
     let id = key.id();
@@ -68,7 +67,6 @@ pub async fn serve(replica: &Replica, mut link: Link, key: GrantedKey) -> Result
 
 /// The operator may ask what publishers store, free their unfinished uploads, and purge content.
 pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), LinkError> {
-    let mut purge = Purge::default();
     loop {
         let reply = match link.recv::<Request>().await? {
             Request::Offer { upload: None, trees, .. } => questions::lacking(replica, trees).await,
@@ -76,7 +74,7 @@ pub async fn serve_operator(replica: &Replica, mut link: Link) -> Result<(), Lin
                 questions::manifest(replica, name, root, offset).await
             }
             Request::Purge { publisher, purged, after } => {
-                purge.page(replica, publisher, purged, after).await
+                purge::page(replica, publisher, purged, after).await
             }
             Request::Gaps { upload: None, roots } => match check_count(roots.len()) {
                 Ok(()) => read_rows(replica, &roots).await.map(questions::gaps),

@@ -10,7 +10,6 @@ use ridgeline_upload::{Kept, Purged, Refused, Request, Success};
 use tokio::time::{sleep, timeout};
 
 use crate::limits::{CENSUS_PAUSE, QUESTION_TIME_MAX};
-use crate::line::Lines;
 use crate::{Fault, Origins};
 
 /// Why one origin may still have purged content. The message follows the origin's id.
@@ -26,16 +25,13 @@ pub enum Left {
 
 impl Origins {
     /// Has every origin erase each copy of `purged` that no live or held name is bound to: in shared
-    /// trees and in unfinished uploads, which are aborted. The publisher's other uploads that have stopped are deleted
-    /// too, and those under way are waited for. Waits until the bytes are off the disks,
+    /// trees and in unfinished uploads, which are aborted. Waits until the bytes are off the disks,
     /// and lists the origins of which that is not known. Only the operator may ask, once the registry
     /// has ended the names.
     pub async fn purge(&self, publisher: &Label, purged: &Purged) -> Vec<(Label, Left)> {
         let batches = batches(purged);
-        // An origin takes all that comes on one link for one purge.
-        let origins = Self { lines: Lines::default(), ..self.clone() };
         let ask = async |origin: &Member| {
-            let left = origins.purge_once(origin, publisher, &batches).await.err()?;
+            let left = self.purge_once(origin, publisher, &batches).await.err()?;
             Some((origin.id.clone(), left))
         };
         let round = async || {

@@ -193,10 +193,6 @@ fn a_purge_is_not_over_while_a_tree_is_being_fetched() {
         }
         overlay.resume("origin-0").unwrap();
         let _ = raw.reply().await;
-        drop(raw);
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while left().await.is_some() {
-            assert!(Instant::now() < deadline, "the purge is never over");
-        }
+        assert_eq!(left().await, None);
     });
 }

@@ -51,7 +51,9 @@ pub use self::check::{Checked, Loaded};
 use self::committer::{Change, Job};
 pub use self::coverage::{Coverage, Extent};
 use self::index::Index;
-pub use self::index::{Dispute, Edit, Era, Handovers, Indexed, Mark, NamePlace, Snapshot};
+pub use self::index::{
+    Dispute, Edit, Era, Handovers, Indexed, Mark, NamePlace, Snapshot, trace_bytes,
+};
 pub use self::leaves::{Fate, Urgency};
 use self::packs::{Packs, Retainer, Written};
 use self::record::Header;

@@ -196,6 +196,17 @@ impl Located {
         self.placement.gaps.iter().map(|gap| start_of(gap.start)..start_of(gap.end)).collect()
     }
 
+    /// The leaves that have a part of their payload in a chosen extent.
+    pub fn leaves_in(&self, is_chosen: impl Fn(Extent) -> bool) -> Ranges {
+        let mut leaves = Vec::new();
+        for (leaf, ends) in (0..).zip(bounds(&self.header.layout).windows(2)) {
+            if self.map.locate(ends[0]..ends[1]).any(|(_, extent)| is_chosen(extent)) {
+                leaves.push(leaf..leaf + 1);
+            }
+        }
+        Ranges::from_iter(leaves)
+    }
+
     /// The Merkle tree, if the hashes lead to `root`.
     pub fn tree(&self, root: &Hash) -> Option<Tree> {
         Some(self.header.layout.tree(&self.header.hashes)).filter(|tree| tree.root() == *root)

@@ -121,6 +121,11 @@ impl Summary {
         beyond.iter().map(|(part, _)| u64::from(part.len)).sum::<u64>().saturating_sub(uncharged)
     }
 
+    /// The parts of `extent`, each with how many copies use it for each [`Purpose`].
+    pub fn users_of(&self, extent: Extent) -> impl Iterator<Item = (Extent, [u32; PURPOSES])> {
+        self.used.parts(extent)
+    }
+
     /// `anew`, as the successor of `old`. An index that has lost nothing stays in its generation.
     pub(super) fn succeeding(old: &Self, anew: Self) -> Self {
         let has_lost = (anew.cursor, anew.trees) != (old.cursor, old.trees);

@@ -9,6 +9,7 @@ use ridgeline_upload::Fingerprint;
 
 use super::disputes::{DISPUTES, SEATED_BY, keys_of};
 use super::handovers::HANDOVERS;
+use super::traces::{TRACE_ORDER, TRACES};
 use super::{
     ABORTED, Bytes32, CURSOR, ERA, HOLDS, HOOKS, HOOKS_OF, HookKey, Indexed, MARKS, Mark, NAMES,
     NamePlace, READ_IN, RUNNING_TIME, START, TREES, get_cursor, get_row,
@@ -36,6 +37,8 @@ pub struct Edit<'a> {
     pub(super) trees: Table<'a, Bytes32, &'static [u8]>,
     pub(super) era: Table<'a, (), (u64, u64)>,
     pub(super) read_in: Table<'a, u64, u64>,
+    pub(super) traces: Table<'a, (Bytes32, u64), &'static [u8]>,
+    pub(super) trace_order: Table<'a, u64, Bytes32>,
     marks: Table<'a, u8, ()>,
     hooks: Table<'a, HookKey, Bytes32>,
     hooks_of: Table<'a, u64, &'static [u8]>,
@@ -56,6 +59,8 @@ impl<'a> Edit<'a> {
             trees: transaction.open_table(TREES)?,
             era: transaction.open_table(ERA)?,
             read_in: transaction.open_table(READ_IN)?,
+            traces: transaction.open_table(TRACES)?,
+            trace_order: transaction.open_table(TRACE_ORDER)?,
             marks: transaction.open_table(MARKS)?,
             hooks: transaction.open_table(HOOKS)?,
             hooks_of: transaction.open_table(HOOKS_OF)?,

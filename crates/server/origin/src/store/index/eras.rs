@@ -76,7 +76,7 @@ impl Edit<'_> {
         }
         for root in self.roots_where(|row| row.leaves.count == 0 && !row.is_needed())? {
             if self.has_open_upload(&root)? {
-                self.update(root, |row| row.iter_mut().for_each(TreeRow::spare))?;
+                self.doubt(root)?;
             }
         }
         // The unread aborts may be of an era between the two, and so later than a loss.
@@ -94,15 +94,19 @@ impl Edit<'_> {
         let has_unbound = |row: &TreeRow| row.leaves.count > 0 && row.has_unbound_leaves();
         for root in self.roots_where(has_unbound)? {
             if doubts_all || self.has_open_upload(&root)? {
-                self.update(root, |row| {
-                    if let Some(row) = row {
-                        row.leaves.doubt_unbound();
-                        row.spare();
-                    }
-                })?;
+                self.doubt(root)?;
             }
         }
         Ok(())
+    }
+
+    fn doubt(&mut self, root: Hash) -> Indexed<()> {
+        self.update(root, |row| {
+            if let Some(row) = row {
+                row.leaves.doubt_unbound();
+                row.spare();
+            }
+        })
     }
 
     pub(super) fn roots_where(&self, is_wanted: impl Fn(&TreeRow) -> bool) -> Indexed<Vec<Hash>> {

@@ -6,10 +6,8 @@
 
 use redb::{ReadableTable, TableDefinition, TableError, WriteTransaction};
 use ridgeline_proof::Hash;
-use ridgeline_upload::Ranges;
 
-use super::{Bytes32, CURSOR, ERA, Edit, Indexed, MARKS, Mark, TREES, corrupt, get_cursor};
-use crate::store::leaves::{Leaves, Urgency};
+use super::{Bytes32, CURSOR, ERA, Indexed, MARKS, Mark, TREES, corrupt, get_cursor};
 use crate::store::row::TreeRow;
 
 /// The root of the cursor as version 0.3.1 left it. Version 0.3.0 moved the cursor alone.
@@ -18,7 +16,10 @@ const OWN_CURSOR: TableDefinition<(), Bytes32> = TableDefinition::new("own-curso
 pub(super) fn migrate(transaction: &WriteTransaction) -> Indexed<()> {
     let is_first = rewrite(transaction, "trees/1", |_, row| TreeRow::decode_first_format(row))?;
     let is_second = rewrite(transaction, "trees/2", TreeRow::decode_second_format)?;
-    drop_guesses(transaction)?;
+    // Up to 0.5 it noted where each tree was last bound. That version may have been reading the catalogue again.
+    if transaction.delete_table(TableDefinition::<(), ()>::new("taken-up/1"))? {
+        transaction.open_table(MARKS)?.insert(Mark::PinsUnknown as u8, ())?;
+    }
     if !is_first && !is_second {
         return Ok(());
     }
@@ -34,31 +35,6 @@ pub(super) fn migrate(transaction: &WriteTransaction) -> Indexed<()> {
         transaction.open_table(ERA)?.remove(())?;
     }
     transaction.delete_table(own_cursor)?;
-    Ok(())
-}
-
-/// Versions 0.4 and 0.5 noted where each tree was last bound, and the fingerprints of erased files. They also marked
-/// leaves of uploads that had some of those bytes, which would now have them erased.
-fn drop_guesses(transaction: &WriteTransaction) -> Indexed<()> {
-    let mut had_any = false;
-    for name in ["taken-up/1", "traces/1", "trace-order/1"] {
-        had_any |= transaction.delete_table(TableDefinition::<(), ()>::new(name))?;
-    }
-    if !had_any {
-        return Ok(());
-    }
-    // It may have been reading the catalogue again.
-    transaction.open_table(MARKS)?.insert(Mark::PinsUnknown as u8, ())?;
-    let mut edit = Edit::new(transaction)?;
-    let is_marked = |row: &TreeRow| {
-        let Leaves { count, ended, urgency, .. } = &row.leaves;
-        *count == 0 && !ended.is_empty() && *urgency == Urgency::Postponed
-    };
-    for root in edit.roots_where(is_marked)? {
-        edit.update(root, |row| {
-            row.iter_mut().for_each(|row| row.leaves.ended = Ranges::default())
-        })?;
-    }
     Ok(())
 }
 

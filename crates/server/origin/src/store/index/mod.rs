@@ -8,6 +8,7 @@ mod eras;
 mod handovers;
 mod migration;
 mod snapshot;
+mod traces;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -24,6 +25,7 @@ pub use self::edit::{Changes, Edit};
 pub use self::eras::Era;
 pub use self::handovers::Handovers;
 pub use self::snapshot::Snapshot;
+pub use self::traces::trace_bytes;
 use super::row::TreeRow;
 use crate::limits::INDEX_CACHE_BYTES;
 

@@ -1,5 +1,6 @@
 //! Reading the index.
 
+use std::collections::{BTreeSet, HashSet};
 use std::ops::{Bound, RangeInclusive};
 use std::time::Duration;
 
@@ -73,6 +74,23 @@ impl Snapshot {
             users.extend(user.map(|copy| (root, copy.clone())));
         })?;
         Ok(users)
+    }
+
+    /// Every good copy of this publisher's that has any of these hooks.
+    pub fn all_hooked(
+        &self,
+        publisher: &Label,
+        wanted: &HashSet<Fingerprint>,
+    ) -> Indexed<BTreeSet<Hash>> {
+        let hooks = self.0.open_table(HOOKS)?;
+        let mut roots = BTreeSet::new();
+        for hook in wanted {
+            let key = |address| (publisher.as_str(), u64::from_le_bytes(hook.0), address);
+            for entry in hooks.range(key(0)..=key(u64::MAX))? {
+                roots.insert(Hash(*entry?.1.value()));
+            }
+        }
+        Ok(roots)
     }
 
     /// The newest good copy, among this publisher's, that has this hook.
