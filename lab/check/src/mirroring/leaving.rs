@@ -113,7 +113,9 @@ impl Leaving {
 
     async fn purge(&self, load: &Load) -> Result<()> {
         let name = &for_caches::bound(&self.purged).name;
-        load.studio.insist(&["retire", name.as_str(), "--now"]).await?;
+        // It waits for every origin, and each try begins anew.
+        let studio = load.studio.killed_after(WRITE_PATIENCE);
+        studio.insist(&["retire", name.as_str(), "--now"]).await?;
         sleep(REVOCATION_WINDOW).await;
         let goal =
             format!("a launcher that has {name} open gets it from no mirror after its purge");
