@@ -58,7 +58,8 @@ rolled back and the verdict was still `whole`. And where no origin must hold a c
 
 One rule ends both. Delivery resumes unasked only if nobody has heard of more than was recovered. Cores are asked too, unless the copies are enough with any one left out. If they are
 not enough at all, silence counts as having heard. The new leader goes on calling the silent cores, and each ends the wait for itself if it knows of nothing lost.
-Without that, a small overlay that was stopped whole needed the operator after every restore.
+Without that, a small overlay that was stopped whole needed the operator after every restore. A core saves how far it has heard only every 5 s, which the model does not
+show. One that was killed vouched for an era that had lost a retire, so now only one that stopped cleanly, or has heard since, can vouch.
 
 Hearsay includes changes that were never acknowledged, so the rule could hold back delivery after any crash under load. Three things keep that rare. The leader tells the witnesses of a state only
 once its signed entries have left for half of the copies, which costs no round trip. An origin reads a dead leader's link to its end. And a recovery that finds a node ahead asks again after 2 s.

@@ -353,7 +353,10 @@ fn report(summary: &Summary, done: bool) -> Report {
         text += &format!("That is the copy of the log on {origin}.\n");
     }
     text += &excerpt("These origins did not answer:", &summary.silent_origins);
-    text += &excerpt("These cores did not answer:", &summary.silent_cores);
+    text += &excerpt(
+        "These cores did not answer, or have crashed and cannot tell:",
+        &summary.silent_cores,
+    );
     text += &excerpt("These nodes have heard of later changes:", &summary.nodes_ahead);
     text += match summary.verdict {
         None => "",
@@ -367,7 +370,7 @@ fn report(summary: &Summary, done: bool) -> Report {
         }
         Some(Verdict::Rewound) if summary.awaits_only_cores => {
             "They may know of later changes. Delivery waits until they are back and know of none, or \
-             until you run `registry resume`.\n"
+             until you run `registry resume`. One that has crashed cannot tell.\n"
         }
         Some(Verdict::Rewound) => {
             "Whatever came after that entry is lost, apart from revocations that nodes remember. \

@@ -1,7 +1,7 @@
 //! `ridgeline registry resume`, and what is left of `registry redo`.
 
 use anyhow::{Result, anyhow, bail};
-use ridgeline_proof::{Label, Role};
+use ridgeline_proof::Label;
 use ridgeline_registry_client::RegistryClient;
 use serde_json::json;
 
@@ -46,10 +46,7 @@ pub fn redo(args: &RedoArgs, context: &Context) -> Result<Report> {
                 "nothing was lost that could be discarded. To go back to the backup, restore it \
                  again with --rewind"
             ),
-            Some(_) if args.dry_run && lacks_only_cores(&operator).await? => {
-                Ok(Report::new("Delivery would resume.", json!({"resumed": false})))
-            }
-            Some(_) if !args.force && !args.discard && !lacks_only_cores(&operator).await? => bail!(
+            Some(_) if !args.force && !args.discard => bail!(
                 "the registry was rewound, and nothing is made again. Repeat the changes that you \
                  want, and then run `ridgeline registry resume`"
             ),
@@ -65,13 +62,6 @@ async fn waiting_era(operator: &RegistryClient) -> Result<Option<u64>> {
         return Err(Exit::NotFound.because(anyhow!("the registry was not restored or recovered")));
     };
     Ok(operator.holds_back_delivery().await.map_err(failed)?.then_some(era.number))
-}
-
-/// Whether no change is known to be lost, and delivery waits only because a core did not answer.
-async fn lacks_only_cores(operator: &RegistryClient) -> Result<bool> {
-    let asking = async { tokio::try_join!(operator.awaited_nodes(), operator.tables()) };
-    let (awaited, tables) = asking.await.map_err(failed)?;
-    Ok(awaited.iter().all(|id| tables.members.get(id).is_some_and(|it| it.role == Role::Core)))
 }
 
 async fn resume(operator: &RegistryClient, waiting_era: Option<u64>) -> Result<Report> {

@@ -106,25 +106,26 @@ fn delivery_waits_for_a_revocation_that_only_a_core_has_seen() {
     assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
 
     overlay.restart("core-0").unwrap();
-    eventually("it is given back", || {
-        overlay.line("key list").succeeds()["keys"][0]["revoked"] == true
-    });
+    await_objection(&overlay);
 }
 
-/// One that crashes may have yet to store how far it had heard.
+fn await_objection(overlay: &Overlay) {
+    let log = overlay.path("cluster/logs/core-0.log");
+    eventually("the core objects", || {
+        fs::read_to_string(&log).unwrap().contains("the recovered registry lacks")
+    });
+    assert_eq!(overlay.line("key list").succeeds()["keys"][0]["revoked"], true);
+    assert!(overlay.line("registry redo").fails_with(1).contains("registry resume"));
+    assert_eq!(overlay.line("registry resume").succeeds()["resumed"], true);
+}
+
 #[test]
 fn a_core_that_comes_back_and_has_heard_of_more_does_not_end_the_wait() {
     let mut overlay = with_a_revocation_that_only_a_core_has_seen(false);
     assert_eq!(outcome_of(&overlay, RESTORE)["awaits_only_cores"], true);
     overlay.revive("registry-0");
     overlay.restart("core-0").unwrap();
-    let log = overlay.path("cluster/logs/core-0.log");
-    eventually("the core objects", || {
-        fs::read_to_string(&log).unwrap().contains("the recovered registry lacks")
-    });
-    assert_eq!(overlay.line("key list").succeeds()["keys"][0]["revoked"], true);
-    // No origin knows of a lost change, so the older command will do too.
-    assert_eq!(overlay.line("registry redo").succeeds()["resumed"], true);
+    await_objection(&overlay);
 }
 
 #[test]
@@ -132,7 +133,8 @@ fn it_resumes_by_itself_once_a_silent_core_is_back_and_knows_of_nothing_lost() {
     let mut overlay =
         Overlay::start_with(|plan| (plan.registries, plan.cores, plan.edges) = (1, 1, 1));
     overlay.publish("/studio/a", b"a");
-    overlay.kill("core-0").unwrap();
+    assert_eq!(overlay.get("/studio/a", &[]).unwrap(), b"a");
+    overlay.stop("core-0").unwrap();
     overlay.kill("registry-0").unwrap();
     assert_eq!(outcome_of(&overlay, RECOVER)["awaits_only_cores"], true);
     overlay.revive("registry-0");
@@ -150,9 +152,13 @@ fn a_core_that_has_started_again_gives_it_back_before_the_era_begins() {
     eventually("the core answers", || {
         state = outcome_of(&overlay, RESTORE);
         overlay.wipe("registry-0");
-        state["silent_cores"] == json!([])
+        state["revoked"] == json!([overlay.key])
     });
-    assert_eq!(state["revoked"], json!([overlay.key]));
+    // It cannot tell what else it had heard.
+    assert_eq!(
+        (&state["verdict"], &state["silent_cores"]),
+        (&json!("rewound"), &json!(["core-0"]))
+    );
 }
 
 #[test]

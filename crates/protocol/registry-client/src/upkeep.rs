@@ -72,13 +72,8 @@ impl RegistryClient {
 
     /// Whether delivery waits for the operator, after a rewind.
     pub async fn holds_back_delivery(&self) -> Result<bool, Error> {
-        Ok(!self.awaited_nodes().await?.is_empty())
-    }
-
-    /// The nodes that may know of changes which this era lacks, while delivery waits.
-    pub async fn awaited_nodes(&self) -> Result<Vec<Label>, Error> {
         match self.query(Query::AwaitedOrigins).await? {
-            Answer::AwaitedOrigins(nodes) => Ok(nodes),
+            Answer::AwaitedOrigins(nodes) => Ok(!nodes.is_empty()),
             _ => Err(Error::Unexpected),
         }
     }

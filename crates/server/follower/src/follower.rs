@@ -96,6 +96,8 @@ pub(crate) struct Shared {
     pub unreported: Unreported,
     pub metrics: Metrics,
     pub stopping: CancellationToken,
+    /// See [`crate::eras::take_stop`].
+    pub was_stopped: bool,
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
@@ -179,7 +181,9 @@ impl Follower {
             // A replica that recovers the registry asks what it has heard.
             published.admit(rounds.route().parents().iter().map(SocketAddr::ip));
         }
+        let was_stopped = crate::eras::take_stop(data_dir)?;
         Ok(Self(Arc::new_cyclic(|shared| Shared {
+            was_stopped,
             witness,
             me: me.clone(),
             identity: identity.clone(),
@@ -252,7 +256,9 @@ impl Follower {
         self.0.stopping.cancel();
         if let Some(thread) = self.0.thread.lock().take() {
             // A panic there has been printed already.
-            let _ = thread.join();
+            if thread.join().is_ok() {
+                crate::eras::note_stop(&self.0);
+            }
         }
     }
 
@@ -481,6 +487,11 @@ impl Follower {
         let stored = crate::revocations::stored(&self.0).await;
         let keys = self.0.rounds.lock().lease.revoked().iter().copied().collect();
         (keys, stored.into_values().collect())
+    }
+
+    /// Whether a core's [mark](Self::mark) covers all that it has passed on, which after a crash it may not.
+    pub fn is_mark_whole(&self) -> bool {
+        crate::eras::is_mark_whole(&self.0)
     }
 
     /// Answers a replica whose era waits for this core's word that it knows of nothing lost.

@@ -116,12 +116,8 @@ impl Switchboard {
 /// A core's part in a recovery of the registry.
 async fn tell_hearsay(follower: Follower, mut link: Link) {
     let (revoked, revocations) = follower.revocations().await;
-    let hearsay = Hearsay {
-        heard: heard_by(&follower),
-        seating: follower.latest_seating(),
-        revoked,
-        revocations,
-    };
+    let heard = heard_by(&follower).filter(|_| follower.is_mark_whole());
+    let hearsay = Hearsay { heard, seating: follower.latest_seating(), revoked, revocations };
     match hearsay.tell(&mut link).await {
         Ok(replica) => follower.vouch_for_era(&replica).await,
         Err(error) => tracing::debug!(%error, "a replica's question to this core has ended"),

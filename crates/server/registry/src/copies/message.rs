@@ -80,7 +80,7 @@ pub struct Heard {
 /// What a core sends a replica that calls it as it would an origin's copy.
 #[derive(Serialize, Deserialize)]
 pub struct Hearsay {
-    /// How far it has followed the registry, if at all.
+    /// How far it has followed the registry. `None` if it cannot tell, which counts as silence.
     pub heard: Option<Heard>,
     /// The latest that it knows to have been in force.
     pub seating: Option<SignedSeating>,

@@ -180,7 +180,8 @@ pub(super) fn findings(
     let of_origins = origins.answers().map(|(origin, it)| (&origin.id, it.heard));
     let of_cores = cores.iter().map(|(id, it)| (id, it.as_ref().and_then(|it| it.heard)));
     let ahead = of_origins.chain(of_cores).filter(|(_, heard)| heard.is_some_and(is_ahead));
-    let silent = cores.iter().filter(|(_, answer)| answer.is_none());
+    let silent =
+        cores.iter().filter(|(_, answer)| answer.as_ref().is_none_or(|it| it.heard.is_none()));
     Findings {
         wants_rewind: false,
         proof: proof(ledger, origins),

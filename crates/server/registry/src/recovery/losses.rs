@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use ridgeline_proof::{Label, Name, Tables};
+use ridgeline_proof::{Label, Name, Role, Tables};
 use ridgeline_registry_client::Life;
 use serde::Serialize;
 
@@ -21,7 +21,7 @@ pub struct ServedAgain {
     pub channels: BTreeSet<Name>,
     /// Publishers whose paid folders or ticket keys had changed.
     pub paywalls: BTreeSet<Label>,
-    /// Those of `forgotten` that had been freed.
+    /// Those of `forgotten` that had been freed, if more than one origin says so or there is only one.
     #[serde(skip)]
     pub(super) freed: BTreeSet<Name>,
     /// Whether some origin could tell all of that.
@@ -32,17 +32,23 @@ impl ServedAgain {
     /// `state` has the names of `ledger`.
     pub(super) fn of(state: &State, ledger: &Ledger, told: Vec<Later>) -> io::Result<Self> {
         let mut again = Self::default();
+        let is_alone = ledger.tables.serving_as(Role::Origin).count() == 1 && told.len() == 1;
+        let mut freed_by_others = BTreeSet::new();
         for Later { withdrawn, is_whole, tables } in told {
+            let mut freed = BTreeSet::new();
             for (name, was_freed) in withdrawn {
                 match state.read(|_, names| names.find(&name))? {
                     Some((_, Life::Live)) => again.names.insert(name),
                     None => {
-                        again.freed.extend(was_freed.then(|| name.clone()));
+                        freed.extend(was_freed.then(|| name.clone()));
                         again.forgotten.insert(name)
                     }
                     Some(_) => continue,
                 };
             }
+            let is_borne_out = |name: &&Name| is_alone || freed_by_others.contains(*name);
+            again.freed.extend(freed.iter().filter(is_borne_out).cloned());
+            freed_by_others.extend(freed);
             let Some(later) = tables.and_then(|rows| Tables::default().merge(rows).ok()) else {
                 continue;
             };

@@ -127,7 +127,10 @@ impl<'a> Origins<'a> {
     pub(super) fn later_than(&self, catalogue: Head) -> io::Result<Vec<Option<Later>>> {
         let ask = async |(origin, description): (&Asked, &Description)| {
             let mut link = self.open(origin.key, origin.address).await.ok()?;
-            let patience = install_timeout(description.heard?.catalogue_size.min(1 << 32));
+            // Its own number may be a thief's.
+            let entries = description.heard?.catalogue_size.min(2 * catalogue.size);
+            let patience = install_timeout(entries);
+            tracing::info!("asking {} what came later. `--without` passes over it", origin.id);
             link.meter().while_moving(patience, link.call(&Request::Later(catalogue))).await.ok()
         };
         run(join_all(self.answers().map(&ask)))

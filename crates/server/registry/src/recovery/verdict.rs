@@ -62,8 +62,9 @@ impl Findings {
         }
         if is_behind && !self.has_a_copy {
             return Err(format!(
-                "the registry went on after this state, and no origin has a copy of its log. To go \
-                 back to this state, {REWIND}"
+                "the registry went on after this state, says {}, and no origin has a copy of its log. \
+                 To go back to this state, {REWIND}",
+                self.ahead[0]
             ));
         }
         match is_behind || self.has_no_word || !self.silent_cores.is_empty() {
