@@ -198,6 +198,27 @@ fn a_game_that_another_launcher_installed_is_patched_without_copies_once_it_is_a
 }
 
 #[test]
+fn an_install_whose_record_and_manifest_are_damaged_is_not_adopted_again() {
+    let overlay = small();
+    let update = |options: &str| {
+        overlay.line(&format!("update /studio/stable game --adopt{options}")).succeeds()
+    };
+    make(&overlay.path("game"), &[("game", file("1"))]);
+    overlay.release("1", &[("game", file("1"))]);
+    update(" --download-only");
+    update("");
+    make(&overlay.path("game"), &[("mod", file("my mod"))]);
+    overlay.release("2", &[("game", file("2")), ("mod", file("my mod"))]);
+    assert!(kept(&overlay, &update("")).is_empty());
+    for name in ["record", "manifest"] {
+        fs::write(overlay.path("game/.ridgeline").join(name), "").unwrap();
+    }
+    update("");
+    overlay.release("3", &[("game", file("2"))]);
+    assert_eq!(kept(&overlay, &update("")), ["my mod"]);
+}
+
+#[test]
 fn equal_files_that_were_linked_get_their_own_modes_back() {
     let overlay = small();
     overlay.release("1", &[("copy", file("111")), ("game", Thing::Program("111".into()))]);

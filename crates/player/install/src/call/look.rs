@@ -248,7 +248,7 @@ impl Call {
         }));
         let mut changes = Changes::plan(&record.rows, &disk, manifest);
         // In an install, such a file is a mod that the release has bundled.
-        if self.options.adopting && kept.record.rows.is_empty() {
+        if self.options.adopting && kept.record.rows.is_empty() && Record::is_absent(&site.root) {
             changes.own_adopted(manifest);
         }
         changes.mend_rot_in_place(&record.rows, &disk, manifest);

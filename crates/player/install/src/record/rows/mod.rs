@@ -154,6 +154,12 @@ pub(crate) struct Record<R = Rows> {
 }
 
 impl Record {
+    /// Whether none was ever written here. A damaged one reads as empty too.
+    pub fn is_absent(root: &Path) -> bool {
+        let own = root.join(STATE_FOLDER);
+        !first_format::exists(&own) && matches!(own.join(RECORD).try_exists(), Ok(false))
+    }
+
     /// The record of the install at `root`. If that is damaged, it has no release, and the paths of
     /// the last manifest.
     pub fn read(root: &Path) -> Result<Self, Error> {
