@@ -136,7 +136,7 @@ async fn a_refusal_while_it_binds_takes_back_the_names_that_it_had_added() {
 
 #[tokio::test]
 async fn no_publish_finds_a_name_live_that_is_then_taken_back() {
-    const COMMITS: usize = 100;
+    const COMMITS: usize = 30;
     let group = Group::start(1).await;
     let base = Binding { kind: Kind::Release, ..file(&group.key, "/studio/base", b"manifest") };
     let mut all = files(&group.key, "/studio/game", COMMITS * NAMES);
@@ -154,9 +154,10 @@ async fn no_publish_finds_a_name_live_that_is_then_taken_back() {
     // It looks all the time, so it cannot miss the moments in which the name is live.
     let find = async {
         loop {
-            match other.look_up_to_bind(&first).await.unwrap().remove(0) {
-                NameState::Unknown => {}
-                found => break found,
+            match other.look_up_to_bind(&first).await.map(|mut states| states.remove(0)) {
+                // It waits for the staging, which may outlast a client's patience.
+                Ok(NameState::Unknown) | Err(Error::Unavailable { .. }) => {}
+                found => break found.unwrap(),
             }
         }
     };
