@@ -108,3 +108,29 @@ The stalls cost no time while others fill the uplink, but their cause is not kno
 
 The questions: do the stalls end at full size once a reader's first segments may pass its later asks? Does a mirror's overflow work among 550 edges, where few
 players share an edge's word? And what do 0.5.0, and a crowd that is half of its launchers, take under this very command, on machines as good as ours had?
+
+These are of `5d577ba2`, on 81 machines, whose hosts took 15 to 18% of the edges' and players' time. No download failed. **Neither run is valid:** slow machines touched 13 and 39% of the players.
+
+| Seconds: half; 90%; the last | Calm | `--shape overflow` |
+|---|--:|--:|
+| The channel's move reaches relays | 2.2; 2.4; 2.6 | 2.4; 2.4; 2.6 |
+| Cores are filled | 36; 43; 47 | 59; 70; 77 |
+| Edges are filled | 51; 54; 61 | 87; 94; 105 |
+| Downloads have begun | 3.7; 6.0; 8.4 | 4.3; 6.9; 8.9 |
+| **Players have finished** | **58.5; 68.0; 73.4** | **85.4; 102.8; 112.8** |
+| Those whom no slow machine touched | 58.5; 68.1; 73.4 | 86.6; 102.7; 112.7 |
+| The limit; the last over it | 63.0; 1.17 | 48.5; **2.3** |
+| Sending: edges' uplinks in use, until 90% had finished | 94% | 95% |
+| Computing: the machines of edges; of players; of cores | 28; 27; 8% | 26; 27; 8% |
+| A player's time: beginning; receiving; waiting for edges; installing | 2.1; 47; 50; 0.4% | 2.2; 33; 65; 0.3% |
+| Bytes from abroad; beyond the need | 1.8; 1.6% | 2.8; 2.0% |
+| Edges contacted at home: typical; slowest 1%; most | 6; 6; 9 | 6; 6; 8 |
+| A player's stalls of over a second, in all: typical; slowest 1% | 0; 5.6 s | 3.1; 15 s |
+| What the mirror carried; the copies that it fetched | | 32%; 2.4 |
+
+**The calm launch** is as before. Of the slowest 33, 31 waited for others. One player in a hundred contacted eight edges at home, and now six. The stalls are shorter, and have not ended.
+
+**The overflow failed at this size,** where 72 players on one machine took 1.22 times the limit. The mirror should have carried two thirds. Nineteen players in twenty used it,
+but the last ones got 1 to 4 Mbit/s of their 10 for 80 s. Slow machines do not explain that, since the untouched were as late. [The launcher's entry](mirrors-in-the-launcher.md) goes on from here.
+
+**The third question is not answered.** Launches of 0.5.0, of a mixed crowd and of nginx ran to their ends, but their results were lost: the machines were given up before the copy of the results was checked, and it had failed.
