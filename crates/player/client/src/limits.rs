@@ -608,14 +608,18 @@ pub const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// If all have rested for this much longer, one is asked though it rests.
 pub const SAMPLE_OVERDUE: Duration = Duration::from_secs(4);
 
-/// A mirror that brings less than this part of what edges would is raced by one, and left if it loses.
+/// A mirror that brings less than this part of what it is to is raced by an edge, and left if it loses.
 pub const CRAWL: f64 = 0.25;
 
 /// The least time between two such races.
 pub const MIRROR_RACE_EVERY: Duration = Duration::from_secs(10);
 
-/// How long a mirror that has rested may take over a segment, to be used again.
-pub const MIRROR_TRIAL_TIME: Duration = Duration::from_secs(4);
+/// How long a mirror may stall or crawl beside full edges. At full size a run takes 3 to 6 s to pass a cold edge and
+/// two caches. One that has rested may take as long over a segment, to be used again.
+pub const MIRROR_PATIENCE_IN_A_CROWD: Duration = Duration::from_secs(10);
+
+/// Its longest rest after an error, while edges are full or fail.
+pub const MIRROR_REST_IN_A_CROWD: Duration = Duration::from_secs(8);
 
 /// A mirror that has been in use for this long has the shortest rest after its next failure.
 pub const MIRROR_EARNS_TRUST_IN: Duration = Duration::from_secs(6);

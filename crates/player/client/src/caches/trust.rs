@@ -76,6 +76,12 @@ impl Trust {
         }
     }
 
+    /// Brings the rest that has just begun within these bounds.
+    pub fn bound_rest(&mut self, now: Time, least: Duration, most: Duration) {
+        self.rest = self.rest.clamp(least, most);
+        self.rested = now + self.rest;
+    }
+
     /// Forgets its failures if it has been in use for so much `time` since the last.
     pub fn forgive_after(&mut self, now: Time, time: Duration) {
         if self.is_in_use() && now - self.rested > time {

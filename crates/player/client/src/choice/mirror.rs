@@ -9,6 +9,8 @@
 //! A first mirror stands in the place of the player's first edge. Edges join it by the usual
 //! [trial](super::trial) if it leaves the line short.
 
+use std::time::Duration;
+
 use ridgeline_proof::Time;
 use ridgeline_proof::limits::RUN_BYTES;
 
@@ -16,10 +18,10 @@ use super::line::Capacity;
 use super::links::Watched;
 use super::{Choice, Condition, Traffic, Want};
 use crate::limits::{
-    CRAWL, EDGE_ROOM, LINE_GUESS, MIRROR_KEPT_FOR, MIRROR_RACE_EVERY, OVERFLOW_BELOW, OVERFLOW_MIN,
-    OVERFLOW_PROBE_GAIN, OVERFLOW_PROBE_TIME, SAMPLE_EVERY, SAMPLE_OVERDUE, SHARED_ASK_MIN,
-    SILENCE_ROUND_TRIPS, STALL, TERM, TRIAL_PAUSE_FIRST, TRIAL_PAUSE_MAX, WANTING_EDGES,
-    WIDEN_GAIN, WORD_HELD_FOR,
+    CRAWL, EDGE_ROOM, LINE_GUESS, MIRROR_KEPT_FOR, MIRROR_PATIENCE_IN_A_CROWD, MIRROR_RACE_EVERY,
+    OVERFLOW_BELOW, OVERFLOW_MIN, OVERFLOW_PROBE_GAIN, OVERFLOW_PROBE_TIME, SAMPLE_EVERY,
+    SAMPLE_OVERDUE, SHARED_ASK_MIN, SILENCE_ROUND_TRIPS, STALL, TERM, TRIAL_PAUSE_FIRST,
+    TRIAL_PAUSE_MAX, WANTING_EDGES, WIDEN_GAIN, WORD_HELD_FOR,
 };
 
 /// A mirror that may be asked for some segments. Its number is the driver's own.
@@ -73,6 +75,10 @@ pub(super) struct Mirroring {
     next_sample: Time,
     /// Until then the line is taken to carry more than it has shown, which was so much when that began.
     probe: (Time, f64),
+    /// The longest that a mirror has lately kept a reader waiting, and when that was.
+    lag: (Duration, Time),
+    /// Since when it has brought far less than it is to.
+    crawls_since: Option<Time>,
     /// When an edge first raced a mirror that crawled, and when the next may.
     first_race: Option<Time>,
     next_race: Time,
@@ -110,6 +116,11 @@ impl Mirroring {
         self.failed.clear();
     }
 
+    fn lag(&self, now: Time) -> Duration {
+        let (lag, at) = self.lag;
+        if now < at + MIRROR_PATIENCE_IN_A_CROWD { lag } else { Duration::ZERO }
+    }
+
     fn link(&self, place: usize) -> Option<&Watched> {
         self.links.iter().map(|(link, _)| link).find(|link| link.edge == place)
     }
@@ -121,12 +132,20 @@ impl Choice {
         if traffic.queued > 0 {
             self.mirroring.used_until = now + MIRROR_KEPT_FOR;
         }
+        let rate = self.mirroring.link(place).and_then(Watched::rate).unwrap_or(0.0);
+        let crawls = traffic.queued > 0 && rate < CRAWL * self.rate_due(now);
+        let mirroring = &mut self.mirroring;
+        mirroring.crawls_since = crawls.then(|| mirroring.crawls_since.unwrap_or(now));
+        if traffic.stalled >= mirroring.lag(now) {
+            mirroring.lag = (traffic.stalled, now);
+        }
         let links = self.mirroring.links.iter_mut();
         links.filter(|(link, _)| link.edge == place).for_each(|(_, next)| *next = traffic);
     }
 
     /// Takes note that a mirror's link is closed.
     pub fn forget_mirror(&mut self, place: usize) {
+        self.mirroring.crawls_since = None;
         self.mirroring.links.retain(|(link, _)| link.edge != place);
     }
 
@@ -147,7 +166,7 @@ impl Choice {
             }
             // Its requests run side by side, so a long queue would slow the one that is needed next.
             let rate = self.mirroring.link(mirror.place).and_then(Watched::rate).unwrap_or(0.0);
-            let has_room = self.has_short_queue(mirror.place, rate.max(self.line.ceiling()))
+            let has_room = self.has_short_queue(now, mirror.place, rate.max(self.line.ceiling()))
                 || self.mirroring.link(mirror.place).is_some_and(Watched::is_starting_well);
             return (has_room || !may_wait).then_some(Source::Mirror(usize::MAX));
         }
@@ -163,7 +182,7 @@ impl Choice {
         let rate = self.hoped(now, edge);
         match overflow {
             _ if edge.queued() as f64 <= rate * period => Some(Source::Edge(ask(rate / 2.0))),
-            Some(rate) if self.has_short_queue(mirror.place, rate) => {
+            Some(rate) if self.has_short_queue(now, mirror.place, rate) => {
                 Some(Source::Mirror(ask(rate)))
             }
             _ => (!may_wait).then_some(Source::Edge(SHARED_ASK_MIN)),
@@ -195,7 +214,7 @@ impl Choice {
         let patience = 3.0 * self.line.read_ahead_time().as_secs_f64();
         let is_far_off =
             |link| queued as f64 > patience * self.hoped(now, link) + 2.0 * SHARED_ASK_MIN as f64;
-        self.link(edge).is_some_and(is_far_off) && self.has_short_queue(mirror.place, overflow)
+        self.link(edge).is_some_and(is_far_off) && self.has_short_queue(now, mirror.place, overflow)
     }
 
     /// Takes note that an edge is asked for so many bytes, which it will show only when it is next observed.
@@ -216,6 +235,15 @@ impl Choice {
 
     /// How a mirror is treating its link. One that crawls is late.
     pub fn mirror_condition(&self, now: Time, place: usize, link: &Traffic) -> Condition {
+        if self.is_crowded(now) && !self.mirroring.is_first {
+            // A launch finds a mirror cold, and full edges fill it slowly. They would be slower still in its place.
+            let is_too_long = |time| time >= MIRROR_PATIENCE_IN_A_CROWD;
+            return match self.mirroring.crawls_since {
+                _ if is_too_long(link.stalled) => Condition::Stalled,
+                Some(since) if is_too_long(now - since) => Condition::Late,
+                _ => Condition::Fine,
+            };
+        }
         let patience =
             STALL.max(2 * self.line.slowness()) + SILENCE_ROUND_TRIPS * self.line.round_trip;
         if link.stalled >= patience {
@@ -223,14 +251,15 @@ impl Choice {
         }
         let measured = self.mirroring.link(place).filter(|link| link.term.time >= TERM);
         let Some(rate) = measured.and_then(Watched::rate) else { return Condition::Fine };
-        let from_edges =
-            self.line.ceiling().min(if self.is_crowded(now) { self.offers() } else { f64::MAX });
-        let from_edges = from_edges.min(self.split(now).map_or(f64::MAX, |split| split.mirror));
         // Until an edge has been tried, all that is known of the line may be what this mirror has brought.
         let is_suspect = self.mirroring.leads(now)
             && self.mirroring.first_race.is_none_or(|began| now < began + STALL)
             && link.queued as f64 > rate * (2 * patience).as_secs_f64();
-        if rate < CRAWL * from_edges || is_suspect { Condition::Late } else { Condition::Fine }
+        if rate < CRAWL * self.rate_due(now) || is_suspect {
+            Condition::Late
+        } else {
+            Condition::Fine
+        }
     }
 
     /// An edge to ask as well, if the mirror is late. Whichever gets ahead keeps the ask.
@@ -256,6 +285,11 @@ impl Choice {
     pub fn are_edges_out(&self, now: Time) -> bool {
         let Mirroring { failed, failed_at, .. } = &self.mirroring;
         failed.len() >= self.witnesses_needed() && now < *failed_at + WORD_HELD_FOR
+    }
+
+    /// How much further readers are to ask ahead, for what a mirror first has to fetch.
+    pub(super) fn mirror_lead(&self) -> usize {
+        (2.0 * self.mirroring.lag(self.observed).as_secs_f64() * self.line.ceiling()) as usize
     }
 
     /// Whether any is known to be full or to have failed.
@@ -341,14 +375,21 @@ impl Choice {
         }
     }
 
+    /// The bytes a second that a mirror is to bring.
+    fn rate_due(&self, now: Time) -> f64 {
+        self.split(now).map_or(self.line.ceiling(), |split| split.mirror)
+    }
+
     /// The bytes a second that an edge is asked for beside a mirror. It may have more than the share that it states.
     fn hoped(&self, now: Time, link: &Watched) -> f64 {
         self.expected(now, link).max(EDGE_ROOM * link.rate().unwrap_or(0.0))
     }
 
-    fn has_short_queue(&self, place: usize, rate: f64) -> bool {
+    /// A mirror that has to fetch what it is asked for is asked further ahead, so that it fetches side by side.
+    fn has_short_queue(&self, now: Time, place: usize, rate: f64) -> bool {
         let queued = self.mirroring.link(place).map_or(0, Watched::queued);
-        queued as f64 <= 2.0 * rate * self.line.read_ahead_time().as_secs_f64()
+        let time = 2 * self.line.read_ahead_time() + 2 * self.mirroring.lag(now);
+        queued as f64 <= rate * time.as_secs_f64()
     }
 
     /// What the edges that bring content say they have for this player, or have brought if that is more. That they have

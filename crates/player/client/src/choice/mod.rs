@@ -205,9 +205,11 @@ impl Choice {
         let overflows =
             self.mirroring.is_in_use(self.observed) && !self.mirroring.leads(self.observed);
         let sources = self.sharing.width + usize::from(overflows);
-        let periods = if overflows { OVERFLOW_READ_AHEAD } else { 1 };
+        let window = self.line.window(sources);
+        let bytes =
+            if overflows { OVERFLOW_READ_AHEAD * window + self.mirror_lead() } else { window };
         ReadAhead {
-            bytes: (periods * self.line.window(sources)).min(READ_AHEAD_MAX),
+            bytes: bytes.min(READ_AHEAD_MAX),
             round_trip: self.regions.home_round_trip().unwrap_or_default(),
             asks: sources,
             is_strict: self.is_starved_on_several() && self.has_budget(),

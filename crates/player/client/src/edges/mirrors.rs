@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use ridgeline_proof::limits::SEGMENT_BYTES;
 use ridgeline_proof::{BoundFile, MirrorUrl, Time};
@@ -11,7 +12,9 @@ use crate::Report;
 use crate::caches::{Step, Trust};
 use crate::choice::{Mirror, Source, Want};
 use crate::error::Fault;
-use crate::limits::{MIRROR_EARNS_TRUST_IN, MIRROR_TRIAL_TIME};
+use crate::limits::{
+    CACHE_REST_MAX, MIRROR_EARNS_TRUST_IN, MIRROR_PATIENCE_IN_A_CROWD, MIRROR_REST_IN_A_CROWD,
+};
 use crate::link::{Asked, EdgeLink, Proof, Site, Tally};
 use crate::mirrors::Offer;
 
@@ -116,7 +119,7 @@ impl State {
                     let sample = segments.start..segments.start + 1;
                     let asked =
                         self.mirror_link(place).ask_for(&subject.file, sample, Proof::Wanted);
-                    self.mirrors[place].trial = Some((asked, now + MIRROR_TRIAL_TIME));
+                    self.mirrors[place].trial = Some((asked, now + MIRROR_PATIENCE_IN_A_CROWD));
                 }
                 Step::PassOver => {}
             }
@@ -187,6 +190,16 @@ impl State {
             tracing::debug!("leaving the mirror {} for now: {fault}", known.url.as_str());
             known.trust.forgive_after(now, MIRROR_EARNS_TRUST_IN);
             known.trust.note_failure(now);
+            if self.choice.split(now).is_some()
+                || (self.choice.are_edges_wanting(now) && fault != Fault::Withheld)
+            {
+                // An error costs a reader little, and a stall has just cost it all of that patience.
+                let (least, most) = match fault {
+                    Fault::Withheld => (3 * MIRROR_PATIENCE_IN_A_CROWD, CACHE_REST_MAX),
+                    _ => (Duration::ZERO, MIRROR_REST_IN_A_CROWD),
+                };
+                known.trust.bound_rest(now, least, most);
+            }
             (known.link, known.trial) = (None, None);
             self.choice.forget_mirror(link.edge);
         }

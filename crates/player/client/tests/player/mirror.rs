@@ -1,5 +1,6 @@
 //! An HTTP cache whose conduct a test chooses.
 
+use std::collections::HashMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use ridgeline_wire::mirror::{ASK_ID, RunAddress};
 use ridgeline_wire::{Ask, Span};
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::edge::acceptor;
 use crate::overlay::{Answer, Overlay, SEGMENT};
@@ -47,6 +48,9 @@ pub struct State {
     pub conduct: Box<dyn Fn(&RunAddress) -> Conduct + Send>,
     /// The pause before each segment's worth of bytes.
     pub pause: Duration,
+    /// How long it takes to fetch a run that nobody has asked it for, and when it has each.
+    pub miss: Duration,
+    kept: HashMap<RunAddress, Instant>,
     /// Each request's address and head.
     pub requests: Vec<(RunAddress, String)>,
 }
@@ -64,7 +68,8 @@ impl TestMirror {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("{scheme}://{}/cdn", listener.local_addr().unwrap());
         let conduct = Box::new(|_: &RunAddress| Conduct::Honest);
-        let state = State { conduct, pause: Duration::ZERO, requests: Vec::new() };
+        let (pause, miss, kept, requests) = Default::default();
+        let state = State { conduct, pause, miss, kept, requests };
         let mirror = Self { url, overlay: overlay.clone(), state: Arc::new(Mutex::new(state)) };
         let (served, tls) = (mirror.clone(), (scheme == "https").then(acceptor));
         tokio::spawn(async move {
@@ -122,7 +127,10 @@ impl TestMirror {
             let address = RunAddress::from_path(path.strip_prefix("/cdn").unwrap()).unwrap();
             let conduct = (self.state().conduct)(&address);
             let (head_of_response, body) = self.respond(&address, range_in(&head), conduct);
+            let fetched = Instant::now() + self.state().miss;
+            let kept = *self.state().kept.entry(address.clone()).or_insert(fetched);
             self.state().requests.push((address, head));
+            sleep_until(kept).await;
             if conduct == Conduct::Continues {
                 stream.write_all("HTTP/1.1 100 Continue\r\n\r\n".repeat(100).as_bytes()).await?;
             }

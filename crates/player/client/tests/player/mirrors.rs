@@ -297,6 +297,36 @@ async fn edges_that_go_on_stating_a_small_share_get_the_line_back_once_they_can_
     assert_eq!(scene.mirror.take_requests(), 0);
 }
 
+/// The bytes a second that a player gets beside full edges, from 15 s into its download to 30 s.
+async fn rate_in_a_crowd(prepare: impl FnOnce(&TestMirror)) -> f64 {
+    let scene = Scene::new(6, 80, 0).await.on_a_line();
+    scene.edges.iter().for_each(fill);
+    prepare(&scene.mirror);
+    let mut reader = scene.reader(&scene.client()).await;
+    read_for(&mut reader, Duration::from_secs(15)).await.unwrap();
+    let (began, before) = (Instant::now(), reader.remaining());
+    read_for(&mut reader, Duration::from_secs(15)).await.unwrap();
+    (before - reader.remaining()) as f64 / began.elapsed().as_secs_f64()
+}
+
+#[tokio::test]
+async fn a_cold_mirror_is_waited_for_and_asked_further_ahead_while_edges_are_full() {
+    let rate = rate_in_a_crowd(|mirror| mirror.state().miss = Duration::from_secs(4)).await;
+    assert!(rate > 3.0 * SHARE, "{rate}");
+}
+
+#[tokio::test]
+async fn a_mute_mirror_does_not_keep_a_player_from_its_share_of_full_edges() {
+    let rate = rate_in_a_crowd(|mirror| mirror.behave(|_| Conduct::Mute)).await;
+    assert!(rate > 0.8 * SHARE, "{rate}");
+}
+
+#[tokio::test]
+async fn a_trickling_mirror_does_not_keep_a_player_from_its_share_of_full_edges() {
+    let rate = rate_in_a_crowd(|mirror| mirror.state().pause = Duration::from_secs(1)).await;
+    assert!(rate > 0.8 * SHARE, "{rate}");
+}
+
 /// The mirror stands in for so many edges that give this `reply`, until they recover.
 async fn stands_in(count: usize, reply: Option<Refusal>) {
     let mut scene = Scene::new(count, 60, 0).await.on_a_line();
