@@ -179,7 +179,10 @@ impl Cast {
         match host.kind {
             Kind::Player => 1.0,
             Kind::Edge => edge,
-            Kind::Mirror => 20.0_f64.min(self.shape.players() as f64 / 3.0),
+            // Each sends what twenty edges do, or more.
+            Kind::Mirror | Kind::Shield => {
+                self.shape.players() as f64 / self.all(Kind::Mirror).len() as f64
+            }
             Kind::Core => 0.47 * edge * edges_per_core,
             _ => (self.shape.edges() as f64 / 30.0).clamp(2.0, 15.0),
         }

@@ -43,6 +43,8 @@ fn cache(cast: &Cast, host: &Host, listen: &str) -> String {
     } else {
         format!("server {} max_fails=0;", nginx::address(&cast.all(Kind::Shield)[0]))
     };
+    // The shield gives up on a frozen edge before its own askers give up on it.
+    let patience = if host.kind == Kind::Shield { 5 } else { 30 };
     format!(
         r#"proxy_cache_path cache keys_zone=runs:8m inactive=1h use_temp_path=off;
         upstream parents {{ {parents} keepalive 64; }}
@@ -52,12 +54,14 @@ fn cache(cast: &Cast, host: &Host, listen: &str) -> String {
             location / {{
                 proxy_cache runs;
                 proxy_cache_lock on;
+                proxy_cache_lock_timeout 30s;
+                proxy_cache_lock_age 30s;
                 proxy_buffer_size 128k;
                 proxy_buffers 16 128k;
                 proxy_http_version 1.1;
                 proxy_set_header Connection "";
                 proxy_connect_timeout 2s;
-                proxy_read_timeout 5s;
+                proxy_read_timeout {patience}s;
                 proxy_pass http://parents;
             }}
         }}"#
