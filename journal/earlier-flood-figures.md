@@ -252,3 +252,75 @@ Where there are four, the first is of an earlier commit on another. No download 
 | | 0.4.0 | 151.0; 135.6; 136.9 | 54.7; 56.1; 56.1 | 36; 41; 41 | 2; 7; 4 |
 | `flood/scattered` | 0.3.1 | 62.3; 57.8; 65.7 | 13.9; 19.8; 14.1 | 22; 34; 21 | 0 |
 | | 0.4.0 | 55.3; 56.4; 58.2 | 15.6; 13.0; 12.5 | 28; 23; 21 | 0 |
+
+## The manual's figures of 0.4.0
+
+These are ranges of three runs of 0.4.0, on a virtual machine with 32 AMD Zen 3 cores (family 25, model 1) and Linux 6.18. Pairs are peace and flood, and misses are bold.
+Our client uses datagrams. The journal has [each run, beside 0.3.1](target-beside-0.3.1.md).
+
+| Row | Floors | Gbit/s | Kept | Failed | First byte p99, s | Outcome |
+|---|---|--:|--:|--:|--:|---|
+| `target/10000-tenth-cold` | As `target/10000` in the flood | 20.0-20.7; **13.9-15.4** | **67**-77% | 0-**1**; **26-51** | 0.9; 1.1-1.2 | Invalid: the players' cores were full in peace, and two floods reached only 2.5-2.6 million. It is far under its floor even so |
+| `target/2500-uplink` | 22.5 Gbit/s in each | 23.6-23.7; **22.4**-23.2 | 95-98% | 0; 0-**1** | 0.5-0.6; 1.0-1.2 | Invalid: the flood reached 2.5-2.7 million, and the players' cores were full in it, and once in peace |
+| `target/800` | 20 Gbit/s; 90% kept | 24.4; 21.3-21.6 | **87-89%** | 0; 0 | 0.5-0.6; 0.6-0.9 | Missed twice. The best run is invalid, since its flood reached 2.8 million |
+| `half/5000` | As `target/10000`, of 12 Gbit/s | 11.9; 11.0-11.1 | 93-94% | 0; 0 | 0.7; 0.8-0.9 | Met in all three |
+
+[In turn with 0.4.0](cost-of-the-fixes-in-0.5.md#with-that-cause-mended), this version gave as much, with no failed download. In the flood `target/800` gave 20.8-21.4 Gbit/s.
+`half/5000` gave 9.8-11.5, and so missed its 90% in two runs of four. It was met in [four others](bugs/a-slow-players-repairs-were-lost-again-and-again.md).
+
+By TCP, one run of `target/800` on a slightly earlier build gave 23.2 and 20.0 Gbit/s, and so kept **86%**. None failed, and the first byte's p99 was 0.5 and 2.1 s.
+
+### Last measured on 0.3.1
+
+Our client used TCP in these.
+
+| Row | Floors | Gbit/s | Kept | Failed | First byte p99, s | Outcome |
+|---|---|--:|--:|--:|--:|---|
+| `half/400` | 10 Gbit/s; 90% kept | 9.2; 6.8 | 75% | 0; 3 | 1.9; 7.2 | Missed |
+
+### Forged packets
+
+| Row | Players | Goal under the flood | Gbit/s | Kept | Failed | Outcome |
+|---|---|---|--:|--:|--:|---|
+| `target/10000-http` | 10,000 real, plain HTTP | 17.5 Gbit/s, and 20 in peace | **18.4**-22.8; **11.5-15.0** | 62-70% | 0; **145-613** | Missed in 3. In a fourth the flood reached 2.7 million |
+| `target/800-http` | 800 real, plain HTTP | 19 Gbit/s, 90% | 23.4-23.5; **18.0**-22.0 | **77**-94% | 0; **1-20** | Missed in 3. In a fourth the players' cores were full |
+| `flood/crowd-http` | 10,000 near, plain HTTP | 96 Gbit/s, 80% | 111-126; **89**-107 | **79**-93% | 0; **2,301-2,963** | Missed in 4 |
+| `flood/cold` | 16 near, empty cache | 5 Gbit/s, 70% | 4.4-8.9; **2.7-4.9** | **47**-87% | 0; 0 | Missed in 4 |
+| `flood/cold-http` | The same, plain HTTP | 4.6 Gbit/s, 70% | 6.5-9.0; **2.9-4.4** | **38-67%** | 0; 0 | Missed in 4 |
+| `flood/cold-card` | 16 near, a queue for parents | 6.4 Gbit/s, 80% | 6.7-7.4; **4.2-5.7** | **59-78%** | 0; 0 | Missed in 4 |
+| `flood/three-workers-cold` | 16 near, three workers and one receive core, empty cache | 3.7 Gbit/s, 70% | 7.3-8.6; **1.5-2.6** | **20-30%** | 0; 0 | Missed in 3 |
+| `flood/core` | 256 near, behind a core relay on two cores | 32 Gbit/s, 80% | 52.2; 40.7 | **78%** | 0; 0 | Missed in 1 |
+| `flood/core -- --via tcp` | The same | The same | 54.9-59.5; 36.9-41.3 | **66-71%** | 0; 0 | Missed in 3. A fourth kept **51%** while the host took 14% of the cores |
+| `region/one-flooded` | 800 real, plain HTTP | The region keeps 95% | 23.5; 20.4 | 98% | 0; **5** | One invalid run: the flood reached 2.8 million |
+| `region/spread` | The same, an eighth of the flood | 95% | 23.4; 23.1 | 99% | 0; 0 | Met in 1 |
+
+The journal has [each run](#runs-of-040). So few say little about the worst case. [Builds shortly before 0.4.0](#single-runs-shortly-before-040) kept as little as
+60% in `target/10000-http` and 26% in `flood/cold`, some on a busy host.
+
+No region of eight edges has been flooded. Its rows measure one edge, and `region/one-flooded` counts seven more as if in peace.
+
+### All kinds of attack at once
+
+`flood/all-kinds` has 256 near players with our own client, and nineteen [kinds of attack](../docs/performance/rig.md#attacks). Its goal is 61 Gbit/s and 80%.
+These ran on one machine unless stated. No download failed.
+
+| Attack | Gbit/s | Kept |
+|---|--:|--:|
+| All kinds | 98.9; **56.9** | **57%** |
+| | 99.7; **41.3** | **41%** |
+| | 95.6; **56.8** | **59%** |
+| The same, on a second such machine | 110.2; **55.9** | **51%** |
+| All kinds, players by TCP | 94.8; **54.9** | **58%** |
+| | 111.3; 66.2 | **59%** |
+| Only its 2.7 million forged packets a second | 100.2; 75.0 | 75% |
+| Only its 6,700 bots that ask for junk or never read | 99.3; 78.8 | 79% |
+| Only its 20,000 connections a second | 92.8; 69.7 | 75% |
+| All but the forged packets | 91.7; 61.7 | 67% |
+
+### An edge on two cores
+
+It has one worker, one receive core and 256 near players. The goal is 30 Gbit/s and 70%.
+
+| Row | Attack | Gbit/s | Kept | Failed | Runs |
+|---|---|--:|--:|--:|--:|
+| `flood/all-kinds-two-cores` | All kinds | 56-62; **17-21** | **27-38%** | 0; 0 | 3 |

@@ -1,6 +1,6 @@
 # Where an edge's time goes
 
-The first table is of 0.5.0's relay. [The second](#with-06) is of 0.6.
+The first table is of 0.5.0's relay. [The second](#with-06) is of 0.6, and [the last](#with-the-rig-mended) is the latest.
 
 ## Method
 
@@ -99,5 +99,68 @@ Only the relays differ, and 0.5.0 ran first each time. Every trial was valid. Pa
 | `target/2000` | 0.5.0 | 3 | 61.2; 57.4-58.3 | 0.47-0.90; 0.98-1.17 | 0; 0 |
 | | `296e1f1c` | 2 | 61.2; 56.8-57.9 | 0.91; 0.57-0.63 | 0; 0 |
 
-So neither rate has moved. The first byte of `mixed` in peace is later than 0.5.0's in all three pairs, and its cause is not known.
+So neither rate has moved. The first byte of `mixed` in peace is later than 0.5.0's in all three pairs, which was [the rig's doing](the-rigs-own-stall.md).
 A time limit ended the third run of `2000`, and all three of `target/library`.
+
+## With the rig mended
+
+`target/mixed` at `d2ca0730`, in one valid run, sampled for 1.5 s. Beside it is the first table's, from another machine. The kernel's send includes its reports and the tracer.
+
+| | 0.5.0, peace | Flood | Now, peace | Flood |
+|---|--:|--:|--:|--:|
+| Gbit/s, of the lines' 52.8 | 52.7 | 51.1 | 52.8 | 52.0 |
+| % of its line at the 5th percentile | 92 | 86 | 92 | 92 |
+| First byte: slow players' median; p99; the last, s | 0.43; 1.42 | 0.43; 1.33 | 0.42; 0.68; 1.22 | 0.42; 0.69; 1.04 |
+| Frames a send | 20.9 | 21.6 | 21.3 | 21.3 |
+| **Workers,** of 3 cores | **1.97** | **2.20** | **2.02** | **2.08** |
+| Our code | 0.45 | 0.53 | 0.47 | 0.60 |
+| The kernel's send, and the rig's link | 1.32 | 1.43 | 1.14 | 1.42 |
+| Reading requests | 0.12 | 0.16 | 0.10 | 0.17 |
+| **Receive cores,** of 3 | **0.91** | **2.37** | **0.93** | **2.46** |
+| The filter | 0.04 | 0.46 | 0.03 | 0.49 |
+| The rig's ring, and freeing pages | 0.06 | 1.52 | 0.09 | 1.53 |
+| The kernel's stack | 0.18 | 0.24 | 0.16 | 0.21 |
+| % lost at the receive queues | 0 | 25 | 0 | 21 |
+| Times the roofline of 1.45 cores | | 3.2 | | 3.1 |
+
+The bold rows are of the whole window, and their parts of the sample. The rest is idle, since the lines are the limit. The last first bytes are those that lost a packet on the longest round trips, we think.
+A warm edge is no cheaper than it was. Our code is an eighth of its time. Two thirds are the kernel's send and the rig's way of receiving, and that stands in the way of twice the roofline.
+
+| In order, on one machine | Gbit/s | First byte p99, s | Workers' cores |
+|---|--:|--:|--:|
+| `d2ca0730` | 52.8; 52.0 | 0.68; 0.69 | 2.02; 2.08 |
+| 0.5.0's relays | 52.9; 51.9 | 0.68; 0.68 | 1.80; 1.93 |
+| `d2ca0730` | 52.7; 52.2 | 0.67; 0.68 | 1.78; 2.11 |
+| `d2ca0730` | 52.7; 52.1 | 0.69; 0.70 | 1.97; 2.22 |
+
+So the first bytes are alike. Workers may cost up to a tenth more, and a send has 21.3 frames against 22.0. On a slow host an earlier, incremental build cost 13% more than 0.5.0, and filled only 94-95% of the lines in peace.
+
+### Other rows in turn with 0.5.0
+
+Each is one valid pair, where three were wanted. A busy host spoilt others.
+
+| Row | Build | 0.5.0 | This version |
+|---|---|--:|--:|
+| `target/10000-tenth-cold`, flooded: of the lines; failed | `f8d8264a` | 61%; 1,194, with the rig's stall | 72%; 33 |
+| The same on a slow host, invalid | After it | 42%; 2,511 | 31%; 2,568 |
+| `flood/crowd-http`: kept; failed | `f8d8264a` | 64%; 1,949 | 75%; 1,626 |
+| A pause of 3 s, each with its own players: failed of 5,000 | `f8d8264a` | 39 | 81 |
+| `flood/cold`, Gbit/s | `cf4d23a6` | 7.9; 4.0 | 7.2; 4.9 |
+
+So the 26% and the 1,394 of earlier runs were most likely their hosts'. But both versions collapse in `tenth-cold` once four cores are too few, and the pause does fail more downloads than it did.
+The runs of `cf4d23a6`, which include `target/library` and the rows from disk, had an incremental build.
+
+### The limits of the flooded rows
+
+With next to no players, two receive cores took 1.65 cores to read 2.45 million frames. So reading the whole flood takes 2.0. The limit is what that leaves, over the cores that peace takes.
+An edge can beat it by losing packets, which fails HTTP downloads. On two cores it is the worker's one core.
+
+| Row | Cores in peace | Limit, % | Kept, % | Lost at the queues, % |
+|---|--:|--:|--:|--:|
+| `flood/cold` | 2.9 | 68 | 69 | 29 |
+| `flood/cold-card` | 2.8 | 70 | 66 | 52 |
+| `flood/crowd-http` | 3.3 | 60 | 75 | 42 |
+| `flood/three-workers-cold` | 3.3 | 60 | **27** | 60 |
+| `flood/all-kinds-two-cores`, less the 22% that bots are due | 1.65 | 47 | **26** | 64 |
+
+[Five more](loss-at-the-receive-queue.md#the-limits-of-the-other-rows) and [`target/10000-http`](bugs/four-cores-bound-three-flooded-rows.md) were worked out before. `flood/cold-http`, `flood/scattered` and `flood/core` have no limit yet.

@@ -32,7 +32,7 @@ connections that were in no cache. That was an eighth of a worker, which no acco
 
 A later profile on a quiet host, at 47% kept, had all four cores full and 44% of packets lost in the queues. No function of ours stood out.
 
-**A wrong guess:** we took 47-50% for a regression from 0.3.1's 61%. That figure had a flood of 1.7 million, and the row sends 2.7. [On one machine](../../docs/performance/flood.md#all-kinds-of-attack-at-once),
+**A wrong guess:** we took 47-50% for a regression from 0.3.1's 61%. That figure had a flood of 1.7 million, and the row sends 2.7. [On one machine](../earlier-flood-figures.md#all-kinds-of-attack-at-once),
 0.3.1 keeps 51 and 56%, and 0.4.0 keeps 57 to 59% in four runs of five. The fifth kept 41%. Its workers were being profiled and its host held cores back, but we do not know that those were the cause.
 
 Forged packets, wasteful bots and floods of connections each take a fifth to a quarter alone. Since the first leave 75%, all bots together may take only 7% if 70% is to be kept. The scheduler itself
