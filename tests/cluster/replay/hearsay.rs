@@ -71,6 +71,13 @@ fn nor_can_it_with_its_whole_disk_if_a_core_has_heard() {
     assert!(overlay.line("status --check").fails_with(5).contains("registry resume"));
 }
 
+#[test]
+#[should_panic(expected = "it is called whole")]
+fn nor_can_it_if_the_core_that_has_heard_is_down() {
+    let overlay = roll_back_the_only_holder(&[""], |overlay| overlay.kill("core-0").unwrap());
+    assert_ne!(outcome_of(&overlay, RECOVER)["verdict"], "whole", "it is called whole");
+}
+
 /// An overlay whose one replica is lost, and whose core is down.
 fn with_a_revocation_that_only_a_core_has_seen(has_crashed: bool) -> Overlay {
     let mut overlay =
