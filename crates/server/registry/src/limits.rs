@@ -465,7 +465,7 @@ pub const LATER_NAMES_MAX: usize = 16_384;
 pub const FETCHED_TAIL_BYTES_MAX: u64 = 64 * COPY_TAIL_BYTES;
 
 /// The longest that a new state waits for its entries to leave for the origins' copies, before the witnesses hear of it.
-pub const FEED_HEAD_START_MAX: Duration = Duration::from_millis(100);
+pub const FEED_HEAD_START_MAX: Duration = Duration::from_millis(500);
 
 /// How long a recovery lets the origins store what a dead leader had sent them, if a node has heard of more.
 pub const LAST_WORDS_PAUSE: Duration = Duration::from_secs(2);
