@@ -352,8 +352,12 @@ fn found_again_and_restore(has_copy: bool) {
     });
 
     overlay.wipe("registry-0");
-    overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+    let restored = overlay.ridgeline(&["registry", "restore", "backup", &file]).succeeds();
+    // It was killed, so it cannot say how far it had followed.
+    assert_eq!(restored["state"]["silent_cores"], json!(["core-0"]));
+    assert_eq!(restored["state"]["nodes_ahead"], json!([]));
     overlay.revive("registry-0");
+    eventually("delivery may resume", || overlay.line("registry resume").code == 0);
     eventually("the name is back", || overlay.get("/studio/kept", &[]) == Ok(b"kept".to_vec()));
 }
 

@@ -1,9 +1,9 @@
 //! Launchers that take content through nginx: an honest cache, one that nobody purges, and ones that lie.
 
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 
-use ridgeline_bench::peers::{Daemon, Place, start_nginx};
+use ridgeline_bench::peers::{Daemon, start_nginx};
 use ridgeline_client::{Client, Config, Error};
 use ridgeline_proof::limits::RUN_BYTES;
 use ridgeline_traffic::http::Certificate;
@@ -23,10 +23,9 @@ struct Cdn {
 
 impl Cdn {
     /// A cache that all launchers ask first for the studio's names. `rules` go in its server's block.
-    fn start(overlay: &Overlay, scheme: &str, rules: &str) -> Self {
-        let free = || TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let place = Place { cores: Vec::new(), workers: 1, address: free(), wrapper: Vec::new() };
-        let secure: SocketAddr = free();
+    fn start(overlay: &mut Overlay, scheme: &str, rules: &str) -> Self {
+        let place = crate::mirrors::place(overlay);
+        let secure = SocketAddr::new(place.address.ip(), place.address.port() + 1);
         let Certificate { chain, key, .. } = Certificate::issue(&overlay.path("")).unwrap();
         let site = format!(
             "proxy_cache_path {:?} keys_zone=runs:1m;
@@ -80,8 +79,8 @@ fn requests(overlay: &Overlay) -> String {
 
 #[test]
 fn a_game_is_installed_and_updated_by_https_until_the_mirror_is_removed() {
-    let overlay = overlay();
-    let cdn = Cdn::start(&overlay, "https", "");
+    let mut overlay = overlay();
+    let cdn = Cdn::start(&mut overlay, "https", "");
     fs::create_dir(overlay.path("build")).unwrap();
     fs::write(overlay.path("build/empty"), b"").unwrap();
     let mut version = 0;
@@ -104,8 +103,8 @@ fn a_game_is_installed_and_updated_by_https_until_the_mirror_is_removed() {
 
 #[test]
 fn what_a_mirror_has_kept_is_refused_once_it_is_retired_or_revoked() {
-    let (overlay, patch) = with_a_patch();
-    let cdn = Cdn::start(&overlay, "http", "");
+    let (mut overlay, patch) = with_a_patch();
+    let cdn = Cdn::start(&mut overlay, "http", "");
     cdn.carries(&overlay, &patch);
     overlay.publish("/studio/other", &patch);
     let runtime = Runtime::new().unwrap();
@@ -125,7 +124,7 @@ fn what_a_mirror_has_kept_is_refused_once_it_is_retired_or_revoked() {
 
 #[test]
 fn a_mirror_that_misbehaves_costs_only_time() {
-    let (overlay, patch) = with_a_patch();
+    let (mut overlay, patch) = with_a_patch();
     let runs = "location /.ridgeline/runs/";
     for rules in [
         format!("{runs} {{ return 200 '<html>Sorry</html>'; }}"),
@@ -136,7 +135,7 @@ fn a_mirror_that_misbehaves_costs_only_time() {
         "add_header Content-Encoding gzip;".to_owned(),
         "limit_rate 100;".to_owned(),
     ] {
-        let cdn = Cdn::start(&overlay, "http", &rules);
+        let cdn = Cdn::start(&mut overlay, "http", &rules);
         let runs_before = requests(&overlay).matches("/runs/").count();
         eventually("it was asked", || {
             cdn.get(&overlay, &patch);
@@ -149,10 +148,10 @@ fn a_mirror_that_misbehaves_costs_only_time() {
 
 #[test]
 fn a_mirror_that_ignores_ranges_and_has_poisoned_addresses_still_carries_all() {
-    let (overlay, patch) = with_a_patch();
+    let (mut overlay, patch) = with_a_patch();
     // The first address of run 1 has run 2, and that of run 2 an error page.
     let rules = "max_ranges 0; rewrite ^(.*)-1-0$ $1-2-1; location ~ -2-0$ { return 404; }";
-    let cdn = Cdn::start(&overlay, "http", rules);
+    let cdn = Cdn::start(&mut overlay, "http", rules);
     cdn.carries(&overlay, &patch);
     overlay.line(&format!("get {PATCH} -o part --range 2000000-2000009")).succeeds();
     assert_eq!(fs::read(overlay.path("part")).unwrap(), patch[2_000_000..2_000_010]);
@@ -160,13 +159,13 @@ fn a_mirror_that_ignores_ranges_and_has_poisoned_addresses_still_carries_all() {
 
 #[test]
 fn a_mirror_keeps_no_secret_in_the_clear_and_hears_of_nothing_that_is_paid_for() {
-    let (overlay, secret) = (overlay(), noise(2, 3 * RUN_BYTES));
+    let (mut overlay, secret) = (overlay(), noise(2, 3 * RUN_BYTES));
     overlay.publish("/studio/dlc/maps", &secret);
     overlay.line("ticket key login.pem --public login.pub").succeeds();
     overlay
         .line("publisher set studio --ticket-keys login.pub --require-ticket /studio/dlc/")
         .succeeds();
-    let cdn = Cdn::start(&overlay, "http", "");
+    let cdn = Cdn::start(&mut overlay, "http", "");
     let ticket = overlay.line("ticket mint ann --names /studio/dlc --key login.pem").succeeds();
     let ticket = ["--ticket", ticket["ticket"].as_str().unwrap()];
     assert!(overlay.get("/studio/dlc/maps", &ticket).unwrap() == secret);

@@ -1,6 +1,6 @@
 //! Stock nginx and Varnish in front of an edge, with no rule about what to keep.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::process::Command;
 
 use ridgeline_bench::peers::{Daemon, Place, start_nginx};
@@ -11,8 +11,9 @@ use ridgeline_wire::mirror::{CHECK_PATH, RunAddress};
 use crate::common::{Overlay, eventually, noise};
 use crate::{overlay, program};
 
-fn place() -> Place {
-    let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+/// On loopback. The port after its own is free too.
+pub fn place(overlay: &mut Overlay) -> Place {
+    let address = ([127, 0, 0, 1], overlay.claim_ports().unwrap()).into();
     Place { cores: Vec::new(), workers: 1, address, wrapper: Vec::new() }
 }
 
@@ -22,7 +23,8 @@ fn edge(overlay: &Overlay) -> SocketAddr {
 
 #[test]
 fn nginx_keeps_runs_and_no_refusal() {
-    let (overlay, place) = (overlay(), place());
+    let mut overlay = overlay();
+    let place = place(&mut overlay);
     let site = format!(
         "proxy_cache_path cache keys_zone=runs:1m;
         server {{ listen {}; location / {{ proxy_cache runs; proxy_pass http://{}; }} }}",
@@ -35,7 +37,8 @@ fn nginx_keeps_runs_and_no_refusal() {
 
 #[test]
 fn varnish_keeps_runs_and_no_refusal() {
-    let (overlay, place, folder) = (overlay(), place(), tempfile::tempdir().unwrap());
+    let (mut overlay, folder) = (overlay(), tempfile::tempdir().unwrap());
+    let place = place(&mut overlay);
     let mut command = Command::new("/usr/sbin/varnishd");
     command.args(["-j", "none", "-F", "-T", "none", "-n"]).arg(folder.path().join("state"));
     command.args(["-a", &place.address.to_string(), "-b", &edge(&overlay).to_string()]);

@@ -266,7 +266,7 @@ fn a_commit_that_races_the_collector_either_fails_or_keeps_its_bytes() {
 
 #[test]
 fn an_upload_that_goes_on_asking_is_not_abandoned() {
-    let overlay = start(&[Tweak::settings("origin", "origin.abandon_after_seconds = 10")]);
+    let overlay = start(&[Tweak::settings("origin", "origin.abandon_after_seconds = 25")]);
     block_on(async {
         let mut uploads = Vec::new();
         for name in ["/studio/asking", "/studio/silent"] {

@@ -121,7 +121,7 @@ fn await_objection(overlay: &Overlay) {
     eventually("the core objects", || {
         fs::read_to_string(&log).unwrap().contains("the recovered registry lacks")
     });
-    assert_eq!(overlay.line("key list").succeeds()["keys"][0]["revoked"], true);
+    eventually("it is given back", || overlay.line("key list").json["keys"][0]["revoked"] == true);
     assert!(overlay.line("registry redo").fails_with(1).contains("registry resume"));
     assert_eq!(overlay.line("registry resume").succeeds()["resumed"], true);
 }

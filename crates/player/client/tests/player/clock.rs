@@ -35,6 +35,8 @@ pub fn start() {
         return;
     }
     pause();
+    // The player's lots are drawn on this thread too.
+    fastrand::seed(1);
     START.set(Some(Instant::now()));
     follow(Instant::now());
     let running = Running;
