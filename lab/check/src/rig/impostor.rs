@@ -104,7 +104,12 @@ impl Impostor {
         let (mut input, mut answering, mut greeted) =
             (BytesMut::new(), JoinSet::<Vec<u8>>::new(), false);
         let mut alive = tokio::time::interval(ridgeline_wire::frame::ALIVE_EVERY);
+        let mut is_torn = false;
         loop {
+            // All that follows such a frame is taken for its body, so that lie lasts as long as the connection.
+            let tears = *self.lie.lock() == Some(Lie::AnswerEarly);
+            anyhow::ensure!(tears || !is_torn, "the lie is over");
+            is_torn |= tears;
             tokio::select! {
                 _ = alive.tick() => stream.write_all(&Header::ALIVE.encode()).await?,
                 Some(frames) = answering.join_next() => stream.write_all(&frames?).await?,
