@@ -29,7 +29,7 @@ pub enum Kind {
     Origin,
     Core,
     Edge,
-    /// The cache through which the mirror's others fetch from edges.
+    /// A cache through which the mirror's others fetch. Only the first fetches from edges.
     Shield,
     Mirror,
     Player,
@@ -102,7 +102,7 @@ impl Cast {
             (Kind::Origin, 3),
             (Kind::Core, shape.regions * shape.cores_per_region()),
             (Kind::Edge, shape.edges()),
-            (Kind::Shield, usize::from(shape.mirror_percent.is_some())),
+            (Kind::Shield, shape.shields()),
             (Kind::Mirror, shape.crowded_regions * shape.mirrors_per_region()),
             (Kind::Player, shape.players()),
         ] {
@@ -118,6 +118,8 @@ impl Cast {
                 };
                 if kind == Kind::Edge {
                     host.mbit = shape.uplinks[number % shape.uplinks.len()].into();
+                } else if kind == Kind::Shield {
+                    host.region = number.saturating_sub(1);
                 } else if kind == Kind::Mirror {
                     host.region = number * shape.crowded_regions / count;
                     host.mbit = MIRROR_MBIT;
@@ -146,6 +148,15 @@ impl Cast {
     pub fn mirror_of(&self, host: &Host) -> Option<&Host> {
         let count = self.shape.mirrors_per_region();
         self.all(Kind::Mirror).get(host.region * count + host.number.checked_rem(count)?)
+    }
+
+    /// The cache that one of the mirror's fetches from, unless it fetches from edges.
+    pub fn shield_of(&self, host: &Host) -> Option<&Host> {
+        let shields = self.all(Kind::Shield);
+        match host.kind {
+            Kind::Mirror => shields.get(1 + host.region).or(shields.first()),
+            _ => shields.first().filter(|_| host.number > 0),
+        }
     }
 
     /// Each host's machine, given how many processors each machine has. Neighbours in the cast stay
@@ -223,6 +234,19 @@ mod tests {
         assert_eq!(players.iter().filter(|player| player.holds.is_none()).count(), 300);
         for host in &cast.hosts {
             assert_eq!(Host::index_of(host.address().to_bits()), Some(host.index));
+        }
+    }
+
+    #[test]
+    fn a_player_reaches_a_mirror_in_its_region_and_that_reaches_edges_through_one_shield() {
+        for (options, tiers) in [("", 2), ("--regions 5 --edges 110", 3)] {
+            let cast = Cast::new(Shape::parse(&format!("--shape overflow {options}")));
+            for player in cast.all(Kind::Player) {
+                let way = std::iter::successors(cast.mirror_of(player), |it| cast.shield_of(it));
+                let way = Vec::from_iter(way);
+                assert!(way[..tiers - 1].iter().all(|cache| cache.region == player.region));
+                assert_eq!((way.len(), way[tiers - 1].id()), (tiers, "shield-0".to_owned()));
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! A CDN, made of nginx: caches in each region that speak HTTPS at one address, and a shield between
+//! A CDN, made of nginx: caches in each region that speak HTTPS at one address, and shields between
 //! them and the edges. They have no rule for Ridgeline's addresses, and go by its headers.
 
 use anyhow::Result;
@@ -35,16 +35,15 @@ pub fn start(site: &Site) -> Result<Vec<Daemon>> {
     site.own(|kind| matches!(kind, Kind::Shield | Kind::Mirror)).into_iter().map(one).collect()
 }
 
-/// The shield takes the edges of its region in turn.
+/// The first shield takes the edges of its region in turn, and gives up on a frozen one before its own askers give up.
 fn cache(cast: &Cast, host: &Host, listen: &str) -> String {
-    let parents: String = if host.kind == Kind::Shield {
-        let edges = cast.in_region(Kind::Edge, host.region);
-        edges.map(|edge| format!("server {}:{HTTP_PORT};", edge.address())).collect()
-    } else {
-        format!("server {} max_fails=0;", nginx::address(&cast.all(Kind::Shield)[0]))
+    let (parents, patience) = match cast.shield_of(host) {
+        Some(shield) => (format!("server {} max_fails=0;", nginx::address(shield)), 30),
+        None => {
+            let edges = cast.in_region(Kind::Edge, host.region);
+            (edges.map(|edge| format!("server {}:{HTTP_PORT};", edge.address())).collect(), 5)
+        }
     };
-    // The shield gives up on a frozen edge before its own askers give up on it.
-    let patience = if host.kind == Kind::Shield { 5 } else { 30 };
     format!(
         r#"proxy_cache_path cache keys_zone=runs:8m inactive=1h use_temp_path=off;
         upstream parents {{ {parents} keepalive 64; }}

@@ -227,6 +227,14 @@ impl Shape {
         if self.mirror_percent.is_some() { count } else { 0 }
     }
 
+    /// The caches behind those: one before the edges, and one for each region that has several to fill.
+    pub fn shields(&self) -> usize {
+        match self.mirrors_per_region() {
+            count @ (0 | 1) => count,
+            _ => 1 + self.crowded_regions,
+        }
+    }
+
     /// One for eleven edges, and one to be left when a fault has taken another.
     pub fn cores_per_region(&self) -> usize {
         self.edges_per_region.div_ceil(11).max(2)
