@@ -23,7 +23,7 @@ use super::trickle::Trickle;
 use super::{Tally, Transport};
 use crate::choice::Traffic;
 use crate::error::Fault;
-use crate::limits::{BYTES_BEFORE_RECORD_MAX, NUDGE_AFTER, TICK};
+use crate::limits::{BYTES_BEFORE_RECORD_MAX, NUDGE_AFTER, SLOWNESS_MAX, TICK};
 
 const MALFORMED: Fault = Fault::Lied(Invalid::Malformed);
 
@@ -73,6 +73,8 @@ pub(super) struct Exchange {
     next_id: u32,
     /// The frame whose body is arriving, with the length that is still to come.
     frame: Option<Header>,
+    /// How long asks have been open since any part of a frame was last taken.
+    frameless_for: Duration,
     silent_for: Duration,
     /// Whether the edge's last frame said that the next would be a while.
     is_in_line: bool,
@@ -172,6 +174,7 @@ impl Exchange {
             // A forger who guesses TCP's sequence number must guess this too to refuse an ask.
             next_id: 1 + u32::from_le_bytes(ridgeline_proof::random_bytes()) / 2,
             frame: None,
+            frameless_for: Duration::ZERO,
             silent_for: Duration::ZERO,
             is_in_line: false,
             level: 0,
@@ -341,6 +344,7 @@ impl Exchange {
 
     pub fn handle_frame(&mut self, frame: Header, body: Bytes) -> Result<(), Fault> {
         self.is_in_line = frame.kind == Kind::InLine;
+        self.frameless_for = Duration::ZERO;
         match (frame.id, frame.kind) {
             (CONNECTION, Kind::Refused(why)) => return Err(Fault::TurnedAway(why)),
             (_, Kind::Advice(advice)) => {
@@ -433,6 +437,13 @@ impl Exchange {
                 self.send(Request::Cancel(id));
             }
         }
+        // One false header makes all later answers seem to be its body, and only a new connection ends that.
+        if longest.is_some() && self.frame.is_some() {
+            self.frameless_for += TICK;
+            if self.frameless_for > self.timeout.max(2 * SLOWNESS_MAX) {
+                self.end(Fault::Silent);
+            }
+        }
         self.silent_for = if longest.is_some() { self.silent_for + TICK } else { Duration::ZERO };
         if self.silent_for == NUDGE_AFTER && !self.is_in_line {
             self.send(Request::Cancel(CONNECTION));
@@ -510,6 +521,26 @@ mod tests {
             exchange.handle_tick(Time::ZERO + TICK);
             assert_eq!(exchange.flowed, flowed);
         }
+    }
+
+    #[test]
+    fn a_frame_that_never_ends_ends_the_link_though_each_ask_is_given_up_sooner() {
+        let mut exchange = Exchange::new(&[], Duration::from_secs(3), Arc::default());
+        let ask = Ask::Demand { name: ridgeline_proof::NameId([0; 32]) };
+        let id = exchange.ask(ask);
+        let header = Header { id, kind: Kind::Data, length: 64 * SEGMENT_BYTES, last: false };
+        let mut input = BytesMut::from(&header.encode()[..]);
+        for _ in 0..5 {
+            assert_eq!(exchange.ended, None);
+            let id = exchange.ask(ask);
+            for _ in 0..20 {
+                input.extend_from_slice(&Header::ALIVE.encode());
+                exchange.handle_input(&mut input).unwrap();
+                exchange.handle_tick(Time::ZERO);
+            }
+            exchange.forget(id);
+        }
+        assert_eq!(exchange.ended, Some(Fault::Silent));
     }
 
     #[test]
