@@ -33,6 +33,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [A region is one cache](a-region-is-one-cache.md) | Stands in part |
 | [A cache is an edge whose parent is a launcher](caches.md) | Stands |
 | [How launchers learn of mirrors](mirrors-record.md) | Stands |
+| [When a launcher asks a mirror](mirrors-in-the-launcher.md) | Stands |
 | [The own region first](own-region-first.md) | Stands |
 | [What five real regions showed](five-regions.md) | Stands |
 | [When a player leaves an edge, and how it learns of others](leaving-an-edge.md) | Overtaken |
@@ -48,6 +49,7 @@ overtaken names its successor at the top. [bugs/](bugs) has a note on each bug, 
 | [Addresses that a CDN can keep](mirror-addresses.md) | Stands |
 | [A hand of edges](a-hand-of-edges.md) | Stands in part |
 | [Shares and scouts](shares-and-scouts.md) | Stands |
+| [Downloads that stood still while bytes arrived](stalls-behind-own-asks.md) | Stands |
 | [A disk of 10 TB](large-disks.md) | Stands |
 | [One way to read](one-read-ahead.md) | Stands in part |
 | [From the disk to datagrams with no copy](framed-pieces.md) | Stands in part |
