@@ -9,6 +9,7 @@
 //! A first mirror stands in the place of the player's first edge. Edges join it by the usual
 //! [trial](super::trial) if it leaves the line short.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ridgeline_proof::Time;
@@ -77,8 +78,8 @@ pub(super) struct Mirroring {
     probe: (Time, f64),
     /// The longest that a mirror has lately kept a reader waiting, and when that was.
     lag: (Duration, Time),
-    /// Since when it has brought far less than it is to.
-    crawls_since: Option<Time>,
+    /// For each that does, since when it has brought far less than it is to.
+    crawls_since: BTreeMap<usize, Time>,
     /// When an edge first raced a mirror that crawled, and when the next may.
     first_race: Option<Time>,
     next_race: Time,
@@ -135,7 +136,8 @@ impl Choice {
         let rate = self.mirroring.link(place).and_then(Watched::rate).unwrap_or(0.0);
         let crawls = traffic.queued > 0 && rate < CRAWL * self.rate_due(now);
         let mirroring = &mut self.mirroring;
-        mirroring.crawls_since = crawls.then(|| mirroring.crawls_since.unwrap_or(now));
+        let since = mirroring.crawls_since.remove(&place).unwrap_or(now);
+        mirroring.crawls_since.extend(crawls.then_some((place, since)));
         if traffic.stalled >= mirroring.lag(now) {
             mirroring.lag = (traffic.stalled, now);
         }
@@ -145,7 +147,7 @@ impl Choice {
 
     /// Takes note that a mirror's link is closed.
     pub fn forget_mirror(&mut self, place: usize) {
-        self.mirroring.crawls_since = None;
+        self.mirroring.crawls_since.remove(&place);
         self.mirroring.links.retain(|(link, _)| link.edge != place);
     }
 
@@ -238,7 +240,7 @@ impl Choice {
         if self.is_crowded(now) && !self.mirroring.is_first {
             // A launch finds a mirror cold, and full edges fill it slowly. They would be slower still in its place.
             let is_too_long = |time| time >= MIRROR_PATIENCE_IN_A_CROWD;
-            return match self.mirroring.crawls_since {
+            return match self.mirroring.crawls_since.get(&place).copied() {
                 _ if is_too_long(link.stalled) => Condition::Stalled,
                 Some(since) if is_too_long(now - since) => Condition::Late,
                 _ => Condition::Fine,
