@@ -59,7 +59,8 @@ fn a_launcher_that_claims_success_and_installs_nothing_voids_the_launch() {
 
 #[test]
 fn launchers_reach_a_mirror_at_one_address_and_it_fetches_from_edges() {
-    let table = launch("--mirror 100").succeeds();
+    // On these lines a download outlasts the rests of a mirror that was late while it was cold.
+    let table = launch("--mirror 100 --lines 5").succeeds();
     assert_eq!((&table["players"], &table["failed"]), (&json!(8), &json!(0)), "{table}");
     for figure in ["carried_percent", "copies_fetched"] {
         assert!(table["mirror"][figure].as_f64() > Some(0.0), "{table}");
