@@ -134,3 +134,7 @@ These are of `5d577ba2`, on 81 machines, whose hosts took 15 to 18% of the edges
 but the last ones got 1 to 4 Mbit/s of their 10 for 80 s. Slow machines do not explain that, since the untouched were as late. [The launcher's entry](mirrors-in-the-launcher.md) goes on from here.
 
 **The third question is not answered.** Launches of 0.5.0, of a mixed crowd and of nginx ran to their ends, but their results were lost: the machines were given up before the copy of the results was checked, and it had failed.
+
+## The overflow again
+
+Launchers now wait longer for a cold mirror, and the lab's mirror has a shield in each region. Both were changed by reckoning. Is the overflow now carried at full size, and if not, why do launchers leave the mirror?
