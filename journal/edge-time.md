@@ -1,6 +1,6 @@
 # Where an edge's time goes
 
-The first table is of 0.5.0's relay. [The second](#with-06) is of 0.6, and [the last](#with-the-rig-mended) is the latest.
+The first table is of 0.5.0's relay. [The second](#with-06) is of 0.6, and [the last](#with-the-rig-mended) is the latest. [Repeated runs](#three-pairs-with-050) follow it.
 
 ## Method
 
@@ -157,10 +157,35 @@ An edge can beat it by losing packets, which fails HTTP downloads. On two cores 
 
 | Row | Cores in peace | Limit, % | Kept, % | Lost at the queues, % |
 |---|--:|--:|--:|--:|
-| `flood/cold` | 2.9 | 68 | 69 | 29 |
+| `flood/cold`, in the run that kept most | 2.9 | 68 | 69 | 29 |
 | `flood/cold-card` | 2.8 | 70 | 66 | 52 |
 | `flood/crowd-http` | 3.3 | 60 | 75 | 42 |
 | `flood/three-workers-cold` | 3.3 | 60 | **27** | 60 |
 | `flood/all-kinds-two-cores`, less the 22% that bots are due | 1.65 | 47 | **26** | 64 |
 
 [Five more](loss-at-the-receive-queue.md#the-limits-of-the-other-rows) and [`target/10000-http`](bugs/four-cores-bound-three-flooded-rows.md) were worked out before. `flood/cold-http`, `flood/scattered` and `flood/core` have no limit yet.
+
+## Three pairs with 0.5.0
+
+Single pairs had left three things that might be worse than in 0.5.0. So each ran three times in turn with it, at `95d8ed6f`, on 32 Zen 3 cores. The build was not incremental, and every trial was valid.
+Figures are in the order of the runs.
+
+| Work | Figure | 0.5.0 | `95d8ed6f` |
+|---|---|--:|--:|
+| A pause of 3 s | Failed, of 5,000 | 48, 167, 63 | **164, 383, 91** |
+| | Goodput from 2 to 10 s after it, % of that before | 90, 64, 73 | **67, 58, 69** |
+| | % of the lines, over the whole window | 57, 48, 50 | 56, 51, 58 |
+| `flood/cold` | Gbit/s in peace | 6.6, 8.3, 8.4 | 7.7, 8.4, 8.4 |
+| | % lost at the queues in peace | 10, 3, 4 | 11, 9, 3 |
+| | Gbit/s flooded | 4.5, 4.7, 4.5 | 3.9, 5.5, 5.0 |
+| | % kept | 69, 57, 54 | 51, 66, 60 |
+| `target/mixed` in peace | Workers' cores | 1.83, 1.81, 1.62 | **1.89, 1.87, 1.89** |
+| | Frames a send | 22.0, 22.0, 22.0 | 21.2, 21.3, 21.3 |
+| | Gbit/s | 52.8, 52.9, 52.9 | 52.7, 52.6, 52.8 |
+
+The pause stops the edge of `half/5000`, in peace, 11 s after players begin to arrive. It has a patch of 200 MB and a window of 16 s, and each version has its own players and rig.
+In the other two only the relays differ. `target/mixed` ran without its flood, on the 23 cores that the attackers leave. Its runs were on two machines, with 0.5.0, ours and ours on the first, and 0.5.0, ours and 0.5.0 on the second.
+
+- **The pause is worse.** In each pair 1.4 to 3.4 times as many downloads failed, and goodput came back more slowly. The ranges overlap. We have not found which change did it, or whether it is the edge's or the player's.
+- **A cold edge's peace is not slower.** The 7.2 against 7.9 was within the spread, and both versions lose packets at the queues in some runs. Flooded, ours is ahead in two pairs and behind in one, so no gain is shown. No run kept 70%, and two of ours are more than a tenth under the limit.
+- **Warm workers cost a little more:** 4% by the medians, and 17% beside 0.5.0's best run. Each of our runs cost more than each of 0.5.0's. Sends are 3% shorter, which would explain most of the 4%.
