@@ -138,3 +138,26 @@ but the last ones got 1 to 4 Mbit/s of their 10 for 80 s. Slow machines do not e
 ## The overflow again
 
 Launchers now wait longer for a cold mirror, and the lab's mirror has a shield in each region. Both were changed by reckoning. Is the overflow now carried at full size, and if not, why do launchers leave the mirror?
+
+The lost launches ran again too. All five are one run each on the same 98 machines, and ours are of `47ae259d`. No download failed.
+
+| Seconds: half; 90%; the last | Calm | nginx | Half of the launchers are of 0.5.0 | 0.5.0 throughout | `--shape overflow` |
+|---|--:|--:|--:|--:|--:|
+| Valid; players whom a slow machine touched | **No;** 14% | **No;** 23% | Yes; 1% | Yes; 0.1% | **No;** 94% |
+| The channel's move reaches relays | 2.4; 2.6; 2.7 | | 2.4; 2.6; 2.8 | 2.4; 2.6; 2.9 | 2.9; 3.0; 3.3 |
+| Cores are filled | 36; 41; 50 | 5; 11; 12 | 27; 31; 41 | 21; 30; 31 | 13; 23; 28 |
+| Edges are filled | 50; 53; 62 | 14; 20; 41 | 51; 57; 64 | 61; 77; 97 | 46; 49; 57 |
+| Downloads have begun | 3.7; 5.9; 7.2 | 5.2; 7.5; 12 | 4.3; 6.9; 12 | 5.1; 7.6; 13 | 4.3; 6.9; 12 |
+| **Players have finished** | **57.9; 67.6; 71.8** | **66.9; 70.2; 84.1** | **62.4; 71.9; 97.2** | **86.6; 103.9; 130.4** | **39.7; 55.5; 81.0** |
+| Those whom no slow machine touched | 57.8; 67.5; 71.8 | 66.9; 69.8; 73.7 | 62.4; 72.0; 97.2 | 86.6; 103.9; 130.4 | 53.4; 56.7; 62.8 |
+| The limit; the last over it | 63.0; 1.14 | 63.0; 1.34 | 63.0; 1.54 | 63.0; 2.07 | 48.5; 1.67 |
+| Sending: edges' uplinks in use, until 90% had finished | 94% | 89% | 90% | 63% | 90% |
+| Computing: the machines of edges; of players; of cores | 24; 21; 8% | 28; 21; 5% | 25; 24; 7% | 19; 20; 7% | 35; 54; 14% |
+| A player's time: beginning; receiving; waiting for edges; installing | 2.1; 48; 50; 0.4% | 3.9; 42; 54; 0% | 3.1; 46; 50; 0.6% | 3.4; 35; 61; 0.6% | 4.6; 71; 24; 0.8% |
+| Bytes from abroad; beyond the need | 1.1; 1.5% | 0; 0 | 32; 3.4% | 54; 5.0% | 1.2; 1.5% |
+| A player's stalls of over a second, in all: typical; slowest 1% | 0; 3.3 s | 0; 0 | 0; 16 s | 7.4; 32 s | 2.4; 24 s |
+| Of the slowest 33, those who waited for others; who had a slow machine | 27; 6 | 0; 33 | 33; 0 | 33; 0 | 0; 33 |
+
+**The mirror now carries its part:** 67%, for 1.0 copies, and 99% of the players had finished by 62.8 s, which is 1.30 times the limit. Launchers left it 178 times, always for want of an answer.
+The last still took 1.67 times the limit, and the run cannot say whose fault that is. The machines that stood in for the mirror lost 6% of its packets, and the players' machines were 54% busy.
+A valid run needs more machines for both. The launcher and the lab's mirror changed together, so neither gain is known by itself.
