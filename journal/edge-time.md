@@ -189,3 +189,22 @@ In the other two only the relays differ. `target/mixed` ran without its flood, o
 - **The pause is worse.** In each pair 1.4 to 3.4 times as many downloads failed, and goodput came back more slowly. The ranges overlap. We have not found which change did it, or whether it is the edge's or the player's.
 - **A cold edge's peace is not slower.** The 7.2 against 7.9 was within the spread, and both versions lose packets at the queues in some runs. Flooded, ours is ahead in two pairs and behind in one, so no gain is shown. No run kept 70%, and two of ours are more than a tenth under the limit.
 - **Warm workers cost a little more:** 4% by the medians, and 17% beside 0.5.0's best run. Each of our runs cost more than each of 0.5.0's. Sends are 3% shorter, which would explain most of the 4%.
+
+## Three runs of the target
+
+Each row had one run of an earlier build, `d2ca0730` or, for the library, `cf4d23a6`. These are the other two, at `95d8ed6f`, each on another Zen 3 machine. All were valid and met their floors, and no download failed.
+[The manual's ranges](../docs/performance/rows.md#figures) span all three. Pairs are peace and flood.
+
+| Row | % of the lines | Workers' cores | Receive cores | % lost at the queues, flooded |
+|---|--:|--:|--:|--:|
+| `target/10000` | 99.5; 93.3 | 1.31; 1.76 | 0.33; 1.81 | 37 |
+| | 98.9; 98.0 | 1.40; 1.54 | 0.34; 1.79 | 23 |
+| `target/2000` | 99.9; 96.4 | 1.30; 1.51 | 0.72; 1.78 | 27 |
+| | 99.9; 93.9 | 1.22; 1.60 | 0.60; 1.84 | 44 |
+| `target/library` | 98.9; 97.3 | 1.58; 1.84 | 0.64; 2.31 | 19 |
+| | 99.0; 97.6 | 1.64; 1.82 | 0.72; 2.25 | 16 |
+
+In both warm rows, the run whose queues lost more kept less. The library's stalled download did not come again, so its cause is still not known, and two runs do not show that it is gone.
+
+`flood/core` kept 57% in one valid run, where 0.4.0 once kept 78%. 0.5.0's relays also kept 57%, at 59.4 and 33.9 Gbit/s, in one valid run on another machine. So no loss since 0.5.0 is shown.
+The one receive core lost 52% of all packets, and 59% with 0.5.0.
